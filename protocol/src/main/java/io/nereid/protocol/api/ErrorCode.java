@@ -1,0 +1,38 @@
+package io.nereid.protocol.api;
+
+/** The stable error codes of the HTTP API. Append-only: the binary encoding uses the ordinal. */
+public enum ErrorCode {
+  MALFORMED(400, true),
+  REQUEST_TOO_LARGE(413, true),
+  WRONG_NETWORK(400, true),
+  WRONG_ZONE(400, false),
+  BAD_SIGNATURE(400, true),
+  INVALID_RECIPIENT(400, true),
+  EXPIRY_TOO_FAR(400, false),
+  UNKNOWN_CHANNEL(404, false),
+  UNKNOWN_PRIOR_STATE(409, false),
+  UNAUTHORIZED(401, true),
+  NOT_FOUND(404, false),
+  NOT_LEADER(503, false),
+  OVERLOADED(429, false),
+  UNAVAILABLE(503, false),
+  TRANSFER_REFUSED(409, true),
+  CLAIM_REJECTED(422, true);
+
+  private final int httpStatus;
+  private final boolean outcomeKnown;
+
+  ErrorCode(int httpStatus, boolean outcomeKnown) {
+    this.httpStatus = httpStatus;
+    this.outcomeKnown = outcomeKnown;
+  }
+
+  public int getHttpStatus() {
+    return httpStatus;
+  }
+
+  /** Returns true if this request, as sent, has no effect and can never have one. */
+  public boolean isOutcomeKnown() {
+    return outcomeKnown;
+  }
+}

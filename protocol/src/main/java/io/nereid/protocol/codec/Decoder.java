@@ -1,0 +1,91 @@
+package io.nereid.protocol.codec;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/** A bounds-checked big-endian reader. Every failure is a {@link MalformedException}. */
+public final class Decoder {
+  private final byte[] buffer;
+  private final int limit;
+  private int position;
+
+  public Decoder(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
+
+  public Decoder(byte[] buffer, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, buffer.length);
+    this.buffer = buffer;
+    this.position = offset;
+    this.limit = offset + length;
+  }
+
+  public int readByte() {
+    return buffer[advance(1)] & 0xff;
+  }
+
+  public int readShort() {
+    return readByte() << 8 | readByte();
+  }
+
+  public int readInt() {
+    return (int) Encoder.INT.get(buffer, advance(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) Encoder.LONG.get(buffer, advance(Long.BYTES));
+  }
+
+  public byte[] readRaw(int length) {
+    int start = advance(length);
+    return Arrays.copyOfRange(buffer, start, start + length);
+  }
+
+  /** Reads a length or element count, which cannot exceed the number of unread bytes. */
+  public int readLength() {
+    int length = readInt();
+    if (length < 0 || length > remaining()) {
+      throw new MalformedException(
+          "length "
+              + Integer.toUnsignedString(length)
+              + " exceeds the "
+              + remaining()
+              + " remaining bytes");
+    }
+    return length;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return limit - position;
+  }
+
+  /** Returns a copy of the bytes read since {@code startPosition}. */
+  public byte[] copyFrom(int startPosition) {
+    return Arrays.copyOfRange(buffer, startPosition, position);
+  }
+
+  public void requireEnd() {
+    if (remaining() != 0) {
+      throw new MalformedException(remaining() + " trailing bytes after the value");
+    }
+  }
+
+  private int advance(int length) {
+    if (length < 0 || length > remaining()) {
+      throw new MalformedException(
+          "input is truncated: "
+              + length
+              + " bytes needed at offset "
+              + position
+              + ", "
+              + remaining()
+              + " remain");
+    }
+    position += length;
+    return position - length;
+  }
+}

@@ -1,0 +1,158 @@
+package io.nereid.protocol.codec;
+
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Builds the codecs that {@link Codec#of} describes, once per type. */
+final class DerivedCodecs {
+  private static final Codec<Integer> INT =
+      Codec.from(
+          (out, value) -> out.writeInt((int) requireNonNegative(value)),
+          in -> (int) requireNonNegative(in.readInt()));
+  private static final Codec<Long> LONG =
+      Codec.from(
+          (out, value) -> out.writeLong(requireNonNegative(value)),
+          in -> requireNonNegative(in.readLong()));
+  private static final Codec<Boolean> BOOLEAN =
+      Codec.from((out, value) -> out.writeByte(value ? 1 : 0), DerivedCodecs::readBoolean);
+  private static final Codec<String> STRING =
+      Codec.from(DerivedCodecs::writeString, DerivedCodecs::readString);
+
+  private static final ClassValue<Codec<?>> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+          try {
+            return derive(type);
+          } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot derive a codec for " + type.getName(), e);
+          }
+        }
+      };
+
+  private DerivedCodecs() {}
+
+  @SuppressWarnings("unchecked")
+  static <T> Codec<T> getCodec(Class<T> type) {
+    return (Codec<T>) CODECS.get(type);
+  }
+
+  /** Returns the codec of a record component's type, without regard to its nullability. */
+  @SuppressWarnings("unchecked")
+  static Codec<Object> getCodec(AnnotatedType type) {
+    if (type instanceof AnnotatedParameterizedType list
+        && ((ParameterizedType) list.getType()).getRawType() == List.class) {
+      return (Codec<Object>)
+          (Codec<?>) getCodec(list.getAnnotatedActualTypeArguments()[0]).toListCodec();
+    }
+    return (Codec<Object>) getCodec((Class<?>) type.getType());
+  }
+
+  static boolean readBoolean(Decoder in) {
+    int value = in.readByte();
+    if (value > 1) {
+      throw new MalformedException("boolean is " + value + ", expected 0 or 1");
+    }
+    return value == 1;
+  }
+
+  private static Codec<?> derive(Class<?> type) throws ReflectiveOperationException {
+    if (type == int.class || type == Integer.class) {
+      return INT;
+    } else if (type == long.class || type == Long.class) {
+      return LONG;
+    } else if (type == boolean.class) {
+      return BOOLEAN;
+    } else if (type == String.class) {
+      return STRING;
+    }
+    for (var field : type.getDeclaredFields()) {
+      if (field.getName().equals("CUSTOM_CODEC")) {
+        field.setAccessible(true);
+        return (Codec<?>)
+            Objects.requireNonNull(field.get(null), "CUSTOM_CODEC is not initialized yet");
+      }
+    }
+    if (type.isEnum()) {
+      return deriveEnum(type.getSimpleName(), type.getEnumConstants());
+    } else if (type.isRecord()) {
+      return new RecordCodec(type);
+    } else if (type.isSealed()) {
+      return deriveUnion(type);
+    }
+    throw new IllegalArgumentException(type.getName() + " has no binary encoding");
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The format files pin every ordinal.
+  private static Codec<Object> deriveEnum(String typeName, Object[] constants) {
+    return Codec.from(
+        (out, value) -> out.writeByte(((Enum<?>) value).ordinal()),
+        in -> {
+          int ordinal = in.readByte();
+          if (ordinal >= constants.length) {
+            throw new MalformedException(typeName + " has no constant " + ordinal);
+          }
+          return constants[ordinal];
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Codec<Object> deriveUnion(Class<?> type) {
+    Map<Class<?>, Integer> variants = new HashMap<>();
+    Class<?>[] members = new Class<?>[256];
+    for (Class<?> member : type.getPermittedSubclasses()) {
+      Variant variant = member.getAnnotation(Variant.class);
+      if (variant == null || members[variant.value()] != null) {
+        throw new IllegalArgumentException(member.getName() + " needs a unique @Variant");
+      }
+      members[variant.value()] = member;
+      variants.put(member, variant.value());
+    }
+    return Codec.from(
+        (out, value) -> {
+          out.writeByte(Objects.requireNonNull(variants.get(value.getClass())));
+          ((Codec<Object>) getCodec(value.getClass())).write(out, value);
+        },
+        in -> {
+          int variant = in.readByte();
+          if (members[variant] == null) {
+            throw new MalformedException(type.getSimpleName() + " has no variant " + variant);
+          }
+          return getCodec(members[variant]).read(in);
+        });
+  }
+
+  private static long requireNonNegative(long value) {
+    if (value < 0) {
+      throw new MalformedException("integer " + value + " is negative");
+    }
+    return value;
+  }
+
+  private static void writeString(Encoder out, String value) {
+    Bytes.CUSTOM_CODEC.write(out, new Bytes(value.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static String readString(Decoder in) {
+    int length = in.readLength();
+    if (length == 0) {
+      return "";
+    }
+    try {
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(in.readRaw(length)))
+          .toString();
+    } catch (CharacterCodingException e) {
+      throw new MalformedException("string is not valid UTF-8");
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.nereid.protocol.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growable big-endian output buffer. Not thread-safe. */
+public final class Encoder {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] buffer;
+  private int size;
+
+  public Encoder() {
+    this(256);
+  }
+
+  public Encoder(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public Encoder writeByte(int value) {
+    reserve(1);
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  public Encoder writeShort(int value) {
+    return writeByte(value >>> 8).writeByte(value);
+  }
+
+  public Encoder writeInt(int value) {
+    reserve(Integer.BYTES);
+    INT.set(buffer, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  public Encoder writeLong(long value) {
+    reserve(Long.BYTES);
+    LONG.set(buffer, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /** Appends {@code bytes} without a length prefix. */
+  public Encoder writeRaw(byte[] bytes) {
+    return writeRaw(bytes, 0, bytes.length);
+  }
+
+  public Encoder writeRaw(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns the backing array, valid up to {@link #size} and until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  public Encoder reset() {
+    size = 0;
+    return this;
+  }
+
+  private void reserve(int length) {
+    if (length > buffer.length - size) {
+      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + length));
+    }
+  }
+}

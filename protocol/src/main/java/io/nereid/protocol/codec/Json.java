@@ -1,0 +1,109 @@
+package io.nereid.protocol.codec;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.ToStringSerializer;
+
+/**
+ * The JSON form of records: snake-case names and enum constants, hexadecimal byte strings, and
+ * 64-bit and 128-bit integers as decimal strings, which JavaScript reads without rounding. A
+ * component that is not {@code @Nullable} is required. Unknown properties are ignored.
+ */
+public final class Json {
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(32)
+                          .maxNumberLength(64)
+                          .build())
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .build())
+          .annotationIntrospector(new NullnessIntrospector())
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .changeDefaultPropertyInclusion(
+              inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(long.class, ToStringSerializer.instance)
+                  .addSerializer(Long.class, ToStringSerializer.instance))
+          .build();
+
+  private Json() {}
+
+  public static byte[] encode(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  public static String toPrettyString(Object value) {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
+  }
+
+  /** Parses {@code json}, or throws a {@link MalformedException} that names the field. */
+  public static <T> T decode(byte[] json, Class<T> type) {
+    T value;
+    try {
+      value = MAPPER.readValue(json, type);
+    } catch (JacksonException e) {
+      String field =
+          e.getPath().stream()
+              .map(
+                  step ->
+                      step.getPropertyName() == null
+                          ? String.valueOf(step.getIndex())
+                          : step.getPropertyName())
+              .collect(Collectors.joining("."));
+      String reason =
+          e.getCause() instanceof MalformedException cause
+              ? cause.getMessage()
+              : e.getOriginalMessage();
+      throw new MalformedException(
+          field.isEmpty() ? String.valueOf(reason) : field + ": " + reason);
+    }
+    if (value == null) {
+      throw new MalformedException("the JSON document is null, expected a " + type.getSimpleName());
+    }
+    return value;
+  }
+
+  /**
+   * Rejects null for every constructor parameter and list element that is not {@code @Nullable}.
+   */
+  private static final class NullnessIntrospector extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
+      if (member instanceof AnnotatedParameter parameter
+          && parameter.getOwner().getAnnotated() instanceof java.lang.reflect.Executable creator
+          && !creator.getAnnotatedParameterTypes()[parameter.getIndex()].isAnnotationPresent(
+              Nullable.class)) {
+        return JsonSetter.Value.forValueNulls(Nulls.FAIL, Nulls.FAIL);
+      }
+      return super.findSetterInfo(config, member);
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.nereid.protocol.codec;
+
+/** Input that is not a canonical encoding, or that has a field outside its range. */
+public final class MalformedException extends IllegalArgumentException {
+  private static final long serialVersionUID = 1;
+
+  public MalformedException(String message) {
+    super(message);
+  }
+}

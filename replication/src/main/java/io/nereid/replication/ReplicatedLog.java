@@ -1,0 +1,48 @@
+package io.nereid.replication;
+
+import io.nereid.runtime.net.NodeId;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A log that three replicas agree on. Owned by the event loop. */
+public interface ReplicatedLog {
+  /** The deterministic consumer of the log. */
+  interface StateMachine {
+    /** Applies the next command, which two replicas have synced. Commands come in log order. */
+    void apply(byte[] command);
+
+    /** Captures the state after the last applied command. Must not block the event loop. */
+    Snapshot takeSnapshot();
+
+    /** Replaces the state with the chunks of a {@link Snapshot}, in order. */
+    void restoreSnapshot(Iterator<byte[]> chunks);
+
+    /** This replica now leads, and has applied every command that earlier leaders committed. */
+    void onLeadershipGained();
+
+    /** Follows {@link #onLeadershipGained}. Proposals not yet applied may or may not commit. */
+    void onLeadershipLost();
+  }
+
+  /** An immutable view of a state, which is read on another thread while commands are applied. */
+  interface Snapshot {
+    /** Passes the state to {@code sink} in chunks of at most a few MiB. Called at most once. */
+    void writeChunks(Consumer<byte[]> sink);
+  }
+
+  /**
+   * Appends a non-empty {@code command} of at most 4 MiB. Between gaining and losing leadership,
+   * the applied commands are exactly this replica's proposals, in order and as the same arrays.
+   */
+  void propose(byte[] command);
+
+  /** Returns the replica that this one believes to be the leader. */
+  @Nullable NodeId getLeader();
+
+  /** Returns true once the start-up guard has passed and this replica has caught up. */
+  boolean isCaughtUp();
+
+  /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
+  void transferLeadership(Runnable onDone);
+}

@@ -1,0 +1,25 @@
+package io.nereid.runtime.http;
+
+import io.nereid.runtime.Cancellable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+
+/** An asynchronous HTTP client with pooled connections. Owned by the event loop. */
+public interface HttpClient {
+  /** Receives {@code onHeaders}, any number of {@code onData}, then {@code onEnd}; or a failure. */
+  interface Listener {
+    void onHeaders(int status, Map<String, String> headers);
+
+    /** Receives the next part of the body. Boundaries between parts are arbitrary. */
+    void onData(byte[] data);
+
+    void onEnd();
+
+    /** Reports a refused or broken connection or a timeout. The server may have acted. */
+    void onFailure(IOException cause);
+  }
+
+  /** Sends {@code request} to {@code baseUrl}; {@code timeout} covers the whole exchange. */
+  Cancellable send(String baseUrl, HttpRequest request, Duration timeout, Listener listener);
+}

@@ -1,0 +1,24 @@
+package io.nereid.runtime.http;
+
+import java.util.Map;
+
+/** A server's view of one request. Owned by the event loop. Output after a close is dropped. */
+public interface HttpExchange {
+  HttpRequest getRequest();
+
+  /** Sends a complete response. */
+  void respond(int status, Map<String, String> headers, byte[] body);
+
+  /** Starts a streamed response, which {@link #write} continues and {@link #end} completes. */
+  void startStream(int status, Map<String, String> headers);
+
+  void write(byte[] chunk);
+
+  void end();
+
+  /** Runs {@code task} once the client has consumed the backlog; never, if it disconnects. */
+  void runWhenWritable(Runnable task);
+
+  /** Returns false once the response is complete or the client has disconnected. */
+  boolean isOpen();
+}

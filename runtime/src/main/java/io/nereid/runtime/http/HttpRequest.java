@@ -1,0 +1,12 @@
+package io.nereid.runtime.http;
+
+import io.nereid.protocol.codec.Bytes;
+import java.util.Map;
+
+/** A complete request. {@code path} and {@code query} are decoded; header names are lower case. */
+public record HttpRequest(
+    String method,
+    String path,
+    Map<String, String> query,
+    Map<String, String> headers,
+    Bytes body) {}

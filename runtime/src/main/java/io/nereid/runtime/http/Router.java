@@ -1,0 +1,63 @@
+package io.nereid.runtime.http;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Dispatches requests by method and path. Owned by the event loop. */
+public final class Router {
+  /** Handles a request; {@code pathParameters} are the segments that matched {@code {name}}. */
+  public interface Handler {
+    void handle(HttpExchange exchange, List<String> pathParameters);
+  }
+
+  private record Route(String method, List<String> segments, Handler handler) {
+    @Nullable List<String> match(String[] path) {
+      if (path.length != segments.size()) {
+        return null;
+      }
+      List<String> parameters = new ArrayList<>();
+      for (int i = 0; i < path.length; i++) {
+        if (segments.get(i).startsWith("{")) {
+          parameters.add(path[i]);
+        } else if (!segments.get(i).equals(path[i])) {
+          return null;
+        }
+      }
+      return parameters;
+    }
+  }
+
+  private final List<Route> routes = new ArrayList<>();
+
+  /** Adds a route such as {@code /v1/channels/{address}}. The first match wins. */
+  public void addRoute(String method, String pathTemplate, Handler handler) {
+    routes.add(new Route(method, List.of(pathTemplate.split("/", -1)), handler));
+  }
+
+  /** Runs the matching handler, and reports its {@link ApiException} or malformed input. */
+  public void dispatch(HttpExchange exchange) {
+    HttpRequest request = exchange.getRequest();
+    String[] path = request.path().split("/", -1);
+    try {
+      for (Route route : routes) {
+        List<String> parameters = route.method.equals(request.method()) ? route.match(path) : null;
+        if (parameters != null) {
+          route.handler.handle(exchange, parameters);
+          return;
+        }
+      }
+      throw new ApiException(
+          ErrorCode.NOT_FOUND, "no route for " + request.method() + " " + request.path());
+    } catch (ApiException e) {
+      Responses.sendError(exchange, e.getError());
+    } catch (MalformedException e) {
+      Responses.sendError(
+          exchange, ApiError.of(ErrorCode.MALFORMED, String.valueOf(e.getMessage())));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.nereid.runtime.net;
+
+import io.nereid.protocol.codec.MalformedException;
+import java.util.function.BiConsumer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Authenticated messages between nodes. A message may be lost, delayed, duplicated or reordered,
+ * but it is never forged or corrupted. Owned by the event loop.
+ */
+public interface Network {
+  int MAX_MESSAGE_BYTES = 16 << 20;
+
+  NodeId getLocalNode();
+
+  /**
+   * Queues {@code payload}, which nobody may modify afterwards. It is dropped if {@code
+   * destination} is unreachable or its bounded queue is full.
+   */
+  void sendBytes(NodeId destination, int topicId, byte[] payload);
+
+  /** Sets the only receiver of {@code topicId}. Messages without a receiver are dropped. */
+  void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver);
+
+  default <M> void send(NodeId destination, Topic<M> topic, M message) {
+    sendBytes(destination, topic.id(), topic.codec().encode(message));
+  }
+
+  /**
+   * Sets the receiver of {@code topic}, which must check that the sender's role permits a message.
+   */
+  default <M> void subscribe(Topic<M> topic, BiConsumer<NodeId, M> receiver) {
+    subscribeBytes(
+        topic.id(),
+        (sender, payload) -> {
+          M message;
+          try {
+            message = topic.codec().decode(payload);
+          } catch (MalformedException e) {
+            LoggerFactory.getLogger(Network.class)
+                .warn(
+                    "Dropped a message from {} on topic {}: {}",
+                    sender,
+                    topic.id(),
+                    e.getMessage());
+            return;
+          }
+          receiver.accept(sender, message);
+        });
+  }
+}
