@@ -1,0 +1,53 @@
+package io.nereid.runtime.disk;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * A small checksummed file that is replaced as a whole: after a power loss it holds the old content
+ * or the new. Calls block and are thread-safe.
+ */
+public final class AtomicFile {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+  private static final Envelope ENVELOPE = new Envelope(0x4e524146, 1); // "NRAF"
+
+  private final Disk directory;
+  private final String name;
+
+  public AtomicFile(Disk directory, String name) {
+    this.directory = directory;
+    this.name = name;
+  }
+
+  /**
+   * Returns the content, which is durable, or empty if the file does not exist.
+   *
+   * @throws CorruptDataException if the file fails its checksum
+   */
+  public synchronized Optional<byte[]> read() {
+    // An earlier process may have been killed between its rename and its directory sync.
+    directory.syncDirectory();
+    if (!directory.listFiles().contains(name)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = directory.open(name)) {
+      return Optional.of(ENVELOPE.read(file, file.size(), directory + "/" + name));
+    }
+  }
+
+  /** Replaces the content, and returns once {@code content} is durable. */
+  public synchronized void write(byte[] content) {
+    replaceFile(directory, name, ENVELOPE.wrap(content));
+  }
+
+  static void replaceFile(Disk directory, String name, byte[] bytes) {
+    String temporaryName = name + TEMPORARY_SUFFIX;
+    directory.delete(temporaryName);
+    try (DiskFile file = directory.open(temporaryName)) {
+      file.write(0, ByteBuffer.wrap(bytes));
+      file.sync();
+    }
+    directory.rename(temporaryName, name);
+    directory.syncDirectory();
+  }
+}

@@ -1,0 +1,286 @@
+package io.nereid.runtime.disk;
+
+import io.nereid.runtime.EventLoop;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A checksummed, segmented, append-only log with group commit.
+ *
+ * <p>A record's position is its byte offset in the log; the first is 0. Changes take effect in
+ * memory at once, and reach the disk in order through {@link #flush} or {@link #sync}. After a
+ * crash the log holds everything that was synced, then a prefix of the later changes.
+ *
+ * <p>{@link #flush} and {@link #deleteBefore} belong to the event loop; the other methods are
+ * thread-safe. Only opening, reading, {@link #sync} and {@link #close} block on the disk.
+ */
+public final class RecordLog implements AutoCloseable {
+  public static final int DEFAULT_SEGMENT_BYTES = 64 << 20;
+  public static final int MAX_RECORD_BYTES = 256 << 20;
+
+  private static final int MAX_SEGMENT_BYTES = 1 << 30;
+  private static final long NO_TRUNCATION = Long.MAX_VALUE;
+
+  /** Receives the records of a {@link #replay}. */
+  public interface Visitor {
+    void visit(long position, byte[] record);
+  }
+
+  private record Waiter(long changeCount, Runnable callback) {}
+
+  private final EventLoop loop;
+  private final LogSegments segments;
+
+  // Owned by the event loop.
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private boolean flushing;
+
+  // Guarded by writerLock, which is acquired before this object's monitor.
+  private final Object writerLock = new Object();
+  private @Nullable RuntimeException writeFailure;
+
+  // Guarded by this object's monitor, which is never held during I/O.
+  private final NavigableMap<Long, byte[]> unsyncedRecords = new TreeMap<>();
+  private long endPosition;
+  private long durablePosition;
+  private long retainedPosition;
+  private long pendingTruncation = NO_TRUNCATION;
+  private long truncationCount;
+  private long changeCount;
+  private long durableChangeCount;
+
+  private RecordLog(EventLoop loop, LogSegments segments) {
+    this.loop = loop;
+    this.segments = segments;
+    this.retainedPosition = segments.getStartPosition();
+    this.endPosition = segments.getEndPosition();
+    this.durablePosition = endPosition;
+  }
+
+  /**
+   * Opens or creates the only log in {@code directory}, and drops a torn tail. Every record of the
+   * result is durable. It reads only the segment headers and the tail; other records are verified
+   * when they are read.
+   *
+   * @throws CorruptDataException if a header is invalid or synced data is missing
+   */
+  public static RecordLog open(EventLoop loop, Disk directory) {
+    return open(loop, directory, DEFAULT_SEGMENT_BYTES);
+  }
+
+  /** Opens a log that starts a new segment once the last one holds {@code segmentBytes}. */
+  public static RecordLog open(EventLoop loop, Disk directory, int segmentBytes) {
+    checkRange("segmentBytes", segmentBytes, 1, MAX_SEGMENT_BYTES);
+    return new RecordLog(loop, new LogSegments(directory, segmentBytes));
+  }
+
+  /** Returns the position that follows {@code record}, which is at {@code position}. */
+  public static long getNextPosition(long position, byte[] record) {
+    return position + LogSegment.FRAME_HEADER_BYTES + record.length;
+  }
+
+  /**
+   * Buffers {@code record}, which nobody may modify afterwards, and returns its position. The owner
+   * bounds the buffer with {@link #getUnsyncedBytes}.
+   */
+  public synchronized long append(byte[] record) {
+    checkRange("record length", record.length, 0, MAX_RECORD_BYTES);
+    long position = endPosition;
+    unsyncedRecords.put(position, record);
+    endPosition = getNextPosition(position, record);
+    changeCount++;
+    return position;
+  }
+
+  /**
+   * Returns the record at {@code position}, whether or not it is synced.
+   *
+   * @throws IllegalArgumentException if {@code position} is outside the log
+   * @throws CorruptDataException if there is no record with a valid checksum at {@code position}
+   */
+  public byte[] read(long position) {
+    while (true) {
+      long initialTruncationCount;
+      synchronized (this) {
+        checkRange("position", position, getStartPosition(), endPosition - 1);
+        if (position >= durablePosition) {
+          return getUnsyncedRecord(position).clone();
+        }
+        initialTruncationCount = truncationCount;
+      }
+      try {
+        return segments.read(position);
+      } catch (UncheckedIOException e) {
+        synchronized (this) {
+          // A read that raced with the removal of its segment is not a disk failure.
+          if (truncationCount == initialTruncationCount && position >= getStartPosition()) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  /** Visits the records from {@code fromPosition} to the current end, in order. */
+  public void replay(long fromPosition, Visitor visitor) {
+    long toPosition = getEndPosition();
+    checkRange("fromPosition", fromPosition, getStartPosition(), toPosition);
+    for (long position = fromPosition; position < toPosition; ) {
+      byte[] record = read(position);
+      visitor.visit(position, record);
+      position = getNextPosition(position, record);
+    }
+  }
+
+  /** Removes the record at {@code position} and all later ones. Appends reuse their positions. */
+  public synchronized void truncateFrom(long position) {
+    checkRange("position", position, retainedPosition, endPosition);
+    if (position == endPosition) {
+      return;
+    }
+    if (position >= durablePosition) {
+      getUnsyncedRecord(position);
+    }
+    unsyncedRecords.tailMap(position, true).clear();
+    endPosition = position;
+    durablePosition = Math.min(durablePosition, position);
+    pendingTruncation = Math.min(pendingTruncation, position);
+    truncationCount++;
+    changeCount++;
+  }
+
+  /**
+   * Flushes, then deletes in the background the segments that end at or before {@code position}.
+   * The last segment always stays.
+   */
+  public void deleteBefore(long position) {
+    synchronized (this) {
+      checkRange("position", position, 0, endPosition);
+      retainedPosition = Math.max(retainedPosition, position);
+    }
+    flush(() -> loop.runBlocking(() -> segments.deleteBefore(position), () -> {}));
+  }
+
+  /**
+   * Runs {@code callback} on the event loop once every earlier change is durable. Callbacks run in
+   * the order of the calls, and calls made during one sync share the next.
+   */
+  public void flush(Runnable callback) {
+    synchronized (this) {
+      waiters.add(new Waiter(changeCount, callback));
+    }
+    startFlush();
+  }
+
+  private void startFlush() {
+    if (flushing || waiters.isEmpty()) {
+      return;
+    }
+    flushing = true;
+    if (isDurable()) {
+      loop.execute(this::finishFlush);
+    } else {
+      loop.runBlocking(this::sync, this::finishFlush);
+    }
+  }
+
+  private void finishFlush() {
+    List<Runnable> callbacks = new ArrayList<>();
+    synchronized (this) {
+      while (!waiters.isEmpty() && waiters.getFirst().changeCount() <= durableChangeCount) {
+        callbacks.add(waiters.removeFirst().callback());
+      }
+    }
+    flushing = false;
+    startFlush(); // The disk works on the next batch while the callbacks run.
+    callbacks.forEach(Runnable::run);
+  }
+
+  /** Blocks until every earlier change is durable. After one failure, every call fails. */
+  public void sync() {
+    synchronized (writerLock) {
+      if (writeFailure != null) {
+        throw writeFailure;
+      }
+      try {
+        writeChanges();
+      } catch (RuntimeException e) {
+        writeFailure = e;
+        throw e;
+      }
+    }
+  }
+
+  private void writeChanges() {
+    long truncation;
+    long batchChangeCount;
+    List<byte[]> records;
+    synchronized (this) {
+      truncation = pendingTruncation;
+      pendingTruncation = NO_TRUNCATION;
+      batchChangeCount = changeCount;
+      records = new ArrayList<>(unsyncedRecords.values());
+    }
+    segments.truncateFrom(truncation);
+    segments.append(records);
+    synchronized (this) {
+      // A truncation during the write has replaced the records from its position on.
+      durablePosition = Math.min(segments.getEndPosition(), pendingTruncation);
+      unsyncedRecords.headMap(durablePosition).clear();
+      durableChangeCount = batchChangeCount;
+    }
+  }
+
+  /** Returns whether every append and truncation so far is durable. */
+  public synchronized boolean isDurable() {
+    return durableChangeCount == changeCount;
+  }
+
+  /** Returns the position of the oldest record that has not been deleted. */
+  public long getStartPosition() {
+    return segments.getStartPosition();
+  }
+
+  /** Returns the position that the next {@link #append} returns. */
+  public synchronized long getEndPosition() {
+    return endPosition;
+  }
+
+  /** Returns the position below which every record is durable. */
+  public synchronized long getDurablePosition() {
+    return durablePosition;
+  }
+
+  public synchronized long getUnsyncedBytes() {
+    return endPosition - durablePosition;
+  }
+
+  /** Closes the files without syncing. No flush may be in flight. */
+  @Override
+  public void close() {
+    synchronized (writerLock) {
+      segments.close();
+    }
+  }
+
+  private byte[] getUnsyncedRecord(long position) {
+    byte[] record = unsyncedRecords.get(position);
+    if (record == null) {
+      throw new IllegalArgumentException("no record starts at position " + position);
+    }
+    return record;
+  }
+
+  private static void checkRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          name + " is " + value + ", expected " + minimum + " to " + maximum);
+    }
+  }
+}
