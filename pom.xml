@@ -16,6 +16,7 @@
     <module>runtime</module>
     <module>simulator</module>
     <module>replication</module>
+    <module>peer</module>
     <module>ledger</module>
     <module>watchtower</module>
     <module>zone</module>
@@ -57,6 +58,11 @@
       <dependency>
         <groupId>io.nereid</groupId>
         <artifactId>nereid-replication</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nereid</groupId>
+        <artifactId>nereid-peer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

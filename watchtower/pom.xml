@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
-      <artifactId>nereid-runtime</artifactId>
+      <artifactId>nereid-peer</artifactId>
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
+      <artifactId>nereid-peer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
       <artifactId>nereid-replication</artifactId>
     </dependency>
     <dependency>

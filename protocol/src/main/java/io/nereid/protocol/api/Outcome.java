@@ -1,0 +1,96 @@
+package io.nereid.protocol.api;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.Objects;
+
+/** A zone's answer to a {@link Submission}. Submitting the same transfer again is always safe. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "status")
+public sealed interface Outcome {
+  @Variant(1)
+  @JsonTypeName("final")
+  record Final(Receipt receipt) implements Outcome {}
+
+  /** Irrevocable, and the chain has advanced; the countersignature is not known here yet. */
+  @Variant(2)
+  @JsonTypeName("pending")
+  record Pending(DebitEvidence debit) implements Outcome {}
+
+  /** Irrevocable; the ledger pays it. */
+  @Variant(3)
+  @JsonTypeName("withdrawal")
+  record Withdrawal(DebitEvidence debit) implements Outcome {}
+
+  /** The chain has advanced, but the recipient's zone was sealed and the amount came back. */
+  @Variant(4)
+  @JsonTypeName("reclaimed")
+  record Reclaimed(DebitEvidence debit) implements Outcome {}
+
+  /** Abandoned, with the chain unchanged. So is every transfer pipelined on this one. */
+  @Variant(5)
+  @JsonTypeName("refused")
+  record Refused(RefusalReason reason, Inclusion inclusion) implements Outcome {}
+
+  /** Abandoned, because {@code winner} has the same sequence. */
+  @Variant(6)
+  @JsonTypeName("conflict")
+  record Conflict(DebitEvidence winner) implements Outcome {}
+
+  /** In a batch, what the single form reports as an HTTP error. */
+  @Variant(7)
+  @JsonTypeName("error")
+  record Failed(ApiError error) implements Outcome {}
+
+  /** Returns the outcome of {@code transferId}, given the state that has its sequence. */
+  static Outcome fromRecord(Hash transferId, StateRecord record) {
+    DebitEvidence debit = record.state().debit();
+    if (!debit.transfer().id().equals(transferId)) {
+      return new Conflict(debit);
+    }
+    return switch (record.status()) {
+      case FINAL -> new Final(Objects.requireNonNull(record.toReceipt()));
+      case PENDING -> new Pending(debit);
+      case WITHDRAWAL -> new Withdrawal(debit);
+      case RECLAIMED -> new Reclaimed(debit);
+    };
+  }
+
+  /** Checks that this outcome's evidence decides {@code submitted}, which the caller signed. */
+  default void verify(SignedTransfer submitted, EvidenceVerifier verifier) {
+    switch (this) {
+      case Final(Receipt receipt) -> {
+        verifyOwnDebit(submitted, receipt.debit(), verifier);
+        verifier.verifyCountersignature(submitted, receipt.credit());
+      }
+      case Pending(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
+      case Withdrawal(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
+      case Reclaimed(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
+      case Refused(RefusalReason reason, Inclusion inclusion) ->
+          verifier.verifyRefusal(submitted, reason, inclusion);
+      case Conflict(DebitEvidence winner) -> verifier.verifyConflict(submitted, winner);
+      case Failed _ -> {}
+    }
+  }
+
+  private static void verifyOwnDebit(
+      SignedTransfer submitted, DebitEvidence debit, EvidenceVerifier verifier) {
+    if (debit.transfer().equals(submitted)) {
+      verifier.verifyZoneSignature(debit);
+    } else if (debit.transfer().id().equals(submitted.id())) {
+      verifier.verifyDebit(debit);
+    } else {
+      throw new VerificationException(
+          "the evidence is for transfer " + debit.transfer().id() + ", expected " + submitted.id());
+    }
+  }
+}

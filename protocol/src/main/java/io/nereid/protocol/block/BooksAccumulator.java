@@ -1,0 +1,74 @@
+package io.nereid.protocol.block;
+
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.List;
+
+/** Folds a zone's entries into its {@link Books}. Zones and watchtowers both use it. */
+public final class BooksAccumulator {
+  private final LinkTotals[] peers;
+  private LinkTotals ledger;
+  private Int128 titlesTotal;
+  private Int128 exitPayoutsSeen;
+  private Int128 netOutflow;
+
+  public BooksAccumulator(Books initial) {
+    peers = initial.peers().toArray(LinkTotals[]::new);
+    ledger = initial.ledger();
+    titlesTotal = initial.titlesTotal();
+    exitPayoutsSeen = initial.exitPayoutsSeen();
+    netOutflow = initial.computeNetOutflow();
+  }
+
+  public void apply(Entry entry) {
+    switch (entry) {
+      case Entry.Debit debit -> applyDebit(debit.transfer().terms());
+      case Entry.Credit credit -> applyCredit(credit.transfer().terms());
+      case Entry.LedgerCredit credit -> {
+        ledger = ledger.addReceived(credit.event().amount());
+        titlesTotal = titlesTotal.add(credit.event().amount());
+      }
+      case Entry.LedgerNotice(LedgerEvent.ExitPaid paid) -> {
+        exitPayoutsSeen = exitPayoutsSeen.add(paid.amount());
+        titlesTotal = titlesTotal.subtract(paid.amount());
+      }
+      default -> {}
+    }
+  }
+
+  /** Returns the totals of the link with {@code zone}, which may be {@link Address#LEDGER_ZONE}. */
+  public LinkTotals getLink(int zone) {
+    return zone == Address.LEDGER_ZONE ? ledger : peers[zone];
+  }
+
+  /** Returns {@link Books#computeNetOutflow} without visiting every link. */
+  public Int128 getNetOutflow() {
+    return netOutflow;
+  }
+
+  public Books toBooks() {
+    return new Books(titlesTotal, exitPayoutsSeen, ledger, List.of(peers));
+  }
+
+  private void applyDebit(Transfer terms) {
+    titlesTotal = titlesTotal.subtract(terms.amount());
+    if (terms.isWithdrawal()) {
+      ledger = ledger.addSent(terms.amount());
+    } else if (!terms.isSameZone()) {
+      int peer = terms.recipient().zone();
+      peers[peer] = peers[peer].addSent(terms.amount());
+      netOutflow = netOutflow.add(terms.amount());
+    }
+  }
+
+  private void applyCredit(Transfer terms) {
+    titlesTotal = titlesTotal.add(terms.amount());
+    if (!terms.isSameZone()) {
+      int peer = terms.sender().zone();
+      peers[peer] = peers[peer].addReceived(terms.amount());
+      netOutflow = netOutflow.subtract(terms.amount());
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.nereid.protocol.block;
+
+import io.nereid.protocol.channel.CreditOpening;
+import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.StateOpening;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.merkle.Multiproof;
+import io.nereid.protocol.merkle.SumNode;
+
+/** One change to a zone's state. Replaying a zone's entries in order reproduces its state. */
+public sealed interface Entry {
+  default Hash computeLeaf() {
+    Codec<Entry> codec = Codec.of(Entry.class);
+    return Domain.ENTRY_LEAF.hashWith(out -> codec.write(out, this));
+  }
+
+  /**
+   * Extends the sender's state chain.
+   *
+   * @param linkSequence the position, from 1, on the link to the recipient's zone or to the ledger;
+   *     0 for a same-zone payment, whose {@link Credit} is the next entry
+   */
+  @Variant(1)
+  record Debit(SignedTransfer transfer, StateOpening opening, long linkSequence) implements Entry {
+    @Override
+    public Hash computeLeaf() {
+      return Leaves.hashDebit(transfer.id(), linkSequence);
+    }
+  }
+
+  /** Extends the recipient's credit chain by a payment. */
+  @Variant(2)
+  record Credit(SignedTransfer transfer, long linkSequence, CreditOpening opening)
+      implements Entry {
+    public CreditState toCreditState() {
+      return new CreditState(
+          transfer.terms().recipient(), transfer.id(), transfer.terms().amount(), opening);
+    }
+
+    @Override
+    public Hash computeLeaf() {
+      return Leaves.hashCredit(transfer.id(), toCreditState().computeHash());
+    }
+  }
+
+  /** Extends a credit chain by a deposit or a reclaim, which both raise {@code deposit_total}. */
+  @Variant(3)
+  record LedgerCredit(LedgerEvent.Credited event, CreditOpening opening) implements Entry {
+    public CreditState toCreditState() {
+      return new CreditState(event.channel(), event.sourceId(), event.amount(), opening);
+    }
+
+    @Override
+    public Hash computeLeaf() {
+      return Leaves.hashCredit(event.sourceId(), toCreditState().computeHash());
+    }
+  }
+
+  /** Promises that the zone never signs the transfer. */
+  @Variant(4)
+  record Refusal(Hash transferId, long expiresAt, RefusalReason reason) implements Entry {
+    @Override
+    public Hash computeLeaf() {
+      return Leaves.hashRefusal(transferId, reason);
+    }
+  }
+
+  /** The debit evidence of the next {@code proof.indices().size()} entries, all {@link Credit}s. */
+  @Variant(5)
+  record Arrival(SignedHeader source, Multiproof proof) implements Entry {}
+
+  /** A peer's countersignatures, which complete the receipts of this zone's earlier debits. */
+  @Variant(6)
+  record Confirmation(CreditSegment segment) implements Entry {}
+
+  /** An exit, payout or settlement that the zone has consumed from the ledger. */
+  @Variant(7)
+  record LedgerNotice(LedgerEvent event) implements Entry {}
+
+  /**
+   * The only entry of its block. It closes every epoch from the header's to {@code nextEpoch - 1}.
+   *
+   * @param titlesRoot the root of the sum tree, in which a negative title counts as zero
+   */
+  @Variant(8)
+  record Checkpoint(long nextEpoch, SumNode titlesRoot, Books books) implements Entry {}
+}

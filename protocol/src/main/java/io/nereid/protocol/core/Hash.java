@@ -1,0 +1,55 @@
+package io.nereid.protocol.core;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Encoder;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+
+/** A SHA-256 digest or a 32-byte salt, held as four big-endian words. */
+public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
+  public static final int BYTES = 32;
+  public static final Hash ZERO = new Hash(0, 0, 0, 0);
+  public static final Codec<Hash> CUSTOM_CODEC =
+      Codec.from(
+          (out, hash) -> hash.writeTo(out),
+          in -> new Hash(in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+
+  public static Hash fromBytes(byte[] bytes) {
+    return CUSTOM_CODEC.decode(Bytes.requireLength(bytes, BYTES, "hash"));
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static Hash parse(String hex) {
+    return fromBytes(Bytes.parse(hex).array());
+  }
+
+  public static Hash generate(RandomGenerator random) {
+    return new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+  }
+
+  public Encoder writeTo(Encoder out) {
+    return out.writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3);
+  }
+
+  public byte[] toBytes() {
+    return writeTo(new Encoder(BYTES)).getBuffer();
+  }
+
+  /** Lets hash maps stay logarithmic when a client picks colliding keys. */
+  @Override
+  public int compareTo(Hash other) {
+    int order = Long.compareUnsigned(word0, other.word0);
+    order = order != 0 ? order : Long.compareUnsigned(word1, other.word1);
+    order = order != 0 ? order : Long.compareUnsigned(word2, other.word2);
+    return order != 0 ? order : Long.compareUnsigned(word3, other.word3);
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(toBytes());
+  }
+}

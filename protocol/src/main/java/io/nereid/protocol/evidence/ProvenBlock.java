@@ -1,0 +1,197 @@
+package io.nereid.protocol.evidence;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.merkle.MerkleTree;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A signed block with its Merkle tree, from which evidence is extracted. Thread-safe. */
+public final class ProvenBlock {
+  private final SignedBlock block;
+  private final MerkleTree tree;
+  private final Map<Integer, MerkleTree> segmentTrees = new ConcurrentHashMap<>();
+
+  /** Wraps {@code block}, whose entries have the Merkle tree {@code tree}. */
+  public ProvenBlock(SignedBlock block, MerkleTree tree) {
+    BlockHeader header = block.header();
+    if (block.entries().size() != header.entryCount()
+        || !tree.getRoot().equals(header.entriesRoot())) {
+      throw new VerificationException(
+          "the entries of block "
+              + header.height()
+              + " of zone "
+              + header.zone()
+              + " do not match its header");
+    }
+    this.block = block;
+    this.tree = tree;
+  }
+
+  /** Hashes the entries and checks them against the header. The signature is not checked. */
+  public static ProvenBlock of(SignedBlock block) {
+    return new ProvenBlock(block, buildTree(block.entries()));
+  }
+
+  public static MerkleTree buildTree(List<Entry> entries) {
+    Hash[] leaves = new Hash[entries.size()];
+    Arrays.setAll(leaves, index -> entries.get(index).computeLeaf());
+    return MerkleTree.fromLeaves(leaves);
+  }
+
+  public SignedBlock getBlock() {
+    return block;
+  }
+
+  public BlockHeader getHeader() {
+    return block.header();
+  }
+
+  public Entry getEntry(int index) {
+    return block.entries().get(index);
+  }
+
+  public Inclusion getInclusion(int index) {
+    return new Inclusion(block.signedHeader(), index, tree.getPath(index));
+  }
+
+  /** Returns the evidence of the {@link Entry.Debit} at {@code index}. */
+  public StateEvidence getStateEvidence(int index) {
+    Entry.Debit debit = (Entry.Debit) getEntry(index);
+    return new StateEvidence(
+        new DebitEvidence(debit.transfer(), debit.linkSequence(), getInclusion(index)),
+        debit.opening());
+  }
+
+  /**
+   * Returns the {@link Entry.Debit} at {@code index} as this block shows it: a cross-zone payment
+   * is pending until a later block confirms it.
+   */
+  public StateRecord getStateRecord(int index) {
+    StateEvidence state = getStateEvidence(index);
+    Transfer terms = state.debit().terms();
+    if (!terms.isSameZone()) {
+      return new StateRecord(
+          state,
+          terms.isWithdrawal() ? StateRecord.Status.WITHDRAWAL : StateRecord.Status.PENDING,
+          null);
+    }
+    Hash creditStateHash = ((Entry.Credit) getEntry(index + 1)).toCreditState().computeHash();
+    return StateRecord.ofFinal(
+        state, new Countersignature(creditStateHash, getInclusion(index + 1)));
+  }
+
+  /** Returns the {@link Entry.Credit} or {@link Entry.LedgerCredit} at {@code index}. */
+  public CreditRecord getCreditRecord(int index) {
+    if (getEntry(index) instanceof Entry.LedgerCredit credit) {
+      CreditRecord.Source source =
+          credit.event().reclaimed() == null
+              ? CreditRecord.Source.DEPOSIT
+              : CreditRecord.Source.RECLAIM;
+      return new CreditRecord(
+          new CreditEvidence(credit.toCreditState(), getInclusion(index)), source, null);
+    }
+    Entry.Credit credit = (Entry.Credit) getEntry(index);
+    DebitEvidence debit =
+        credit.linkSequence() == 0 ? getStateEvidence(index - 1).debit() : getArrivedDebit(index);
+    return new CreditRecord(
+        new CreditEvidence(credit.toCreditState(), getInclusion(index)),
+        CreditRecord.Source.PAYMENT,
+        debit);
+  }
+
+  /** Returns the countersignature of {@code linkSequence} in the confirmation at {@code index}. */
+  public Countersignature getConfirmedCountersignature(int index, long linkSequence) {
+    CreditSegment segment = ((Entry.Confirmation) getEntry(index)).segment();
+    MerkleTree segmentTree = segmentTrees.computeIfAbsent(index, _ -> segment.rebuildTree());
+    return segment.getCountersignature(
+        segmentTree, Math.toIntExact(linkSequence - segment.firstLinkSequence()));
+  }
+
+  /** Returns this block's cross-zone debits, by recipient zone. */
+  public Map<Integer, DebitSegment> extractDebitSegments() {
+    Map<Integer, DebitSegment> segments = new TreeMap<>();
+    groupIndices(
+            entry ->
+                entry instanceof Entry.Debit debit
+                        && debit.linkSequence() > 0
+                        && !debit.transfer().terms().isWithdrawal()
+                    ? debit.transfer().terms().recipient().zone()
+                    : null)
+        .forEach(
+            (zone, indices) -> {
+              List<SignedTransfer> transfers = new ArrayList<>(indices.size());
+              for (int index : indices) {
+                transfers.add(((Entry.Debit) getEntry(index)).transfer());
+              }
+              long first = ((Entry.Debit) getEntry(indices.getFirst())).linkSequence();
+              segments.put(
+                  zone,
+                  new DebitSegment(block.signedHeader(), tree.prove(indices), first, transfers));
+            });
+    return segments;
+  }
+
+  /** Returns this block's cross-zone credits, by sender zone. */
+  public Map<Integer, CreditSegment> extractCreditSegments() {
+    Map<Integer, CreditSegment> segments = new TreeMap<>();
+    groupIndices(
+            entry ->
+                entry instanceof Entry.Credit credit && credit.linkSequence() > 0
+                    ? credit.transfer().terms().sender().zone()
+                    : null)
+        .forEach(
+            (zone, indices) -> {
+              List<CreditSegment.Item> items = new ArrayList<>(indices.size());
+              for (int index : indices) {
+                Entry.Credit credit = (Entry.Credit) getEntry(index);
+                items.add(
+                    new CreditSegment.Item(
+                        credit.transfer().id(), credit.toCreditState().computeHash()));
+              }
+              long first = ((Entry.Credit) getEntry(indices.getFirst())).linkSequence();
+              segments.put(
+                  zone, new CreditSegment(block.signedHeader(), tree.prove(indices), first, items));
+            });
+    return segments;
+  }
+
+  private Map<Integer, List<Integer>> groupIndices(Function<Entry, @Nullable Integer> zoneOf) {
+    Map<Integer, List<Integer>> groups = new HashMap<>();
+    for (int index = 0; index < block.entries().size(); index++) {
+      Integer zone = zoneOf.apply(getEntry(index));
+      if (zone != null) {
+        groups.computeIfAbsent(zone, _ -> new ArrayList<>()).add(index);
+      }
+    }
+    return groups;
+  }
+
+  private DebitEvidence getArrivedDebit(int creditIndex) {
+    int arrivalIndex = creditIndex;
+    while (!(getEntry(arrivalIndex) instanceof Entry.Arrival arrival)) {
+      arrivalIndex--;
+    }
+    List<SignedTransfer> transfers = new ArrayList<>();
+    for (int offset = 1; offset <= arrival.proof().indices().size(); offset++) {
+      transfers.add(((Entry.Credit) getEntry(arrivalIndex + offset)).transfer());
+    }
+    long first = ((Entry.Credit) getEntry(arrivalIndex + 1)).linkSequence();
+    DebitSegment segment = new DebitSegment(arrival.source(), arrival.proof(), first, transfers);
+    return segment.getEvidence(
+        segmentTrees.computeIfAbsent(arrivalIndex, _ -> segment.rebuildTree()),
+        creditIndex - arrivalIndex - 1);
+  }
+}

@@ -1,0 +1,81 @@
+package io.nereid.protocol.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.evidence.CreditEvidence;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.StateEvidence;
+import org.jspecify.annotations.Nullable;
+
+/** A request to the ledger contract. Each carries its own authority, so anyone may submit it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+public sealed interface Claim {
+  /** Moves money from a ledger account to a channel or to another ledger account, once. */
+  @Variant(1)
+  @JsonTypeName("deposit")
+  record Deposit(DepositOrder order, Signature signature) implements Claim {}
+
+  /** Raises the zone's link cursors and acknowledges the ledger blocks that it has consumed. */
+  @Variant(2)
+  @JsonTypeName("books")
+  record Settlement(SignedHeader block, Books books) implements Claim {}
+
+  /** Pays a transfer whose recipient is a ledger account. */
+  @Variant(3)
+  @JsonTypeName("withdrawal")
+  record Withdrawal(DebitEvidence debit) implements Claim {}
+
+  /** Closes a channel, with its owner's latest evidence. */
+  @Variant(4)
+  @JsonTypeName("exit")
+  record Exit(
+      ExitOrder order,
+      Signature signature,
+      @Nullable StateEvidence state,
+      @Nullable CreditEvidence credit)
+      implements Claim {}
+
+  /**
+   * Later evidence about an exiting channel.
+   *
+   * @param unopened a payee's evidence, which holds the payout until that state is opened
+   */
+  @Variant(5)
+  @JsonTypeName("challenge")
+  record Challenge(
+      Address channel,
+      @Nullable StateEvidence state,
+      @Nullable CreditEvidence credit,
+      @Nullable DebitEvidence unopened)
+      implements Claim {}
+
+  /** Returns to its sender a transfer that a sealed zone never received. */
+  @Variant(6)
+  @JsonTypeName("reclaim")
+  record Reclaim(DebitEvidence debit) implements Claim {}
+
+  /** Starts the seal countdown of a zone that has not acknowledged the transfer {@code pending}. */
+  @Variant(7)
+  @JsonTypeName("close")
+  record Close(DebitEvidence pending) implements Claim {}
+
+  /** Two headers of one zone and height. */
+  @Variant(8)
+  @JsonTypeName("header_equivocation")
+  record HeaderEquivocation(SignedHeader first, SignedHeader second) implements Claim {}
+
+  /** Two successors of one channel state. */
+  @Variant(9)
+  @JsonTypeName("state_equivocation")
+  record StateEquivocation(DebitEvidence first, DebitEvidence second) implements Claim {}
+
+  /** An order signed with the operator's key. */
+  @Variant(10)
+  @JsonTypeName("operator")
+  record Operator(OperatorOrder order, Signature signature) implements Claim {}
+}

@@ -1,0 +1,24 @@
+package io.nereid.protocol.ledger;
+
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+
+/** What a ledger account's key signs. {@code nonce} makes the id of equal orders differ. */
+public record DepositOrder(
+    Hash networkId, PublicKey account, Address recipient, long amount, Hash nonce) {
+  public DepositOrder {
+    Ranges.requirePositive("amount", amount);
+  }
+
+  public Hash computeId() {
+    return Domain.DEPOSIT_ORDER.hash(this);
+  }
+
+  public Claim.Deposit sign(SigningKey key) {
+    return new Claim.Deposit(this, key.sign(Domain.DEPOSIT_ORDER, this));
+  }
+}

@@ -1,0 +1,80 @@
+package io.nereid.protocol.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import org.jspecify.annotations.Nullable;
+
+/** An effect of a ledger block on one zone. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+public sealed interface LedgerEvent {
+  int zone();
+
+  /** A transfer's position on the link from its sender's zone. */
+  record LinkPosition(int recipientZone, long linkSequence) {}
+
+  /**
+   * A deposit, or the reclaim of the transfer at {@code reclaimed}.
+   *
+   * @param sourceId the id of the deposit or of the reclaimed transfer
+   */
+  @Variant(1)
+  @JsonTypeName("credited")
+  record Credited(Address channel, Hash sourceId, long amount, @Nullable LinkPosition reclaimed)
+      implements LedgerEvent {
+    @Override
+    public int zone() {
+      return channel.zone();
+    }
+  }
+
+  /**
+   * An exit was filed, or a challenge changed it. The zone never debits the channel again.
+   *
+   * @param openedSequence the latest state whose debit total the ledger knows
+   * @param provenSequence the latest state that the ledger knows to exist
+   */
+  @Variant(2)
+  @JsonTypeName("exit_updated")
+  record ExitUpdated(
+      Address channel,
+      Int128 debitTotal,
+      Int128 creditTotal,
+      long openedSequence,
+      long provenSequence)
+      implements LedgerEvent {
+    @Override
+    public int zone() {
+      return channel.zone();
+    }
+  }
+
+  /**
+   * {@code amount} left the pool for the channel's owner.
+   *
+   * @param paidTotal all the channel's payouts, including this one
+   * @param depositTotal the ledger's record of the channel's deposits and reclaims
+   */
+  @Variant(3)
+  @JsonTypeName("exit_paid")
+  record ExitPaid(Address channel, Int128 amount, Int128 paidTotal, Int128 depositTotal)
+      implements LedgerEvent {
+    @Override
+    public int zone() {
+      return channel.zone();
+    }
+  }
+
+  /** The books of the zone's block {@code height} are on the ledger. */
+  @Variant(4)
+  @JsonTypeName("books_settled")
+  record BooksSettled(int zone, long height) implements LedgerEvent {}
+
+  /** The withdrawal {@code linkSequence} needs no further claim: it is paid, or waits in order. */
+  @Variant(5)
+  @JsonTypeName("withdrawal_accepted")
+  record WithdrawalAccepted(int zone, long linkSequence) implements LedgerEvent {}
+}

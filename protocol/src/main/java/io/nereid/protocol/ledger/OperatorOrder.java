@@ -1,0 +1,43 @@
+package io.nereid.protocol.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+
+/** What the operator's key signs. No action takes effect twice. */
+public record OperatorOrder(Hash networkId, int zone, Action action) {
+  /** What to do to the zone. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  public sealed interface Action {}
+
+  /** Stops the key, so that the watchtowers' heads become final, and starts the seal countdown. */
+  @Variant(1)
+  @JsonTypeName("retire_key")
+  public record RetireKey(int generation) implements Action {}
+
+  /**
+   * Registers the successor of a retired key, which stops the countdown that retirement started.
+   */
+  @Variant(2)
+  @JsonTypeName("register_key")
+  public record RegisterKey(int generation, PublicKey key, long cutHeight, Hash cutHash)
+      implements Action {}
+
+  /** Moves {@code amount} from the operator's ledger account to the zone's bond. */
+  @Variant(3)
+  @JsonTypeName("top_up_bond")
+  public record TopUpBond(long amount, Hash nonce) implements Action {
+    public TopUpBond {
+      Ranges.requirePositive("amount", amount);
+    }
+  }
+
+  public Claim.Operator sign(SigningKey key) {
+    return new Claim.Operator(this, key.sign(Domain.OPERATOR_ORDER, this));
+  }
+}

@@ -1,0 +1,46 @@
+package io.nereid.protocol.ledger;
+
+import io.nereid.protocol.core.Int128;
+import java.util.List;
+
+/**
+ * What the contract records about one zone.
+ *
+ * @param keys by generation
+ * @param bond what remains of the operator's bond; the zone's net debit cap
+ * @param booksHeight the zone block of the newest books claim
+ * @param booksLedgerHeight the ledger height that this zone block had consumed
+ * @param booksIncludedAt the ledger block that included that claim
+ * @param unacknowledgedSince the ledger block of the oldest exit, close request or key retirement
+ *     that the zone has not answered; 0 if there is none
+ * @param sealedAt the ledger block that sealed the zone; 0 if it is not sealed
+ * @param depositsTotal deposits and reclaims to the zone's channels
+ * @param payoutsWaiting withdrawals and exit payouts that the slice and bond cannot cover yet
+ * @param reclaimed by recipient zone, what was reclaimed of this zone's transfers
+ */
+public record ZoneAccount(
+    List<ZoneKey> keys,
+    Int128 slice,
+    Int128 bond,
+    long booksHeight,
+    long booksLedgerHeight,
+    long booksIncludedAt,
+    long unacknowledgedSince,
+    long sealedAt,
+    Int128 depositsTotal,
+    Int128 withdrawalsPaid,
+    Int128 exitPayoutsPaid,
+    Int128 payoutsWaiting,
+    long openExitCount,
+    List<Reclaimed> reclaimed) {
+  /** The transfers to one sealed zone that came back. */
+  public record Reclaimed(int recipientZone, long count, Int128 amount) {}
+
+  public boolean isSealed() {
+    return sealedAt > 0;
+  }
+
+  public int getGeneration() {
+    return keys.size() - 1;
+  }
+}

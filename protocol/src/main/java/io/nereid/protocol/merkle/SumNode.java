@@ -1,0 +1,38 @@
+package io.nereid.protocol.merkle;
+
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+
+/** A node of a zone's Merkle sum tree of titles. */
+public record SumNode(Hash hash, Int128 sum) {
+  /** The subtree that holds no channel, at any level. */
+  public static final SumNode EMPTY = new SumNode(Hash.ZERO, Int128.ZERO);
+
+  public SumNode {
+    sum.requireTotal("sum");
+  }
+
+  public static SumNode ofTitle(Address channel, Int128 title, Hash salt) {
+    return new SumNode(
+        Domain.TITLE_LEAF.hashWith(
+            out -> {
+              Address.CUSTOM_CODEC.write(out, channel);
+              salt.writeTo(title.writeTo(out));
+            }),
+        title);
+  }
+
+  /** Hashes both children's sums; hashing only their total would let a prover understate it. */
+  public static SumNode ofChildren(SumNode left, SumNode right) {
+    return new SumNode(
+        Domain.TITLE_NODE.hashWith(out -> right.writeTo(left.writeTo(out))),
+        left.sum.add(right.sum));
+  }
+
+  private Encoder writeTo(Encoder out) {
+    return sum.writeTo(hash.writeTo(out));
+  }
+}
