@@ -1,0 +1,45 @@
+package io.nereid.cli;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code nereid} command. Exit codes: 0 for success, 1 for a failure, 2 for invalid usage. */
+@Command(
+    name = "nereid",
+    description = "Runs, operates and uses a Nereid payment network.",
+    footer = "%n'nereid test' runs all tests and checks in a source checkout.",
+    version = "nereid 0.1.0",
+    mixinStandardHelpOptions = true,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /** Returns the parser for {@code arguments}, with only the subcommand that they name, if any. */
+  public static CommandLine createCommandLine(String... arguments) {
+    CommandLine commandLine = new CommandLine(CommandSpec.forAnnotatedObject(new Main()));
+    Map<String, Supplier<Object>> subcommands = Subcommands.listFactories();
+    if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
+      subcommands.keySet().retainAll(List.of(arguments[0]));
+    }
+    subcommands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
+    ErrorReporter errors = new ErrorReporter(Arrays.asList(arguments).contains("--json"));
+    return commandLine
+        .registerConverter(Duration.class, DurationConverter::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(errors)
+        .setExecutionExceptionHandler(errors);
+  }
+}

@@ -1,0 +1,24 @@
+package io.nereid.cli;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The table of subcommands, in the order of the help text. */
+final class Subcommands {
+  private Subcommands() {}
+
+  /** Returns factories, since picocli's reflection on every command would slow each start. */
+  static Map<String, Supplier<Object>> listFactories() {
+    Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
+    // Development.
+
+    // Wallets and merchants.
+
+    // Operations.
+
+    // Verification.
+
+    return factories;
+  }
+}
