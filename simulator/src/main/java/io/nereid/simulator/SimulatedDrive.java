@@ -1,0 +1,172 @@
+package io.nereid.simulator;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.disk.Disk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A host's storage, with its page cache and its faults. Paths look like {@code /raft/term}. */
+public final class SimulatedDrive {
+  private final String hostName;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final Map<String, DirectoryState> directories = new TreeMap<>();
+  private Duration latency = Duration.ofNanos(500_000);
+  private boolean full;
+  private int generation;
+  private int operationsBeforeInterrupt;
+  private @Nullable Runnable interrupt;
+
+  SimulatedDrive(String hostName, Scheduler scheduler, SplittableRandom random) {
+    this.hostName = hostName;
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  /** Returns the mean duration of {@link EventLoop#runBlocking}. */
+  public Duration getLatency() {
+    return latency;
+  }
+
+  /** Sets the mean duration of later {@link EventLoop#runBlocking} calls; the default is 0.5 ms. */
+  public void setLatency(Duration latency) {
+    this.latency = latency;
+  }
+
+  /** While {@code full}, creating a file fails, and a write fails at the end of its file. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** Copies every file as the process sees it, including unsynced writes. */
+  public DiskImage copyImage() {
+    NavigableMap<String, Bytes> contents = new TreeMap<>();
+    collectFiles().forEach((path, file) -> contents.put(path, new Bytes(file.copyContent())));
+    return new DiskImage(contents);
+  }
+
+  /** Durably replaces all files with those of {@code image}. The host must be stopped. */
+  public void restoreImage(DiskImage image) {
+    wipe();
+    image.files().forEach(this::restoreFile);
+    directories.values().forEach(DirectoryState::sync);
+  }
+
+  private void restoreFile(String path, Bytes content) {
+    int separatorIndex = path.lastIndexOf('/');
+    getDirectory(path.substring(0, separatorIndex))
+        .changeEntry(new FileState(content.array()), null, path.substring(separatorIndex + 1));
+  }
+
+  /** Removes all files. The host must be stopped. */
+  public void wipe() {
+    invalidateHandles();
+    directories.clear();
+  }
+
+  /** Returns the paths of all files, sorted. */
+  public List<String> listPaths() {
+    return List.copyOf(collectFiles().keySet());
+  }
+
+  public long getUsedBytes() {
+    return collectFiles().values().stream().mapToLong(FileState::getSize).sum();
+  }
+
+  /** Flips a random bit of the byte at {@code offset} in the file {@code path}. */
+  public void corruptByte(String path, int offset) {
+    FileState file = collectFiles().get(path);
+    if (file == null || offset < 0 || offset >= file.getSize()) {
+      throw new IllegalArgumentException(hostName + ":" + path + " has no offset " + offset);
+    }
+    file.flipBit(offset, random.nextInt(Byte.SIZE));
+  }
+
+  /** Corrupts a random file outside its zero padding, and returns its path if there was one. */
+  public Optional<String> corruptRandomFile() {
+    NavigableMap<String, FileState> files = collectFiles();
+    List<String> paths = new ArrayList<>(files.keySet());
+    Collections.shuffle(paths, random);
+    for (String path : paths) {
+      byte[] content = Objects.requireNonNull(files.get(path)).copyContent();
+      int length = content.length;
+      while (length > 0 && content[length - 1] == 0) {
+        length--;
+      }
+      if (length > 0) {
+        corruptByte(path, random.nextInt(length));
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
+  }
+
+  Disk openRoot() {
+    return new DirectoryHandle(this, generation, "");
+  }
+
+  DirectoryState getDirectory(String path) {
+    return directories.computeIfAbsent(path, _ -> new DirectoryState());
+  }
+
+  boolean isFull() {
+    return full;
+  }
+
+  String getHostName() {
+    return hostName;
+  }
+
+  void losePower() {
+    invalidateHandles();
+    directories.values().forEach(directory -> directory.losePower(random));
+  }
+
+  void invalidateHandles() {
+    generation++;
+    interrupt = null;
+  }
+
+  /**
+   * Lets {@code operationCount} changes succeed, then runs {@code action} and unwinds the caller.
+   */
+  void interruptAfter(int operationCount, Runnable action) {
+    operationsBeforeInterrupt = operationCount;
+    interrupt = action;
+  }
+
+  void checkHandle(int handleGeneration) {
+    if (handleGeneration != generation) {
+      throw new ProcessKilledError(hostName);
+    }
+  }
+
+  /** Precedes every change or sync; {@code contentHash} goes into the trace. */
+  void beginChange(int handleGeneration, long contentHash) {
+    checkHandle(handleGeneration);
+    Runnable action = interrupt;
+    if (action != null && operationsBeforeInterrupt-- == 0) {
+      invalidateHandles();
+      action.run();
+      throw new ProcessKilledError(hostName);
+    }
+    scheduler.trace(contentHash);
+  }
+
+  private NavigableMap<String, FileState> collectFiles() {
+    NavigableMap<String, FileState> files = new TreeMap<>();
+    directories.forEach(
+        (path, directory) ->
+            directory.getFiles().forEach((name, file) -> files.put(path + "/" + name, file)));
+    return files;
+  }
+}

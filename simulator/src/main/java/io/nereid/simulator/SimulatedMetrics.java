@@ -1,0 +1,44 @@
+package io.nereid.simulator;
+
+import io.nereid.runtime.metrics.Metrics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/** The metrics of one process, for assertions. A timer's value is its sample count. */
+public final class SimulatedMetrics implements Metrics {
+  private record Series(String name, List<String> labels) {}
+
+  private final Map<Series, LongSupplier> values = new LinkedHashMap<>();
+
+  SimulatedMetrics() {}
+
+  @Override
+  public void registerCounter(String name, String help, LongSupplier value, String... labels) {
+    registerGauge(name, help, value, labels);
+  }
+
+  @Override
+  public void registerGauge(String name, String help, LongSupplier value, String... labels) {
+    values.put(new Series(name, List.of(labels)), value);
+  }
+
+  @Override
+  public LongConsumer registerTimer(String name, String help, String... labels) {
+    AtomicLong sampleCount = new AtomicLong();
+    registerCounter(name, help, sampleCount::get, labels);
+    return _ -> sampleCount.incrementAndGet();
+  }
+
+  public long getValue(String name, String... labels) {
+    Series series = new Series(name, List.of(labels));
+    LongSupplier value = values.get(series);
+    if (value == null) {
+      throw new IllegalArgumentException(series + " is not one of " + values.keySet());
+    }
+    return value.getAsLong();
+  }
+}

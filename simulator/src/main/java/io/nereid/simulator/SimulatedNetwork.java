@@ -1,0 +1,223 @@
+package io.nereid.simulator;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The links between all hosts, with their faults and observers. */
+public final class SimulatedNetwork {
+  private static final int REORDER_DELAY_FACTOR = 20;
+
+  /** One direction between two hosts. */
+  private static final class Link {
+    private boolean blocked;
+    private @Nullable NetworkConditions conditions;
+    private long lastArrivalNanos;
+  }
+
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final Map<NodeId, Host> hostsByNodeId = new HashMap<>();
+  private final Map<String, Host> hostsByUrl = new HashMap<>();
+  private final Map<Long, Link> links = new HashMap<>();
+  private final BitSet isolatedHosts = new BitSet();
+  private final List<Consumer<SentMessage>> messageObservers = new ArrayList<>();
+  private final List<Consumer<SentResponse>> responseObservers = new ArrayList<>();
+  private @Nullable Predicate<SentMessage> dropFilter;
+  private NetworkConditions defaultConditions = NetworkConditions.RELIABLE;
+
+  SimulatedNetwork(Scheduler scheduler, SplittableRandom random) {
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  /** Sets the conditions of every link, replacing those of single links. */
+  public void setConditions(NetworkConditions conditions) {
+    defaultConditions = conditions;
+    links.values().forEach(link -> link.conditions = null);
+  }
+
+  /** Sets the conditions of one direction between two hosts. */
+  public void setConditions(Host source, Host destination, NetworkConditions conditions) {
+    getLink(source, destination).conditions = conditions;
+  }
+
+  /** Blocks both directions between the two sides, in addition to earlier partitions. */
+  public void partition(Collection<Host> side, Collection<Host> otherSide) {
+    partitionOneWay(side, otherSide);
+    partitionOneWay(otherSide, side);
+  }
+
+  /** Blocks what {@code sources} send to {@code destinations}, including what is in flight. */
+  public void partitionOneWay(Collection<Host> sources, Collection<Host> destinations) {
+    for (Host source : sources) {
+      for (Host destination : destinations) {
+        getLink(source, destination).blocked = true;
+      }
+    }
+  }
+
+  /** Blocks both directions between {@code host} and every other host, present or future. */
+  public void isolate(Host host) {
+    isolatedHosts.set(host.getIndex());
+  }
+
+  /** Drops the node messages that match {@code filter}, which replaces the previous one. */
+  public void dropMessages(Predicate<SentMessage> filter) {
+    dropFilter = filter;
+  }
+
+  /** Ends all partitions and isolation, and removes the drop filter. Conditions stay. */
+  public void heal() {
+    links.values().forEach(link -> link.blocked = false);
+    isolatedHosts.clear();
+    dropFilter = null;
+  }
+
+  /** Calls {@code observer} inside the sender's task for every node message. */
+  public void addMessageObserver(Consumer<SentMessage> observer) {
+    messageObservers.add(observer);
+  }
+
+  /** Calls {@code observer} inside the server's task for every HTTP response or chunk. */
+  public void addResponseObserver(Consumer<SentResponse> observer) {
+    responseObservers.add(observer);
+  }
+
+  void register(Topology.Node node, Host host) {
+    hostsByNodeId.put(node.name(), host);
+    hostsByUrl.put(node.url(), host);
+  }
+
+  Network createEndpoint(SimulatedProcess process, NodeId localNode) {
+    return new Network() {
+      @Override
+      public NodeId getLocalNode() {
+        return localNode;
+      }
+
+      @Override
+      public void sendBytes(NodeId destination, int topicId, byte[] payload) {
+        if (payload.length > MAX_MESSAGE_BYTES) {
+          throw new IllegalArgumentException(
+              "payload has " + payload.length + " bytes, expected at most " + MAX_MESSAGE_BYTES);
+        }
+        if (process.isAlive()) {
+          sendMessage(process.getHost(), destination, topicId, payload);
+        }
+      }
+
+      @Override
+      public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
+        if (process.getReceivers().putIfAbsent(topicId, receiver) != null) {
+          throw new IllegalStateException("topic " + topicId + " already has a receiver");
+        }
+      }
+    };
+  }
+
+  private void sendMessage(Host source, NodeId destinationId, int topicId, byte[] payload) {
+    scheduler.trace(31L * Arrays.hashCode(payload) + destinationId.hashCode() + topicId);
+    if (dropFilter != null || !messageObservers.isEmpty()) {
+      var message = new SentMessage(source.getNodeId(), destinationId, topicId, new Bytes(payload));
+      messageObservers.forEach(observer -> observer.accept(message));
+      if (dropFilter != null && dropFilter.test(message)) {
+        return;
+      }
+    }
+    Host destination = hostsByNodeId.get(destinationId);
+    if (destination == null || isBlocked(source, destination) || drawLoss(source, destination)) {
+      return;
+    }
+    Link link = getLink(source, destination);
+    NetworkConditions conditions = getConditions(link);
+    int copyCount = drawChance(conditions.duplicateProbability()) ? 2 : 1;
+    for (int i = 0; i < copyCount; i++) {
+      long arrivalNanos = scheduler.getNanos() + drawDelayNanos(source, destination);
+      if (drawChance(conditions.reorderProbability())) {
+        arrivalNanos += random.nextLong(REORDER_DELAY_FACTOR * conditions.maxDelay().toNanos());
+      } else {
+        arrivalNanos = Math.max(arrivalNanos, link.lastArrivalNanos);
+        link.lastArrivalNanos = arrivalNanos;
+      }
+      scheduler.schedule(
+          arrivalNanos - scheduler.getNanos(),
+          () -> deliverMessage(source, destination, topicId, payload));
+    }
+  }
+
+  private void deliverMessage(Host source, Host destination, int topicId, byte[] payload) {
+    SimulatedProcess process = destination.findProcess();
+    if (process == null || isBlocked(source, destination)) {
+      return;
+    }
+    process.deliver(
+        () -> {
+          BiConsumer<NodeId, byte[]> receiver = process.getReceivers().get(topicId);
+          if (receiver != null) {
+            receiver.accept(source.getNodeId(), payload.clone());
+          }
+        });
+  }
+
+  void observeResponse(SentResponse response) {
+    scheduler.trace(31L * response.body().hashCode() + response.status());
+    responseObservers.forEach(observer -> observer.accept(response));
+  }
+
+  @Nullable Host findServer(String baseUrl) {
+    return hostsByUrl.get(baseUrl);
+  }
+
+  boolean isBlocked(Host source, Host destination) {
+    return source.getIndex() != destination.getIndex()
+        && (isolatedHosts.get(source.getIndex())
+            || isolatedHosts.get(destination.getIndex())
+            || getLink(source, destination).blocked);
+  }
+
+  boolean drawLoss(Host source, Host destination) {
+    return drawChance(getConditions(getLink(source, destination)).lossProbability());
+  }
+
+  long drawDelayNanos(Host source, Host destination) {
+    NetworkConditions conditions = getConditions(getLink(source, destination));
+    return random.nextLong(conditions.minDelay().toNanos(), conditions.maxDelay().toNanos() + 1);
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  private boolean drawChance(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private NetworkConditions getConditions(Link link) {
+    return link.conditions != null ? link.conditions : defaultConditions;
+  }
+
+  private Link getLink(Host source, Host destination) {
+    // The multiplier spreads the keys; Long.hashCode would XOR the two indexes.
+    long key = source.getIndex() * 1_000_000_007L + destination.getIndex();
+    return links.computeIfAbsent(key, _ -> new Link());
+  }
+}

@@ -1,0 +1,40 @@
+package io.nereid.simulator;
+
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds topologies whose addresses exist only in a {@link Simulation}. */
+public final class Topologies {
+  private static final int WATCHTOWERS_PER_ZONE = 3;
+  private static final int PEER_PORT = 7000;
+
+  private Topologies() {}
+
+  /** Returns a ledger, then the watchtowers, which are assigned round-robin, then the replicas. */
+  public static Topology create(int zoneCount, int watchtowerCount) {
+    if (zoneCount > 0 && watchtowerCount < WATCHTOWERS_PER_ZONE) {
+      throw new IllegalArgumentException(
+          "watchtowerCount is " + watchtowerCount + ", expected at least " + WATCHTOWERS_PER_ZONE);
+    }
+    List<NodeId> names = new ArrayList<>(List.of(NodeId.LEDGER));
+    IntStream.range(0, watchtowerCount).mapToObj(NodeId::ofWatchtower).forEach(names::add);
+    List<List<NodeId>> zoneWatchtowers = new ArrayList<>();
+    for (int zone = 0; zone < zoneCount; zone++) {
+      names.addAll(NodeId.listReplicas(zone));
+      zoneWatchtowers.add(
+          IntStream.range(zone * WATCHTOWERS_PER_ZONE, (zone + 1) * WATCHTOWERS_PER_ZONE)
+              .mapToObj(index -> NodeId.ofWatchtower(index % watchtowerCount))
+              .toList());
+    }
+    return new Topology(
+        names.stream().map(Topologies::createNode).toList(), List.copyOf(zoneWatchtowers));
+  }
+
+  public static Topology.Node createNode(NodeId name) {
+    String host = name + ".invalid";
+    return new Topology.Node(name, host, PEER_PORT, "http://" + host);
+  }
+}
