@@ -2,23 +2,26 @@ package io.nereid.crypto;
 
 /** An Ed25519 private key. Signatures are deterministic (RFC 8032). Thread-safe. */
 public final class Ed25519Signer {
-  private final byte[] seed;
-  private final byte[] publicKey = new byte[32];
+  private static final int SEED_LENGTH = 32;
+
+  private final SignatureProvider.SigningKey key;
 
   /** Derives the key pair from a 32-byte {@code seed}. */
   public Ed25519Signer(byte[] seed) {
-    this.seed = seed.clone();
-    org.bouncycastle.math.ec.rfc8032.Ed25519.generatePublicKey(seed, 0, publicKey, 0);
+    if (seed.length != SEED_LENGTH) {
+      throw new IllegalArgumentException(
+          "seed must have " + SEED_LENGTH + " bytes, but has " + seed.length);
+    }
+    key = Ed25519.PROVIDER.deriveKey(seed);
   }
 
+  /** Returns the 32-byte public key. */
   public byte[] getPublicKey() {
-    return publicKey.clone();
+    return key.publicKey().clone();
   }
 
+  /** Returns the 64-byte signature on {@code message}. */
   public byte[] sign(byte[] message) {
-    byte[] signature = new byte[64];
-    org.bouncycastle.math.ec.rfc8032.Ed25519.sign(
-        seed, 0, publicKey, 0, message, 0, message.length, signature, 0);
-    return signature;
+    return key.signFunction().apply(message);
   }
 }
