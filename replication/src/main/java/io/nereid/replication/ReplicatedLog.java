@@ -45,4 +45,7 @@ public interface ReplicatedLog {
 
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
   void transferLeadership(Runnable onDone);
+
+  /** Leaves the group. The state machine receives no further call, not even a leadership loss. */
+  void stop();
 }
