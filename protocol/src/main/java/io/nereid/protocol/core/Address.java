@@ -18,7 +18,7 @@ public record Address(int zone, PublicKey key) implements Comparable<Address> {
   public static final Codec<Address> CUSTOM_CODEC =
       Codec.from(
           (out, address) -> address.key.value().writeTo(out.writeShort(address.zone)),
-          in -> new Address(in.readShort(), new PublicKey(Hash.CUSTOM_CODEC.read(in))));
+          in -> new Address(in.readShort(), new PublicKey(Hash.read(in))));
 
   private static final String PREFIX = "nrd1";
   private static final int CHECKSUM_BYTES = 6;

@@ -126,7 +126,7 @@ public enum Domain {
       } catch (DigestException e) {
         throw new AssertionError("the output buffer holds a SHA-256 digest", e);
       }
-      return Hash.CUSTOM_CODEC.read(new Decoder(output));
+      return Hash.read(new Decoder(output));
     }
   }
 }

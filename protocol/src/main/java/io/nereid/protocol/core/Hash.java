@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
@@ -13,9 +14,11 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
   public static final int BYTES = 32;
   public static final Hash ZERO = new Hash(0, 0, 0, 0);
   public static final Codec<Hash> CUSTOM_CODEC =
-      Codec.from(
-          (out, hash) -> hash.writeTo(out),
-          in -> new Hash(in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+      Codec.from((out, hash) -> hash.writeTo(out), Hash::read);
+
+  public static Hash read(Decoder in) {
+    return new Hash(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+  }
 
   public static Hash fromBytes(byte[] bytes) {
     return CUSTOM_CODEC.decode(Bytes.requireLength(bytes, BYTES, "hash"));

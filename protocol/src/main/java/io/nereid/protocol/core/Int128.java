@@ -3,6 +3,7 @@ package io.nereid.protocol.core;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
 import java.math.BigInteger;
@@ -11,11 +12,14 @@ import java.math.BigInteger;
 public record Int128(long high, long low) implements Comparable<Int128> {
   public static final Int128 ZERO = new Int128(0, 0);
   public static final Codec<Int128> CUSTOM_CODEC =
-      Codec.from(
-          (out, value) -> value.writeTo(out), in -> new Int128(in.readLong(), in.readLong()));
+      Codec.from((out, value) -> value.writeTo(out), Int128::read);
 
   /** Totals below 2^112 can be summed over every zone and link without overflow. */
   private static final int TOTAL_HIGH_BITS = 48;
+
+  public static Int128 read(Decoder in) {
+    return new Int128(in.readLong(), in.readLong());
+  }
 
   public static Int128 of(long value) {
     return new Int128(value >> 63, value);

@@ -14,6 +14,7 @@ import java.util.List;
  */
 public final class MerkleTree {
   /** The known nodes of a level, by ascending index. */
+  @SuppressWarnings("ArrayRecordComponent") // Private, and never compared.
   private record Level(int width, int size, int[] indices, Hash[] nodes) {
     Hash getNode(int index) {
       return nodes[size == width ? index : Arrays.binarySearch(indices, 0, size, index)];

@@ -1,0 +1,18 @@
+package io.nereid.peer.api;
+
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Address;
+
+/** A server's source of channel history. Every read must complete its reply. */
+public interface ChannelHistory {
+  /** Throws an {@link ApiException} unless this server can answer for {@code channel} now. */
+  void requireServing(Address channel);
+
+  void readStates(PageQuery query, Reply<StatePage> reply);
+
+  void readCredits(PageQuery query, Reply<CreditPage> reply);
+
+  void readEvidence(Address channel, Reply<ChannelEvidence> reply);
+}

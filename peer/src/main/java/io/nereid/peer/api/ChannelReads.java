@@ -1,0 +1,182 @@
+package io.nereid.peer.api;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The authorized read routes that zones and watchtowers share. Owned by the event loop. */
+public final class ChannelReads {
+  /** The cost of the reads that may be open at once. A read costs 1 per token or record. */
+  private static final int MAX_OPEN_COST = 8_192;
+
+  private static final int RETRY_AFTER_MILLIS = 100;
+
+  private final EventLoop loop;
+  private final Hash networkId;
+  private final ChannelHistory history;
+  private final ReadAuthorizer authorizer;
+  private int openCost;
+
+  /** Adds the routes of a channel's evidence, states and credits. */
+  public ChannelReads(Environment env, Hash networkId, ChannelHistory history) {
+    this.loop = env.loop();
+    this.networkId = networkId;
+    this.history = history;
+    this.authorizer = new ReadAuthorizer(loop);
+    Router router = env.router();
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}/evidence",
+        (exchange, path) -> {
+          Address channel = Address.parse(path.getFirst());
+          this.<ChannelEvidence>serve(
+              exchange, channel, 2, reply -> history.readEvidence(channel, reply));
+        });
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}/states",
+        (exchange, path) -> {
+          PageQuery query = PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
+          this.<StatePage>serve(
+              exchange, query.channel(), query.limit(), reply -> history.readStates(query, reply));
+        });
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}/credits",
+        (exchange, path) -> {
+          PageQuery query = PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
+          this.<CreditPage>serve(
+              exchange, query.channel(), query.limit(), reply -> history.readCredits(query, reply));
+        });
+  }
+
+  /** Checks the request's token for {@code channel}, runs {@code read}, and sends its result. */
+  public <T> void serve(HttpExchange exchange, Address channel, int cost, Consumer<Reply<T>> read) {
+    ReadAuthorization token = parseToken(exchange, channel);
+    boolean binary = BatchFormat.CONTENT_TYPE.equals(exchange.getRequest().headers().get("accept"));
+    Reply<T> reply =
+        new Response<>(
+            exchange, cost, binary, value -> binary ? encodeBinary(value) : Json.encode(value));
+    authorizer.verify(List.of(token), reply.continueWith(_ -> read.accept(reply)));
+  }
+
+  /** Like {@link #serve}, for the tokens in the body of {@code POST /v1/channels/batch}. */
+  public void serveBatch(
+      HttpExchange exchange, BiConsumer<List<Address>, Reply<List<ChannelView>>> read) {
+    List<ReadAuthorization> tokens = BatchFormat.READS.decode(exchange.getRequest().body().array());
+    Ranges.require("token count", tokens.size(), 1, BatchFormat.MAX_ITEMS);
+    tokens.forEach(token -> requireScope(token, token.request().channel()));
+    List<Address> channels = tokens.stream().map(token -> token.request().channel()).toList();
+    Reply<List<ChannelView>> reply =
+        new Response<>(exchange, tokens.size(), true, BatchFormat.CHANNELS::encode);
+    authorizer.verify(tokens, reply.continueWith(_ -> read.accept(channels, reply)));
+  }
+
+  /**
+   * Checks the request's token for {@code channel}, then lets {@code handler} write the response.
+   */
+  public void authorize(
+      HttpExchange exchange, Address channel, Consumer<ReadAuthorization> handler) {
+    ReadAuthorization token = parseToken(exchange, channel);
+    Response<Object> response = new Response<>(exchange, 1, false, Json::encode);
+    authorizer.verify(
+        List.of(token),
+        response.continueWith(
+            _ -> {
+              response.close();
+              handler.accept(token);
+            }));
+  }
+
+  private ReadAuthorization parseToken(HttpExchange exchange, Address channel) {
+    ReadAuthorization token =
+        ReadAuthorization.fromHeader(exchange.getRequest().headers().get("authorization"));
+    requireScope(token, channel);
+    return token;
+  }
+
+  private void requireScope(ReadAuthorization token, Address channel) {
+    history.requireServing(channel);
+    token.requireScope(networkId, channel, loop.currentTimeMillis());
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> byte[] encodeBinary(T value) {
+    Class<?> type = value instanceof Outcome ? Outcome.class : value.getClass();
+    return Codec.of((Class<T>) type).withVersion(1).encode(value);
+  }
+
+  /** Holds a share of {@link #MAX_OPEN_COST} until it is sent. */
+  private final class Response<T> implements Reply<T> {
+    private final HttpExchange exchange;
+    private final int cost;
+    private final boolean binary;
+    private final Function<T, byte[]> encoder;
+    private boolean completed;
+
+    Response(HttpExchange exchange, int cost, boolean binary, Function<T, byte[]> encoder) {
+      if (openCost + cost > MAX_OPEN_COST) {
+        throw new ApiException(
+            ApiError.ofRetryable(
+                ErrorCode.OVERLOADED, "too many reads are in progress", RETRY_AFTER_MILLIS));
+      }
+      openCost += cost;
+      this.exchange = exchange;
+      this.cost = cost;
+      this.binary = binary;
+      this.encoder = encoder;
+    }
+
+    @Override
+    public void succeed(T value) {
+      if (completed) {
+        return;
+      }
+      completed = true;
+      loop.compute(
+          () -> encoder.apply(value),
+          body -> {
+            close();
+            exchange.respond(
+                200,
+                Map.of("content-type", binary ? BatchFormat.CONTENT_TYPE : "application/json"),
+                body);
+          });
+    }
+
+    @Override
+    public void fail(ApiError error) {
+      if (!completed) {
+        completed = true;
+        close();
+        Responses.sendError(exchange, error);
+      }
+    }
+
+    void close() {
+      openCost -= cost;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.nereid.peer.api;
+
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Up to {@code limit} elements of a chain from sequence {@code from}, optionally by reference. */
+public record PageQuery(Address channel, long from, int limit, @Nullable String reference) {
+  public static final int DEFAULT_LIMIT = 100;
+  public static final int MAX_LIMIT = 1_000;
+
+  public static PageQuery ofSingle(Address channel, long sequence) {
+    return new PageQuery(channel, sequence, 1, null);
+  }
+
+  public static PageQuery parse(Address channel, HttpRequest request) {
+    String reference = request.query().get("reference");
+    if (reference != null) {
+      Ranges.require(
+          "reference length",
+          reference.getBytes(StandardCharsets.UTF_8).length,
+          1,
+          Transfer.MAX_REFERENCE_BYTES);
+    }
+    return new PageQuery(
+        channel,
+        parsePositive(request, "from", 1, Long.MAX_VALUE / 2),
+        (int) parsePositive(request, "limit", DEFAULT_LIMIT, MAX_LIMIT),
+        reference);
+  }
+
+  /** Returns the query parameter {@code name}, which must be from 1 to {@code max}. */
+  public static long parsePositive(HttpRequest request, String name, long defaultValue, long max) {
+    String text = request.query().get(name);
+    try {
+      return Ranges.require(name, text == null ? defaultValue : Long.parseLong(text), 1, max);
+    } catch (NumberFormatException e) {
+      throw new MalformedException(name + " is '" + text + "', expected an integer");
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.nereid.zone.state;
+
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs of one step of the state machine. The leader has verified every signature and proof.
+ *
+ * @param time the leader's clock, in Unix milliseconds
+ * @param seed the secret from which this batch's salts are derived
+ * @param releasedHeight a height up to which two watchtowers hold every block
+ * @param epochHeader a ledger header that starts a new epoch
+ * @param downLinks the zones to which new transfers are refused
+ */
+public record Batch(
+    long time,
+    Hash seed,
+    long releasedHeight,
+    Int128 netDebitCap,
+    @Nullable SignedLedgerHeader epochHeader,
+    @Nullable LedgerUpdate ledgerUpdate,
+    List<Integer> downLinks,
+    List<DebitSegment> arrivals,
+    List<CreditSegment> confirmations,
+    List<Submission> submissions) {
+  /** This zone's events in the ledger blocks {@code fromHeight} to {@code toHeight} inclusive. */
+  public record LedgerUpdate(long fromHeight, long toHeight, List<LedgerEvent> events) {}
+}

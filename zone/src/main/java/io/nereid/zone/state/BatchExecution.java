@@ -1,0 +1,171 @@
+package io.nereid.zone.state;
+
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.CreditOpening;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns one batch's inputs into entries, and applies each before it decides the next. */
+final class BatchExecution {
+  private final ZoneState state;
+  private final Batch batch;
+  private final long time;
+  private final long minimumWithdrawal;
+  private final List<Entry> entries = new ArrayList<>();
+
+  BatchExecution(ZoneState state, Batch batch, long time, long minimumWithdrawal) {
+    this.state = state;
+    this.batch = batch;
+    this.time = time;
+    this.minimumWithdrawal = minimumWithdrawal;
+  }
+
+  List<Entry> getEntries() {
+    return entries;
+  }
+
+  /** Executes the batch and returns a decision for each submission. */
+  List<Decision> run() {
+    if (batch.ledgerUpdate() != null) {
+      consumeLedgerUpdate(batch.ledgerUpdate());
+    }
+    batch.confirmations().forEach(this::consumeConfirmation);
+    batch.arrivals().forEach(this::consumeArrival);
+    List<Decision> decisions = new ArrayList<>(batch.submissions().size());
+    for (Submission submission : batch.submissions()) {
+      decisions.add(decide(submission));
+    }
+    return decisions;
+  }
+
+  private void consumeLedgerUpdate(Batch.LedgerUpdate update) {
+    ChainHead head = state.getHead();
+    if (update.fromHeight() != head.ledgerHeight() + 1 || update.toHeight() > head.epoch()) {
+      return;
+    }
+    for (LedgerEvent event : update.events()) {
+      switch (event) {
+        case LedgerEvent.Credited credited -> {
+          Channel channel = state.getChannel(credited.channel());
+          append(
+              new Entry.LedgerCredit(
+                  credited, openCredit(channel, channel.totals().addDeposit(credited.amount()))));
+        }
+        case LedgerEvent.ExitUpdated exit -> {
+          if (!state.getChannel(exit.channel()).exiting()) {
+            append(new Entry.LedgerNotice(event));
+          }
+        }
+        case LedgerEvent.ExitPaid _, LedgerEvent.BooksSettled _ ->
+            append(new Entry.LedgerNotice(event));
+        default -> {}
+      }
+    }
+    state.advanceLedgerHeight(update.toHeight());
+  }
+
+  private void consumeConfirmation(CreditSegment segment) {
+    int peer = segment.getRecipientZone();
+    if (segment.firstLinkSequence() == state.getConfirmedCount(peer) + 1
+        && segment.getLastLinkSequence() <= state.getLink(peer).sentCount()) {
+      append(new Entry.Confirmation(segment));
+    }
+  }
+
+  /**
+   * The cursor check makes a link exactly-once; the epoch check keeps the audit's cut consistent.
+   */
+  private void consumeArrival(DebitSegment segment) {
+    long linkSequence = segment.firstLinkSequence();
+    if (linkSequence != state.getLink(segment.getSourceZone()).receivedCount() + 1
+        || segment.block().header().epoch() > state.getHead().epoch()) {
+      return;
+    }
+    append(new Entry.Arrival(segment.block(), segment.proof()));
+    for (SignedTransfer transfer : segment.transfers()) {
+      appendCredit(transfer, linkSequence++);
+    }
+  }
+
+  private Decision decide(Submission submission) {
+    Transfer terms = submission.terms();
+    Channel channel = state.findChannel(terms.sender().key());
+    if (channel == null) {
+      return Decision.Skipped.UNKNOWN_CHANNEL;
+    }
+    if (terms.sequence() <= channel.sequence()) {
+      return Decision.Skipped.SEQUENCE_TAKEN;
+    }
+    RefusalReason earlier = state.findRefusal(submission.transfer().id());
+    if (earlier != null || time > terms.expiresAt()) {
+      return refuse(submission, earlier != null ? earlier : RefusalReason.EXPIRED);
+    }
+    if (terms.sequence() != channel.sequence() + 1
+        || !terms.priorStateHash().equals(channel.stateHash())) {
+      return Decision.Skipped.UNKNOWN_PRIOR_STATE;
+    }
+    RefusalReason reason =
+        TransferRules.findRefusal(state, channel, submission, batch, minimumWithdrawal);
+    if (reason == null) {
+      return accept(submission);
+    }
+    return state.refusals.isFull()
+        ? Decision.Skipped.REFUSAL_TABLE_FULL
+        : refuse(submission, reason);
+  }
+
+  private Decision refuse(Submission submission, RefusalReason reason) {
+    return new Decision.Recorded(
+        append(
+            new Entry.Refusal(submission.transfer().id(), submission.terms().expiresAt(), reason)));
+  }
+
+  private Decision accept(Submission submission) {
+    Transfer terms = submission.terms();
+    long linkSequence =
+        terms.isSameZone() ? 0 : state.getLink(terms.recipient().zone()).sentCount() + 1;
+    int index = append(new Entry.Debit(submission.transfer(), submission.opening(), linkSequence));
+    if (terms.isSameZone()) {
+      appendCredit(submission.transfer(), 0);
+    }
+    return new Decision.Recorded(index);
+  }
+
+  private void appendCredit(SignedTransfer transfer, long linkSequence) {
+    Channel channel = state.getChannel(transfer.terms().recipient());
+    append(
+        new Entry.Credit(
+            transfer,
+            linkSequence,
+            openCredit(channel, channel.totals().addCredit(transfer.terms().amount()))));
+  }
+
+  private CreditOpening openCredit(Channel channel, Totals totals) {
+    return new CreditOpening(
+        channel.creditSequence() + 1,
+        channel.creditHash(),
+        channel.sequence(),
+        totals,
+        deriveSalt(batch.seed(), entries.size()));
+  }
+
+  private int append(Entry entry) {
+    state.apply(entry);
+    entries.add(entry);
+    return entries.size() - 1;
+  }
+
+  static Hash deriveSalt(Hash seed, int index) {
+    return Domain.SALT.hashWith(out -> seed.writeTo(out).writeInt(index));
+  }
+}

@@ -1,0 +1,115 @@
+package io.nereid.zone.state;
+
+import io.nereid.protocol.codec.Decoder;
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A zone's channels as fixed-size rows in flat pages, in the order in which they opened. The pages
+ * hold no references for the collector to trace, and are copied on write after a snapshot.
+ */
+final class ChannelTable {
+  static final int ROWS_PER_PAGE = 1_024;
+
+  private final List<byte[]> pages = new ArrayList<>();
+  private final BitSet sharedPages = new BitSet();
+  private final Encoder rowBuffer = new Encoder(Channel.ROW_BYTES);
+
+  /** Payers choose the keys, so the slot function has a secret. It affects no output. */
+  private final long slotSeed;
+
+  /** Open addressing with linear probing; a slot holds a row index plus 1, or 0 if it is free. */
+  private int[] slots = new int[ROWS_PER_PAGE];
+
+  private int rowCount;
+
+  /** Adopts {@code initialPages}, which hold {@code rowCount} rows. */
+  ChannelTable(long slotSeed, List<byte[]> initialPages, int rowCount) {
+    this.slotSeed = slotSeed;
+    this.rowCount = rowCount;
+    pages.addAll(initialPages);
+    sharedPages.set(0, pages.size());
+    rebuildSlots();
+  }
+
+  int size() {
+    return rowCount;
+  }
+
+  /** Returns the row of {@code key}, or -1. */
+  int findRow(PublicKey key) {
+    return slots[findSlot(key.value())] - 1;
+  }
+
+  Channel get(int row) {
+    return Channel.readRow(openRow(row));
+  }
+
+  /** Inserts or replaces the row of {@code channel}'s key, and returns its index. */
+  int put(Channel channel) {
+    int slot = findSlot(channel.key().value());
+    if (slots[slot] == 0) {
+      slots[slot] = ++rowCount;
+    }
+    int row = slots[slot] - 1;
+    channel.writeRow(rowBuffer.reset());
+    System.arraycopy(
+        rowBuffer.getBuffer(),
+        0,
+        getWritablePage(row / ROWS_PER_PAGE),
+        row % ROWS_PER_PAGE * Channel.ROW_BYTES,
+        Channel.ROW_BYTES);
+    if (rowCount > slots.length / 2) {
+      rebuildSlots();
+    }
+    return row;
+  }
+
+  /** Returns the current pages, which this table never modifies afterwards. */
+  List<byte[]> sharePages() {
+    sharedPages.set(0, pages.size());
+    return List.copyOf(pages);
+  }
+
+  private byte[] getWritablePage(int pageIndex) {
+    if (pageIndex == pages.size()) {
+      pages.add(new byte[ROWS_PER_PAGE * Channel.ROW_BYTES]);
+    } else if (sharedPages.get(pageIndex)) {
+      sharedPages.clear(pageIndex);
+      pages.set(pageIndex, pages.get(pageIndex).clone());
+    }
+    return pages.get(pageIndex);
+  }
+
+  private Decoder openRow(int row) {
+    return new Decoder(
+        pages.get(row / ROWS_PER_PAGE), row % ROWS_PER_PAGE * Channel.ROW_BYTES, Channel.ROW_BYTES);
+  }
+
+  private int findSlot(Hash key) {
+    int mask = slots.length - 1;
+    int slot =
+        (int) mix(mix(mix(mix(slotSeed ^ key.word0()) ^ key.word1()) ^ key.word2()) ^ key.word3())
+            & mask;
+    while (slots[slot] != 0 && !Hash.read(openRow(slots[slot] - 1)).equals(key)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private void rebuildSlots() {
+    slots = new int[Math.max(ROWS_PER_PAGE, Integer.highestOneBit(rowCount) * 4)];
+    for (int row = 0; row < rowCount; row++) {
+      slots[findSlot(Hash.read(openRow(row)))] = row + 1;
+    }
+  }
+
+  private static long mix(long value) {
+    long multiplier = 0x9e3779b97f4a7c15L;
+    return value * multiplier ^ Math.unsignedMultiplyHigh(value, multiplier);
+  }
+}

@@ -1,0 +1,45 @@
+package io.nereid.zone.state;
+
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.core.Hash;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The refused transfers that have not expired, so that a delayed copy is refused too. */
+final class RefusalTable {
+  static final int MAX_SIZE = 100_000;
+
+  private final Map<Hash, Entry.Refusal> byTransferId = new HashMap<>();
+  private final TreeSet<Entry.Refusal> byExpiry =
+      new TreeSet<>(
+          Comparator.comparingLong(Entry.Refusal::expiresAt)
+              .thenComparing(Entry.Refusal::transferId));
+
+  Entry.@Nullable Refusal find(Hash transferId) {
+    return byTransferId.get(transferId);
+  }
+
+  boolean isFull() {
+    return byTransferId.size() >= MAX_SIZE;
+  }
+
+  void add(Entry.Refusal refusal) {
+    if (byTransferId.putIfAbsent(refusal.transferId(), refusal) == null) {
+      byExpiry.add(refusal);
+    }
+  }
+
+  void removeExpired(long blockTime) {
+    while (!byExpiry.isEmpty() && byExpiry.first().expiresAt() < blockTime) {
+      byTransferId.remove(byExpiry.removeFirst().transferId());
+    }
+  }
+
+  List<Entry.Refusal> toList() {
+    return List.copyOf(byExpiry);
+  }
+}

@@ -1,0 +1,65 @@
+package io.nereid.zone.state;
+
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Int128;
+import org.jspecify.annotations.Nullable;
+
+/** Every reason to refuse a transfer. All are decided before the zone signs. */
+final class TransferRules {
+  /** Bounds the transfers that a slow or silent peer leaves pending. */
+  static final long MAX_PENDING_PER_LINK = 100_000;
+
+  private TransferRules() {}
+
+  /** Returns why {@code submission}, which names the head of {@code channel}, is refused. */
+  static @Nullable RefusalReason findRefusal(
+      ZoneState state,
+      Channel channel,
+      Submission submission,
+      Batch batch,
+      long minimumWithdrawal) {
+    Transfer terms = submission.terms();
+    Totals next = submission.opening().totals();
+    if (channel.exiting()) {
+      return RefusalReason.CHANNEL_EXITING;
+    }
+    if (!isSuccessor(channel, terms.amount(), next)) {
+      return RefusalReason.INVALID_TOTALS;
+    }
+    if (next.computeBalance().signum() < 0) {
+      return RefusalReason.INSUFFICIENT_FUNDS;
+    }
+    if (terms.isWithdrawal()) {
+      return terms.amount() < minimumWithdrawal ? RefusalReason.BELOW_MINIMUM_WITHDRAWAL : null;
+    }
+    if (terms.isSameZone()) {
+      return null;
+    }
+    int peer = terms.recipient().zone();
+    if (batch.downLinks().contains(peer)) {
+      return RefusalReason.LINK_DOWN;
+    }
+    if (state.getPendingCount(peer) >= MAX_PENDING_PER_LINK) {
+      return RefusalReason.LINK_FULL;
+    }
+    if (state.getUnsettledOutflow().add(terms.amount()).isGreaterThan(batch.netDebitCap())) {
+      return RefusalReason.NET_DEBIT_CAP;
+    }
+    return null;
+  }
+
+  /** A state adds exactly its amount, and absorbs any part of what the credit chain holds. */
+  private static boolean isSuccessor(Channel channel, long amount, Totals next) {
+    Totals prior = channel.stateTotals();
+    return next.debitTotal().equals(prior.debitTotal().add(amount))
+        && isBetween(prior.creditTotal(), next.creditTotal(), channel.totals().creditTotal())
+        && isBetween(prior.depositTotal(), next.depositTotal(), channel.totals().depositTotal());
+  }
+
+  private static boolean isBetween(Int128 min, Int128 value, Int128 max) {
+    return !min.isGreaterThan(value) && !value.isGreaterThan(max);
+  }
+}

@@ -1,0 +1,239 @@
+package io.nereid.zone.state;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.BooksAccumulator;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a zone's blocks add up to. {@link #apply} and {@link #closeBlock} are its only transitions,
+ * so executing batches and replaying stored blocks yield the same state. Its size depends on the
+ * channel count, not on the payment count.
+ */
+public final class ZoneState {
+  /** The sent transfers of one link that are no longer pending. */
+  record LinkProgress(long confirmedCount, long reclaimedCount) {}
+
+  /** All of the state but the channels and refusals. */
+  record Summary(
+      ChainHead head,
+      long entryCount,
+      long debitCount,
+      int channelCount,
+      Books books,
+      List<LinkProgress> links,
+      List<OutflowWindow.Minimum> outflowMinima) {}
+
+  private final Hash networkId;
+  private final int zone;
+  private final BooksAccumulator books;
+  private final LinkProgress[] links;
+  private final OutflowWindow outflowWindow;
+  final ChannelTable channels;
+  final RefusalTable refusals = new RefusalTable();
+  final TitleTree titles = new TitleTree();
+  private ChainHead head;
+  private long entryCount;
+  private long debitCount;
+
+  ZoneState(Hash networkId, int zone, Summary summary, List<byte[]> channelPages, long slotSeed) {
+    this.networkId = networkId;
+    this.zone = zone;
+    head = summary.head;
+    entryCount = summary.entryCount;
+    debitCount = summary.debitCount;
+    books = new BooksAccumulator(summary.books);
+    links = summary.links.toArray(LinkProgress[]::new);
+    outflowWindow = new OutflowWindow(summary.outflowMinima);
+    channels = new ChannelTable(slotSeed, channelPages, summary.channelCount);
+    titles.markChanged(0, channels.size());
+  }
+
+  static Summary createInitialSummary(int zoneCount) {
+    return new Summary(
+        ChainHead.INITIAL,
+        0,
+        0,
+        0,
+        Books.createEmpty(zoneCount),
+        Collections.nCopies(zoneCount, new LinkProgress(0, 0)),
+        List.of(new OutflowWindow.Minimum(0, Int128.ZERO)));
+  }
+
+  Summary toSummary() {
+    return new Summary(
+        head,
+        entryCount,
+        debitCount,
+        channels.size(),
+        books.toBooks(),
+        List.of(links),
+        outflowWindow.toList());
+  }
+
+  public Hash getNetworkId() {
+    return networkId;
+  }
+
+  public int getZone() {
+    return zone;
+  }
+
+  public ChainHead getHead() {
+    return head;
+  }
+
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  public long getDebitCount() {
+    return debitCount;
+  }
+
+  public int getChannelCount() {
+    return channels.size();
+  }
+
+  public Books getBooks() {
+    return books.toBooks();
+  }
+
+  public LinkTotals getLink(int peer) {
+    return books.getLink(peer);
+  }
+
+  public long getConfirmedCount(int peer) {
+    return links[peer].confirmedCount;
+  }
+
+  public long getPendingCount(int peer) {
+    return books.getLink(peer).sentCount()
+        - links[peer].confirmedCount
+        - links[peer].reclaimedCount;
+  }
+
+  /** Returns the part of the net debit cap that is in use. */
+  public Int128 getUnsettledOutflow() {
+    return books.getNetOutflow().subtract(outflowWindow.getLowest());
+  }
+
+  public @Nullable Channel findChannel(PublicKey key) {
+    int row = channels.findRow(key);
+    return row < 0 ? null : channels.get(row);
+  }
+
+  /** Returns the channel of {@code address}, which is empty if it has not opened. */
+  public Channel getChannel(Address address) {
+    Channel channel = findChannel(address.key());
+    return channel != null ? channel : Channel.createEmpty(networkId, address);
+  }
+
+  public @Nullable RefusalReason findRefusal(Hash transferId) {
+    Entry.Refusal refusal = refusals.find(transferId);
+    return refusal == null ? null : refusal.reason();
+  }
+
+  void apply(Entry entry) {
+    switch (entry) {
+      case Entry.Debit debit -> applyDebit(debit);
+      case Entry.Credit credit -> applyCredit(credit.toCreditState());
+      case Entry.LedgerCredit credit -> applyLedgerCredit(credit);
+      case Entry.Refusal refusal -> refusals.add(refusal);
+      case Entry.Confirmation(CreditSegment segment) -> {
+        int peer = segment.getRecipientZone();
+        links[peer] = new LinkProgress(segment.getLastLinkSequence(), links[peer].reclaimedCount);
+      }
+      case Entry.LedgerNotice(LedgerEvent event) -> applyLedgerEvent(event);
+      case Entry.Arrival _, Entry.Checkpoint _ -> {}
+    }
+    books.apply(entry);
+    entryCount++;
+  }
+
+  /** Ends the block whose {@code entries} have been applied. */
+  void closeBlock(BlockHeader header, List<Entry> entries) {
+    requireInvariant(
+        header.height() == head.height() + 1 && header.priorHash().equals(head.hash()),
+        "block does not extend the chain",
+        header);
+    long epoch =
+        entries.getFirst() instanceof Entry.Checkpoint checkpoint
+            ? checkpoint.nextEpoch()
+            : header.epoch();
+    head =
+        new ChainHead(
+            header.height(), header.computeHash(), header.time(), epoch, header.ledgerHeight());
+    refusals.removeExpired(header.time());
+    outflowWindow.recordBlock(header.height(), books.getNetOutflow());
+  }
+
+  /** Records consumed ledger blocks. The next block's header publishes the height. */
+  void advanceLedgerHeight(long ledgerHeight) {
+    head = head.withLedgerHeight(ledgerHeight);
+  }
+
+  private void applyDebit(Entry.Debit debit) {
+    Transfer terms = debit.transfer().terms();
+    Channel channel = getChannel(terms.sender());
+    requireInvariant(
+        terms.priorStateHash().equals(channel.stateHash()), "debit forks the state chain", terms);
+    storeChannel(channel.withState(terms, debit.opening().totals()));
+    debitCount++;
+  }
+
+  private void applyCredit(CreditState credit) {
+    Channel channel = getChannel(credit.channel());
+    requireInvariant(
+        credit.opening().priorCreditHash().equals(channel.creditHash()),
+        "credit forks the credit chain",
+        credit.sourceId());
+    storeChannel(channel.withCredit(credit));
+  }
+
+  private void applyLedgerCredit(Entry.LedgerCredit credit) {
+    applyCredit(credit.toCreditState());
+    LedgerEvent.LinkPosition reclaimed = credit.event().reclaimed();
+    if (reclaimed != null) {
+      LinkProgress link = links[reclaimed.recipientZone()];
+      links[reclaimed.recipientZone()] =
+          new LinkProgress(link.confirmedCount, link.reclaimedCount + 1);
+    }
+  }
+
+  private void applyLedgerEvent(LedgerEvent event) {
+    switch (event) {
+      case LedgerEvent.ExitUpdated exit ->
+          storeChannel(getChannel(exit.channel()).withExit(Int128.ZERO));
+      case LedgerEvent.ExitPaid paid ->
+          storeChannel(getChannel(paid.channel()).withExit(paid.amount()));
+      case LedgerEvent.BooksSettled settled -> outflowWindow.recordSettlement(settled.height());
+      default -> requireInvariant(false, "event is not a notice", event);
+    }
+  }
+
+  private void storeChannel(Channel channel) {
+    int row = channels.put(channel);
+    titles.markChanged(row, row + 1);
+  }
+
+  /** Stops the replica before it signs a state that breaks a rule. */
+  static void requireInvariant(boolean condition, String violation, Object subject) {
+    if (!condition) {
+      throw new IllegalStateException(violation + ": " + subject);
+    }
+  }
+}

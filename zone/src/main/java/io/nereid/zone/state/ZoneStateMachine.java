@@ -1,0 +1,195 @@
+package io.nereid.zone.state;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.protocol.merkle.MerkleTree;
+import io.nereid.protocol.merkle.SumNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns committed batches into blocks. It is deterministic and does no I/O, so every replica would
+ * sign the same bytes. One thread owns it.
+ */
+public final class ZoneStateMachine {
+  /** A checkpoint block if the epoch changed, then a block if the batch yielded any entry. */
+  public record Result(List<Block> blocks, List<Decision> decisions) {}
+
+  private final ZoneState state;
+  private final int generation;
+  private final long minimumWithdrawal;
+
+  /** Every replica keeps these, because the next leader may have to store them. */
+  private final Deque<Block> unreleasedBlocks;
+
+  private Hash titleSeed;
+  private Int128 netDebitCap;
+  private @Nullable SignedLedgerHeader epochHeader;
+  private @Nullable Block lastCheckpoint;
+
+  /** Resumes from {@code snapshot}. {@code slotSeed} is a local secret that affects no output. */
+  public ZoneStateMachine(
+      Genesis genesis, int zone, int generation, ZoneSnapshot snapshot, long slotSeed) {
+    this.generation = generation;
+    minimumWithdrawal = genesis.minimumWithdrawal();
+    state =
+        new ZoneState(
+            genesis.computeNetworkId(),
+            zone,
+            snapshot.manifest.summary(),
+            snapshot.channelPages,
+            slotSeed);
+    snapshot.refusals.forEach(state.refusals::add);
+    unreleasedBlocks = new ArrayDeque<>(snapshot.unreleasedBlocks);
+    titleSeed = snapshot.manifest.titleSeed();
+    netDebitCap = snapshot.manifest.netDebitCap();
+    epochHeader = snapshot.manifest.epochHeader();
+  }
+
+  public ZoneState getState() {
+    return state;
+  }
+
+  public List<Block> getUnreleasedBlocks() {
+    return List.copyOf(unreleasedBlocks);
+  }
+
+  /** Returns the highest height that the log records as released. */
+  public long getReleasedHeight() {
+    return state.getHead().height() - unreleasedBlocks.size();
+  }
+
+  /** Returns the cap of the last batch, for a leader that cannot reach the ledger. */
+  public Int128 getNetDebitCap() {
+    return netDebitCap;
+  }
+
+  public @Nullable SignedLedgerHeader getEpochHeader() {
+    return epochHeader;
+  }
+
+  public Result execute(Batch batch) {
+    markReleased(batch.releasedHeight());
+    netDebitCap = batch.netDebitCap();
+    if (titleSeed.equals(Hash.ZERO)) {
+      titleSeed = BatchExecution.deriveSalt(batch.seed(), -1);
+    }
+    long time = Math.max(state.getHead().time(), batch.time());
+    List<Block> blocks = new ArrayList<>(2);
+    SignedLedgerHeader nextEpoch = batch.epochHeader();
+    if (nextEpoch != null && nextEpoch.header().height() > state.getHead().epoch()) {
+      blocks.add(closeEpoch(nextEpoch, time));
+    }
+    BatchExecution execution = new BatchExecution(state, batch, time, minimumWithdrawal);
+    List<Decision> decisions = execution.run();
+    if (!execution.getEntries().isEmpty()) {
+      blocks.add(createBlock(execution.getEntries(), time));
+    }
+    return new Result(blocks, decisions);
+  }
+
+  /** Applies a block that the watchtowers hold, to rebuild a lost zone. */
+  public void replay(SignedBlock block) {
+    block.entries().forEach(state::apply);
+    state.closeBlock(block.header(), block.entries());
+    ZoneState.requireInvariant(
+        state.getBooks().computeHash().equals(block.header().booksHash()),
+        "replayed books differ",
+        block.header());
+  }
+
+  /** Forgets the blocks up to {@code height}, which two watchtowers hold. */
+  public void markReleased(long height) {
+    while (!unreleasedBlocks.isEmpty() && unreleasedBlocks.getFirst().header().height() <= height) {
+      unreleasedBlocks.removeFirst();
+    }
+  }
+
+  /** Returns null if the last checkpoint predates the channel or this replica's start. */
+  public @Nullable TitleProof proveTitle(Address channel, SigningKey zoneKey) {
+    int row = state.channels.findRow(channel.key());
+    if (lastCheckpoint == null || row < 0 || row >= state.titles.getLeafCount()) {
+      return null;
+    }
+    CheckpointEvidence checkpoint =
+        new CheckpointEvidence(
+            lastCheckpoint.header().sign(zoneKey),
+            (Entry.Checkpoint) lastCheckpoint.entries().getFirst());
+    return new TitleProof(
+        checkpoint,
+        channel,
+        state.titles.getTitle(row),
+        BatchExecution.deriveSalt(titleSeed, row),
+        row,
+        state.titles.getPath(row));
+  }
+
+  public ZoneSnapshot takeSnapshot() {
+    return new ZoneSnapshot(
+        new ZoneSnapshot.Manifest(
+            state.toSummary(), titleSeed, netDebitCap, epochHeader, unreleasedBlocks.size()),
+        state.refusals.toList(),
+        getUnreleasedBlocks(),
+        state.channels.sharePages());
+  }
+
+  private Block closeEpoch(SignedLedgerHeader nextEpoch, long time) {
+    SumNode root = state.titles.update(state.channels.size(), this::computeTitleLeaf);
+    Books books = state.getBooks();
+    ZoneState.requireInvariant(
+        !books.titlesTotal().isGreaterThan(root.sum()),
+        "titles_total exceeds the sum of titles",
+        books);
+    Entry checkpoint = new Entry.Checkpoint(nextEpoch.header().height(), root, books);
+    state.apply(checkpoint);
+    epochHeader = nextEpoch;
+    lastCheckpoint = createBlock(List.of(checkpoint), time);
+    return lastCheckpoint;
+  }
+
+  private SumNode computeTitleLeaf(int row) {
+    Channel channel = state.channels.get(row);
+    return SumNode.ofTitle(
+        new Address(state.getZone(), channel.key()),
+        channel.computeTitle().max(Int128.ZERO),
+        BatchExecution.deriveSalt(titleSeed, row));
+  }
+
+  private Block createBlock(List<Entry> entries, long time) {
+    ChainHead head = state.getHead();
+    Books books = state.getBooks();
+    ZoneState.requireInvariant(books.isBalanced(), "books do not balance", books);
+    MerkleTree tree = ProvenBlock.buildTree(entries);
+    BlockHeader header =
+        new BlockHeader(
+            state.getNetworkId(),
+            state.getZone(),
+            generation,
+            head.height() + 1,
+            head.hash(),
+            head.epoch(),
+            head.ledgerHeight(),
+            time,
+            entries.size(),
+            tree.getRoot(),
+            books.computeHash());
+    state.closeBlock(header, entries);
+    Block block = new Block(header, entries, books, tree);
+    unreleasedBlocks.add(block);
+    return block;
+  }
+}
