@@ -1,0 +1,50 @@
+package io.nereid.protocol.audit;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.evidence.CheckpointEvidence;
+import org.jspecify.annotations.Nullable;
+
+/** The block at which a cut crosses one zone's chain. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+public sealed interface ZonePosition {
+  /** The checkpoint that closed the cut's epoch. */
+  @Variant(1)
+  @JsonTypeName("checkpoint")
+  record Checkpoint(CheckpointEvidence evidence) implements ZonePosition {}
+
+  /** The latest block of a zone that has not closed the epoch. It has no sum tree. */
+  @Variant(2)
+  @JsonTypeName("latest_block")
+  record LatestBlock(SignedHeader block, Books books) implements ZonePosition {}
+
+  /** A zone that has released no block. */
+  @Variant(3)
+  @JsonTypeName("no_block")
+  record NoBlock() implements ZonePosition {}
+
+  default @Nullable BlockHeader findHeader() {
+    return switch (this) {
+      case Checkpoint(CheckpointEvidence evidence) -> evidence.block().header();
+      case LatestBlock latest -> latest.block().header();
+      case NoBlock _ -> null;
+    };
+  }
+
+  default long getHeight() {
+    BlockHeader header = findHeader();
+    return header == null ? 0 : header.height();
+  }
+
+  default Books getBooks(int zoneCount) {
+    return switch (this) {
+      case Checkpoint(CheckpointEvidence evidence) -> evidence.checkpoint().books();
+      case LatestBlock latest -> latest.books();
+      case NoBlock _ -> Books.createEmpty(zoneCount);
+    };
+  }
+}

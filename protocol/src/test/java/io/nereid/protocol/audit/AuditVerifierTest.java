@@ -1,0 +1,177 @@
+package io.nereid.protocol.audit;
+
+import static io.nereid.protocol.audit.AuditFixture.EPOCH;
+import static io.nereid.protocol.audit.AuditFixture.createLink;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.VerificationException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+class AuditVerifierTest {
+  private final AuditFixture fixture = new AuditFixture(3);
+  private final AuditVerifier verifier = new AuditVerifier(fixture.genesis);
+
+  @Test
+  void consistentCutVerifiesAfterJsonRoundTrip() {
+    AuditResult result =
+        verifier.verify(Json.decode(Json.encode(fixture.sign()), AuditProof.class));
+
+    Liabilities expected =
+        new Liabilities(
+            Int128.of(3 * (999_000 - 500 - 70 - 2 * 20)),
+            Int128.of(3 * 1_000),
+            Int128.of(6 * 20 - 7),
+            Int128.of(3 * 200));
+    assertThat(result)
+        .isEqualTo(
+            new AuditResult(
+                EPOCH,
+                EPOCH * 2_000,
+                1,
+                3,
+                expected.computeTotal(),
+                expected,
+                List.of(2),
+                Int128.of(2 * 40),
+                Int128.of(2 * 30 + 70)));
+  }
+
+  @Test
+  void checkpointSignedByKeyRegisteredAfterTheEpochVerifies() {
+    fixture.replaceKey(1);
+    fixture.zones.get(1).epoch = 3;
+
+    assertThat(verifier.verify(fixture.sign()).zonesWithoutCheckpoint()).containsExactly(2);
+  }
+
+  @Test
+  void proofOf48ZonesIsSmall() {
+    AuditFixture large = new AuditFixture(48);
+    AuditProof proof = large.sign();
+
+    assertThat(new AuditVerifier(large.genesis).verify(proof).zoneCount()).isEqualTo(48);
+    assertThat(Json.encode(proof).length).isLessThan(300_000);
+    assertThatThrownBy(() -> verifier.verify(proof)).hasMessageContaining("this network's ledger");
+  }
+
+  static Stream<Arguments> listSignedDefects() {
+    return Stream.of(
+        inZone(0, "do not balance", zone -> zone.titlesError = 1),
+        inZone(0, "the sum tree of zone 0", zone -> zone.sumTreeError = 1),
+        inZone(0, "closes only the epochs below 20", zone -> zone.nextEpoch = EPOCH),
+        inZone(0, "after the cut's 20", zone -> zone.epoch = EPOCH + 1),
+        inZone(2, "after the cut's 20", zone -> zone.epoch = EPOCH + 1),
+        inZone(2, "the ledger has the books of its block 80", zone -> zone.height = 79),
+        inZone(1, "credited deposits of 1000001", zone -> zone.creditedDeposits = 1_000_001),
+        inZone(1, "saw exit payouts of 71", zone -> zone.seenExits = 71),
+        inZone(1, "but the ledger paid 501", zone -> zone.paidWithdrawals = 501),
+        inZone(2, "after its exit payouts", zone -> zone.paidExits = 1_000_000),
+        inZone(2, "overpaid by 1", zone -> zone.overpaidExits = 1),
+        inZone(1, "amount -1 in", zone -> zone.peers.set(0, createLink(5, 100, 3, 101))),
+        inZone(1, "has -1 transfers", zone -> zone.peers.set(0, createLink(5, 100, 6, 80))),
+        inZone(0, "from zone 0 to zone 2", zone -> zone.reclaimed = 21),
+        inZone(0, "the liabilities total", zone -> zone.sliceError = -1),
+        inZone(0, "no registered key", zone -> zone.generation = 2),
+        arguments("the slices total", (Consumer<AuditFixture>) cut -> cut.poolError = 1));
+  }
+
+  private static Arguments inZone(int zone, String message, Consumer<AuditFixture.Zone> defect) {
+    return arguments(message, (Consumer<AuditFixture>) cut -> defect.accept(cut.zones.get(zone)));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listSignedDefects")
+  void validlySignedDefectFails(String expectedMessage, Consumer<AuditFixture> defect) {
+    defect.accept(fixture);
+    AuditProof proof = fixture.sign();
+
+    assertThatThrownBy(() -> verifier.verify(proof))
+        .isInstanceOf(VerificationException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void substitutingAZoneFails() {
+    AuditProof proof = fixture.sign();
+    ZoneStatement empty =
+        new ZoneStatement(new ZonePosition.NoBlock(), proof.zones().get(1).exits());
+    for (ZoneStatement substitute : List.of(proof.zones().getFirst(), empty)) {
+      List<ZoneStatement> zones = new ArrayList<>(proof.zones());
+      zones.set(1, substitute);
+      assertRejected(
+          Json.MAPPER.valueToTree(
+              AuditProof.of(proof.ledger(), proof.latestLedger(), zones, List.of())),
+          "zones/1");
+    }
+  }
+
+  @Test
+  void changingOrRemovingAnyFieldFails() {
+    JsonNode original = Json.MAPPER.valueToTree(fixture.sign());
+    List<JsonPointer> pointers = new ArrayList<>();
+    collectPointers(original, JsonPointer.empty(), pointers);
+    assertThat(pointers).hasSizeGreaterThan(300);
+
+    for (JsonPointer pointer : pointers) {
+      JsonNode removed = original.deepCopy();
+      if (removed.at(pointer.head()) instanceof ArrayNode array) {
+        array.remove(pointer.last().getMatchingIndex());
+      } else {
+        ((ObjectNode) removed.at(pointer.head())).remove(pointer.last().getMatchingProperty());
+      }
+      assertRejected(removed, pointer + " removed");
+
+      if (original.at(pointer).isValueNode()) {
+        JsonNode changed = original.deepCopy();
+        ((ObjectNode) changed.at(pointer.head()))
+            .putPOJO(pointer.last().getMatchingProperty(), changeValue(original.at(pointer)));
+        assertRejected(changed, pointer + " changed");
+      }
+    }
+  }
+
+  private void assertRejected(JsonNode proof, String change) {
+    assertThatThrownBy(
+            () -> verifier.verify(Json.decode(Json.encode(proof), AuditProof.class)), "%s", change)
+        .isInstanceOfAny(VerificationException.class, MalformedException.class);
+  }
+
+  /** Changes a number, hash or signature in its last digit, so that it still parses. */
+  private static Object changeValue(JsonNode value) {
+    if (value.isBoolean()) {
+      return !value.asBoolean();
+    } else if (value.isNumber()) {
+      return value.asInt() + 1;
+    }
+    String text = value.asString();
+    return text.substring(0, text.length() - 1) + (text.endsWith("1") ? "2" : "1");
+  }
+
+  private static void collectPointers(JsonNode node, JsonPointer path, List<JsonPointer> pointers) {
+    if (!path.matches()) {
+      pointers.add(path);
+    }
+    for (String name : node.propertyNames()) {
+      collectPointers(node.get(name), path.appendProperty(name), pointers);
+    }
+    for (int index = 0; node.isArray() && index < node.size(); index++) {
+      collectPointers(node.get(index), path.appendIndex(index), pointers);
+    }
+  }
+}
