@@ -1,0 +1,184 @@
+package io.nereid.client.rpc;
+
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One of a channel's two hash chains, whose elements have type {@code R}. */
+public abstract sealed class Chain<R> {
+  /** The owner's transfers. */
+  public static final Chain<StateRecord> STATES = new States();
+
+  /** Incoming payments, deposits and reclaims. */
+  public static final Chain<CreditRecord> CREDITS = new Credits();
+
+  /** Elements of a chain, whose head was {@code headSequence} at the read. */
+  public record Page<R>(List<R> records, long headSequence) {}
+
+  /** An element's position in its chain. */
+  public record Link(Address channel, long sequence, Hash priorHash, Hash hash) {
+    /** Checks that this element has {@code expectedSequence} and follows {@code expectedPrior}. */
+    public void requirePosition(long expectedSequence, @Nullable Hash expectedPrior) {
+      if (sequence != expectedSequence) {
+        throw new VerificationException(
+            "the history of %s has sequence %d, expected %d"
+                .formatted(channel, sequence, expectedSequence));
+      }
+      if (expectedPrior != null && !priorHash.equals(expectedPrior)) {
+        throw new VerificationException(
+            "element %d of %s has prior hash %s, expected %s"
+                .formatted(sequence, channel, priorHash, expectedPrior));
+      }
+    }
+  }
+
+  private final String name;
+  private final Class<R> recordType;
+
+  private Chain(String name, Class<R> recordType) {
+    this.name = name;
+    this.recordType = recordType;
+  }
+
+  public abstract Link getLink(R record);
+
+  /** Returns the time of the block in which the channel's zone signed {@code record}. */
+  public abstract long getTime(R record);
+
+  /** Returns the payment reference, which is empty for a deposit or a reclaim. */
+  public abstract String getReference(R record);
+
+  public abstract Hash computeInitialHash(Hash networkId, Address channel);
+
+  /** Checks that {@code record} is signed and belongs to {@code channel}. */
+  public final void verify(EvidenceVerifier verifier, Address channel, R record) {
+    Address actual = getChannel(record);
+    if (!actual.equals(channel)) {
+      throw new VerificationException(
+          "the record is of channel " + actual + ", expected " + channel);
+    }
+    verifySignatures(verifier, record);
+  }
+
+  abstract Address getChannel(R record);
+
+  abstract void verifySignatures(EvidenceVerifier verifier, R record);
+
+  abstract Page<R> decodePage(byte[] body, boolean binary);
+
+  final R decodeRecord(byte[] json) {
+    return Json.decode(json, recordType);
+  }
+
+  /** Returns the chain's segment in URLs. */
+  @Override
+  public final String toString() {
+    return name;
+  }
+
+  private static <P> P decode(byte[] body, boolean binary, Class<P> type) {
+    return binary ? Codec.of(type).withVersion(1).decode(body) : Json.decode(body, type);
+  }
+
+  private static final class States extends Chain<StateRecord> {
+    States() {
+      super("states", StateRecord.class);
+    }
+
+    @Override
+    public Link getLink(StateRecord record) {
+      Transfer terms = record.terms();
+      return new Link(
+          terms.sender(), terms.sequence(), terms.priorStateHash(), terms.nextStateHash());
+    }
+
+    @Override
+    public long getTime(StateRecord record) {
+      return record.state().debit().inclusion().header().time();
+    }
+
+    @Override
+    public String getReference(StateRecord record) {
+      return record.terms().reference();
+    }
+
+    @Override
+    public Hash computeInitialHash(Hash networkId, Address channel) {
+      return Transfer.computeInitialStateHash(networkId, channel);
+    }
+
+    @Override
+    Address getChannel(StateRecord record) {
+      return record.terms().sender();
+    }
+
+    @Override
+    void verifySignatures(EvidenceVerifier verifier, StateRecord record) {
+      verifier.verifyStateRecord(record);
+    }
+
+    @Override
+    Page<StateRecord> decodePage(byte[] body, boolean binary) {
+      StatePage page = Chain.decode(body, binary, StatePage.class);
+      return new Page<>(page.states(), page.headSequence());
+    }
+  }
+
+  private static final class Credits extends Chain<CreditRecord> {
+    Credits() {
+      super("credits", CreditRecord.class);
+    }
+
+    @Override
+    public Link getLink(CreditRecord record) {
+      CreditState state = record.credit().state();
+      return new Link(
+          state.channel(),
+          record.getCreditSequence(),
+          state.opening().priorCreditHash(),
+          state.computeHash());
+    }
+
+    @Override
+    public long getTime(CreditRecord record) {
+      return record.credit().inclusion().header().time();
+    }
+
+    @Override
+    public String getReference(CreditRecord record) {
+      return record.debit() == null ? "" : record.debit().terms().reference();
+    }
+
+    @Override
+    public Hash computeInitialHash(Hash networkId, Address channel) {
+      return CreditState.computeInitialHash(networkId, channel);
+    }
+
+    @Override
+    Address getChannel(CreditRecord record) {
+      return record.credit().state().channel();
+    }
+
+    @Override
+    void verifySignatures(EvidenceVerifier verifier, CreditRecord record) {
+      verifier.verifyCreditRecord(record);
+    }
+
+    @Override
+    Page<CreditRecord> decodePage(byte[] body, boolean binary) {
+      CreditPage page = Chain.decode(body, binary, CreditPage.class);
+      return new Page<>(page.credits(), page.headSequence());
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.nereid.client.rpc;
+
+import io.nereid.client.rpc.Chain.Page;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.runtime.http.HttpRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one channel from its zone or from its watchtowers, and verifies every signed answer.
+ * Watchtowers serve only evidence and pages. Owned by the event loop.
+ */
+public final class ChannelReader {
+  public static final int MAX_PAGE_SIZE = 1_000;
+
+  private static final long TOKEN_LIFETIME_MILLIS = ReadAuthorization.MAX_LIFETIME_MILLIS / 2;
+  private static final int MAX_CLOCK_CORRECTIONS = 3;
+
+  private final ServerGroup servers;
+  private final RefreshingVerifier verifier;
+  private final ReadCredentials credentials;
+  private final Address channel;
+  private final Hash networkId;
+  private long clockOffsetMillis;
+  private long tokenExpiry;
+  private String token = "";
+
+  ChannelReader(ServerGroup servers, RefreshingVerifier verifier, ReadCredentials credentials) {
+    this.servers = servers;
+    this.verifier = verifier;
+    this.credentials = credentials;
+    this.channel = credentials.channel();
+    this.networkId = verifier.getCurrent().getRegistry().networkId();
+  }
+
+  public Address getChannel() {
+    return channel;
+  }
+
+  /** Returns the zone's unsigned summary of the channel. {@link #getEvidence} proves the totals. */
+  public CompletableFuture<ChannelView> getView(Duration timeout) {
+    return getJson("", Map.of(), ChannelView.class, createDeadline(timeout));
+  }
+
+  public CompletableFuture<ChannelEvidence> getEvidence(Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    return getJson("/evidence", Map.of(), ChannelEvidence.class, deadline)
+        .thenCompose(evidence -> verifyEvidence(evidence, deadline.getRemaining()));
+  }
+
+  /** Returns {@code evidence}, from any source, if it is signed and belongs to this channel. */
+  public CompletableFuture<ChannelEvidence> verifyEvidence(
+      ChannelEvidence evidence, Duration timeout) {
+    return verifier.verify(
+        channel.zone(),
+        evidence,
+        (keys, item) -> {
+          if (item.state() != null) {
+            Chain.STATES.verify(keys, channel, item.state());
+          }
+          if (item.credit() != null) {
+            Chain.CREDITS.verify(keys, channel, item.credit());
+          }
+        },
+        createDeadline(timeout));
+  }
+
+  public CompletableFuture<TitleProof> getTitleProof(Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    return getJson("/title-proof", Map.of(), TitleProof.class, deadline)
+        .thenCompose(proof -> verifier.verify(channel.zone(), proof, this::verifyTitle, deadline));
+  }
+
+  /** Returns the outcome of {@code transfer} without submitting it; NOT_FOUND if it is unknown. */
+  public CompletableFuture<Outcome> getOutcome(SignedTransfer transfer, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    Map<String, String> query = Map.of("sequence", Long.toString(transfer.terms().sequence()));
+    return getJson("/transfers/" + transfer.id(), query, Outcome.class, deadline)
+        .thenCompose(
+            outcome ->
+                verifier.verify(
+                    channel.zone(),
+                    outcome,
+                    (keys, item) -> item.verify(transfer, keys),
+                    deadline));
+  }
+
+  /** Returns at most {@code limit} consecutive, hash-linked elements from {@code fromSequence}. */
+  public <R> CompletableFuture<Page<R>> readPage(
+      Chain<R> chain, long fromSequence, int limit, Duration timeout) {
+    return fetchPage(chain, fromSequence, limit, Map.of(), createDeadline(timeout))
+        .thenApply(
+            page -> {
+              requireConsecutive(chain, page.records(), fromSequence, null);
+              return page;
+            });
+  }
+
+  /**
+   * Returns at most {@code limit} elements with {@code reference}, from {@code fromSequence}. Each
+   * is verified, but the server does not prove that it omitted none.
+   */
+  public <R> CompletableFuture<Page<R>> findByReference(
+      Chain<R> chain, String reference, long fromSequence, int limit, Duration timeout) {
+    return fetchPage(
+            chain, fromSequence, limit, Map.of("reference", reference), createDeadline(timeout))
+        .thenApply(
+            page -> {
+              long minimum = fromSequence;
+              for (R record : page.records()) {
+                long sequence = chain.getLink(record).sequence();
+                if (sequence < minimum || !chain.getReference(record).equals(reference)) {
+                  throw new VerificationException(
+                      "element %d is not a match for reference '%s' from sequence %d"
+                          .formatted(sequence, reference, minimum));
+                }
+                minimum = sequence + 1;
+              }
+              return page;
+            });
+  }
+
+  /** Returns a feed of {@code chain} that starts at {@code fromSequence}. */
+  public <R> ChainFeed<R> openFeed(Chain<R> chain, long fromSequence) {
+    Ranges.requirePositive("from", fromSequence);
+    return new ChainFeed<>(servers.loop(), this, chain, fromSequence);
+  }
+
+  /** Checks for gaps and hash links; returns the last element's hash, or {@code priorHash}. */
+  public <R> @Nullable Hash requireConsecutive(
+      Chain<R> chain, List<R> records, long fromSequence, @Nullable Hash priorHash) {
+    Hash expectedPrior =
+        fromSequence == 1 ? chain.computeInitialHash(networkId, channel) : priorHash;
+    long sequence = fromSequence;
+    for (R record : records) {
+      Chain.Link link = chain.getLink(record);
+      link.requirePosition(sequence++, expectedPrior);
+      expectedPrior = link.hash();
+    }
+    return expectedPrior;
+  }
+
+  <R> CompletableFuture<Void> verifyRecords(Chain<R> chain, List<R> records, Deadline deadline) {
+    return verifier.verifyAll(
+        channel.zone(), records, (keys, record) -> chain.verify(keys, channel, record), deadline);
+  }
+
+  /** Streams unverified elements to {@code consumer}. A retry starts again at the same element. */
+  <R> CompletableFuture<Long> openStream(
+      Chain<R> chain, long fromSequence, Consumer<List<R>> consumer) {
+    HttpRequest request =
+        createRequest(
+            "/" + chain + "/stream",
+            Map.of("from", Long.toString(fromSequence)),
+            "application/x-ndjson");
+    Consumer<List<byte[]>> decoder =
+        lines -> consumer.accept(lines.stream().map(chain::decodeRecord).toList());
+    RetryingCall.Timing timing = RetryingCall.Timing.STREAM;
+    return new RetryingCall<>(
+            servers, request, _ -> new FrameReader(FrameReader.Framing.LINES, decoder), timing)
+        .start(timing.attemptTimeout());
+  }
+
+  private <R> CompletableFuture<Page<R>> fetchPage(
+      Chain<R> chain, long fromSequence, int limit, Map<String, String> filter, Deadline deadline) {
+    Ranges.requirePositive("from", fromSequence);
+    Ranges.require("limit", limit, 1, MAX_PAGE_SIZE);
+    Map<String, String> query = new TreeMap<>(filter);
+    query.put("from", Long.toString(fromSequence));
+    query.put("limit", Integer.toString(limit));
+    Function<Map<String, String>, BodyReader<Page<R>>> readerFactory =
+        headers ->
+            BodyReader.buffer(
+                body ->
+                    chain.decodePage(
+                        body, BatchFormat.CONTENT_TYPE.equals(headers.get("content-type"))));
+    return sendAuthorized(
+            () -> {
+              HttpRequest request = createRequest("/" + chain, query, BatchFormat.CONTENT_TYPE);
+              return new RetryingCall<>(
+                      servers, request, readerFactory, RetryingCall.Timing.REQUEST)
+                  .start(deadline.getRemaining());
+            },
+            MAX_CLOCK_CORRECTIONS)
+        .thenCompose(page -> verifyRecords(chain, page.records(), deadline).thenApply(_ -> page));
+  }
+
+  private <T> CompletableFuture<T> getJson(
+      String suffix, Map<String, String> query, Class<T> type, Deadline deadline) {
+    return sendAuthorized(
+        () ->
+            servers.fetch(
+                createRequest(suffix, query, "application/json"),
+                body -> Json.decode(body, type),
+                deadline.getRemaining()),
+        MAX_CLOCK_CORRECTIONS);
+  }
+
+  /** Repeats {@code call} with a new token if the server's clock rejects the token's expiry. */
+  private <T> CompletableFuture<T> sendAuthorized(
+      Supplier<CompletableFuture<T>> call, int correctionsLeft) {
+    return call.get()
+        .exceptionallyCompose(
+            failure -> {
+              if (correctionsLeft > 0
+                  && Futures.unwrap(failure) instanceof ApiException api
+                  && api.getError().zoneTime() instanceof Long serverTime) {
+                clockOffsetMillis = serverTime - servers.loop().currentTimeMillis();
+                tokenExpiry = 0;
+                return sendAuthorized(call, correctionsLeft - 1);
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private HttpRequest createRequest(String suffix, Map<String, String> query, String accept) {
+    long now = servers.loop().currentTimeMillis() + clockOffsetMillis;
+    if (tokenExpiry - now < TOKEN_LIFETIME_MILLIS / 2) {
+      tokenExpiry = now + TOKEN_LIFETIME_MILLIS;
+      ReadAuthorization.Request scope =
+          new ReadAuthorization.Request(networkId, channel, tokenExpiry);
+      token = ReadAuthorization.sign(scope, credentials.key(), credentials.delegation()).toHeader();
+    }
+    Map<String, String> headers = new TreeMap<>(Map.of("authorization", token, "accept", accept));
+    return new HttpRequest("GET", "/v1/channels/" + channel + suffix, query, headers, Bytes.EMPTY);
+  }
+
+  private void verifyTitle(EvidenceVerifier keys, TitleProof proof) {
+    if (!proof.channel().equals(channel)) {
+      throw new VerificationException(
+          "the proof is for " + proof.channel() + ", expected " + channel);
+    }
+    keys.verifyTitle(proof);
+  }
+
+  private Deadline createDeadline(Duration timeout) {
+    return Deadline.after(servers.loop(), timeout);
+  }
+}

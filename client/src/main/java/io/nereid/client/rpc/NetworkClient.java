@@ -1,0 +1,116 @@
+package io.nereid.client.rpc;
+
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The asynchronous clients of one network. It and everything that it returns are owned by the event
+ * loop: call them there, and their futures complete there.
+ */
+public final class NetworkClient {
+  private final EventLoop loop;
+  private final HttpClient http;
+  private final Genesis genesis;
+  private final Hash networkId;
+  private final Topology topology;
+  private final RefreshingVerifier verifier;
+  private final ServerGroup ledgerServer;
+  private final Map<Integer, ZoneClient> zones = new HashMap<>();
+  private final Map<Integer, ServerGroup> watchtowersByZone = new HashMap<>();
+
+  public NetworkClient(EventLoop loop, HttpClient http, Genesis genesis, Topology topology) {
+    this.loop = loop;
+    this.http = http;
+    this.genesis = genesis;
+    this.networkId = genesis.computeNetworkId();
+    this.topology = topology;
+    this.ledgerServer =
+        new ServerGroup(
+            loop, http, new ServerSelector("the ledger", listUrls(List.of(NodeId.LEDGER)), 0));
+    this.verifier = new RefreshingVerifier(loop, genesis, this::listHeadSources);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public Genesis getGenesis() {
+    return genesis;
+  }
+
+  public Hash getNetworkId() {
+    return networkId;
+  }
+
+  public RefreshingVerifier getVerifier() {
+    return verifier;
+  }
+
+  public ZoneClient getZone(int zone) {
+    return zones.computeIfAbsent(
+        requireZone(zone),
+        _ -> new ZoneClient(loop, http, zone, listUrls(NodeId.listReplicas(zone)), verifier));
+  }
+
+  /** Returns the watchtowers of {@code zone}. A request goes to any one that answers. */
+  public ServerGroup getWatchtowers(int zone) {
+    return watchtowersByZone.computeIfAbsent(
+        requireZone(zone),
+        _ -> {
+          List<String> urls = listUrls(topology.getWatchtowers(zone));
+          int initialIndex = loop.getRandom().nextInt(urls.size());
+          return new ServerGroup(
+              loop,
+              http,
+              new ServerSelector("the watchtowers of zone " + zone, urls, initialIndex));
+        });
+  }
+
+  /** Returns a reader whose answers come from the channel's zone and are linearizable. */
+  public ChannelReader createReader(ReadCredentials credentials) {
+    return createReader(credentials, getZone(credentials.channel().zone()).getReplicas());
+  }
+
+  /** Returns a reader on {@code servers}, such as {@link #getWatchtowers}, which may lag. */
+  public ChannelReader createReader(ReadCredentials credentials, ServerGroup servers) {
+    return new ChannelReader(servers, verifier, credentials);
+  }
+
+  /** Returns {@code receipt} if its three signatures are valid. */
+  public CompletableFuture<Receipt> verifyReceipt(Receipt receipt, Duration timeout) {
+    return verifier.verify(
+        requireZone(receipt.terms().recipient().zone()),
+        receipt,
+        EvidenceVerifier::verifyReceipt,
+        Deadline.after(loop, timeout));
+  }
+
+  /** Returns {@code zone} if the network has it. */
+  public int requireZone(int zone) {
+    return (int) Ranges.require("zone", zone, 0, genesis.zones().size() - 1L);
+  }
+
+  private List<ServerGroup> listHeadSources(int zone) {
+    List<ServerGroup> sources = new ArrayList<>(List.of(ledgerServer));
+    sources.addAll(getZone(zone).getReplicas().split());
+    sources.addAll(getWatchtowers(zone).split());
+    return sources;
+  }
+
+  private List<String> listUrls(List<NodeId> nodes) {
+    return nodes.stream().map(node -> topology.getNode(node).url()).toList();
+  }
+}

@@ -1,0 +1,146 @@
+package io.nereid.client.rpc;
+
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+
+/**
+ * Verifies evidence on worker threads. Evidence that fails may be signed by a key generation that
+ * is not known yet, so it is checked again after the keys are read from a verified ledger head.
+ * Owned by the event loop.
+ */
+public final class RefreshingVerifier {
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MIN_ITEMS_PER_TASK = 32;
+
+  private final EventLoop loop;
+  private final Genesis genesis;
+  private final IntFunction<List<ServerGroup>> headSourcesOfZone;
+  private final Map<Integer, CompletableFuture<Void>> refreshesByZone = new HashMap<>();
+  private EvidenceVerifier verifier;
+  private long ledgerHeight;
+
+  RefreshingVerifier(
+      EventLoop loop, Genesis genesis, IntFunction<List<ServerGroup>> headSourcesOfZone) {
+    this.loop = loop;
+    this.genesis = genesis;
+    this.headSourcesOfZone = headSourcesOfZone;
+    this.verifier = new EvidenceVerifier(KeyRegistry.fromGenesis(genesis));
+  }
+
+  /** Returns the thread-safe verifier for the keys that are known now. */
+  public EvidenceVerifier getCurrent() {
+    return verifier;
+  }
+
+  /** Verifies {@code head}, and adopts its keys unless a later head is known. */
+  public void acceptHead(LedgerHead head) {
+    head.verify(genesis);
+    if (head.getHeight() > ledgerHeight) {
+      ledgerHeight = head.getHeight();
+      KeyRegistry registry = head.toRegistry();
+      if (!registry.equals(verifier.getRegistry())) {
+        verifier = new EvidenceVerifier(registry);
+      }
+    }
+  }
+
+  /** Returns {@code item}, which a server of {@code zone} sent, if {@code check} accepts it. */
+  public <T> CompletableFuture<T> verify(
+      int zone, T item, BiConsumer<EvidenceVerifier, T> check, Deadline deadline) {
+    return verifyAll(zone, List.of(item), check, deadline).thenApply(_ -> item);
+  }
+
+  /** Like {@link #verify}, for many items in parallel. */
+  public <T> CompletableFuture<Void> verifyAll(
+      int zone, List<T> items, BiConsumer<EvidenceVerifier, T> check, Deadline deadline) {
+    EvidenceVerifier used = verifier;
+    return runChecks(items, check)
+        .exceptionallyCompose(
+            failure -> {
+              if (used != verifier) {
+                return verifyAll(zone, items, check, deadline);
+              }
+              return refreshKeys(zone)
+                  .acceptEither(Futures.delay(loop, deadline.clamp(REFRESH_TIMEOUT)), _ -> {})
+                  .thenCompose(
+                      _ ->
+                          used == verifier
+                              ? CompletableFuture.failedFuture(failure)
+                              : verifyAll(zone, items, check, deadline));
+            });
+  }
+
+  /**
+   * Asks the ledger and the servers of {@code zone} for their ledger head. Completes once the keys
+   * have changed or every server has answered or failed. Concurrent calls share the requests.
+   */
+  public CompletableFuture<Void> refreshKeys(int zone) {
+    CompletableFuture<Void> running = refreshesByZone.get(zone);
+    if (running != null && !running.isDone()) {
+      return running;
+    }
+    EvidenceVerifier initial = verifier;
+    CompletableFuture<Void> refresh = new CompletableFuture<>();
+    refreshesByZone.put(zone, refresh);
+    CompletableFuture<?>[] requests =
+        headSourcesOfZone.apply(zone).stream()
+            .map(
+                source ->
+                    source
+                        .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, REFRESH_TIMEOUT)
+                        .thenAccept(
+                            head -> {
+                              acceptHead(head);
+                              if (verifier != initial) {
+                                refresh.complete(null);
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new);
+    Futures.observe(
+        loop,
+        CompletableFuture.allOf(requests),
+        _ -> refresh.complete(null),
+        _ -> refresh.complete(null));
+    return refresh;
+  }
+
+  private <T> CompletableFuture<Void> runChecks(
+      List<T> items, BiConsumer<EvidenceVerifier, T> check) {
+    EvidenceVerifier current = verifier;
+    int taskSize = Math.max(MIN_ITEMS_PER_TASK, Math.ceilDiv(items.size(), loop.getWorkerCount()));
+    CompletableFuture<?>[] tasks = new CompletableFuture<?>[Math.ceilDiv(items.size(), taskSize)];
+    for (int i = 0; i < tasks.length; i++) {
+      List<T> slice = items.subList(i * taskSize, Math.min(items.size(), (i + 1) * taskSize));
+      CompletableFuture<Void> task = new CompletableFuture<>();
+      tasks[i] = task;
+      loop.compute(
+          () -> findFailure(current, slice, check),
+          failure ->
+              failure.ifPresentOrElse(task::completeExceptionally, () -> task.complete(null)));
+    }
+    return CompletableFuture.allOf(tasks);
+  }
+
+  private static <T> Optional<RuntimeException> findFailure(
+      EvidenceVerifier verifier, List<T> items, BiConsumer<EvidenceVerifier, T> check) {
+    try {
+      items.forEach(item -> check.accept(verifier, item));
+      return Optional.empty();
+    } catch (VerificationException | MalformedException e) {
+      return Optional.of(e);
+    }
+  }
+}

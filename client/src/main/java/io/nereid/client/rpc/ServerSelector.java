@@ -1,0 +1,68 @@
+package io.nereid.client.rpc;
+
+import io.nereid.protocol.api.ApiError;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses among servers that give equivalent answers. Owned by the event loop. */
+public sealed class ServerSelector permits LeaderFinder {
+  private final String name;
+  private final List<String> urls;
+  private int index;
+
+  /** {@code name} identifies the group in error messages. */
+  public ServerSelector(String name, List<String> urls, int initialIndex) {
+    this.name = name;
+    this.urls = List.copyOf(urls);
+    this.index = Math.floorMod(initialIndex, urls.size());
+  }
+
+  /** Returns the base URL that the next request should go to. */
+  public final String getUrl() {
+    return urls.get(index);
+  }
+
+  public final List<String> getUrls() {
+    return urls;
+  }
+
+  /** Selects {@code url}. A URL outside the group is ignored: a hint cannot add a server. */
+  public final boolean select(@Nullable String url) {
+    int found = url == null ? -1 : urls.indexOf(url);
+    if (found >= 0) {
+      index = found;
+    }
+    return found >= 0;
+  }
+
+  /** Reports a refused or broken connection to {@code url}, or a timeout. */
+  public final void reportFailure(String url) {
+    if (url.equals(getUrl())) {
+      index = (index + 1) % urls.size();
+    }
+  }
+
+  /** Reports an error response from {@code url}; returns true if a retry may succeed. */
+  public final boolean reportError(String url, ApiError error) {
+    return switch (error.code()) {
+      case OVERLOADED -> true;
+      case NOT_LEADER, UNAVAILABLE -> {
+        if (url.equals(error.leaderUrl()) || !select(error.leaderUrl())) {
+          reportFailure(url);
+        }
+        yield true;
+      }
+      default -> false;
+    };
+  }
+
+  /** Reports that a request to {@code url} is still unanswered; {@link #getUrl} may change. */
+  public void reportSlow(String url) {
+    reportFailure(url);
+  }
+
+  @Override
+  public final String toString() {
+    return name;
+  }
+}
