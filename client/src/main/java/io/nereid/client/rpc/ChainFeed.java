@@ -124,7 +124,7 @@ public final class ChainFeed<R> implements AutoCloseable {
             loop.schedule(
                 RECONNECT_DELAY,
                 () -> {
-                  if (opened.equals(stream)) {
+                  if (stream != null && stream.isDone()) {
                     closeStream();
                   }
                 });

@@ -225,8 +225,8 @@ public final class ChannelReader {
             failure -> {
               if (correctionsLeft > 0
                   && Futures.unwrap(failure) instanceof ApiException api
-                  && api.getError().zoneTime() instanceof Long serverTime) {
-                clockOffsetMillis = serverTime - servers.loop().currentTimeMillis();
+                  && api.getError().zoneTime() != null) {
+                clockOffsetMillis = api.getError().zoneTime() - servers.loop().currentTimeMillis();
                 tokenExpiry = 0;
                 return sendAuthorized(call, correctionsLeft - 1);
               }

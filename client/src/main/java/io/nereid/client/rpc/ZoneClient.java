@@ -97,9 +97,9 @@ public final class ZoneClient {
                 _ -> new FrameReader(FrameReader.Framing.LENGTH_PREFIX, frameConsumer),
                 RetryingCall.Timing.REQUEST)
             .start(timeout);
-    return call.handle(
-            (_, _) -> CompletableFuture.allOf(deliveries.toArray(CompletableFuture<?>[]::new)))
-        .thenCompose(delivered -> delivered.runAfterBoth(call, () -> {}));
+    return call.exceptionally(_ -> 0L)
+        .thenCompose(_ -> CompletableFuture.allOf(deliveries.toArray(CompletableFuture<?>[]::new)))
+        .runAfterBoth(call, () -> {});
   }
 
   /** Returns the unsigned heads of at most {@link BatchFormat#MAX_ITEMS} channels, in order. */
