@@ -26,7 +26,7 @@ final class LogSegment {
   private static final int HEADER_BYTES = Envelope.OVERHEAD_BYTES + 2 * Long.BYTES;
   private static final int MIN_PADDING_BYTES = 4 << 10;
   private static final int MAX_PADDING_BYTES = 256 << 10;
-  private static final int MAX_PADDED_WRITE_BYTES = 32 << 10;
+  private static final int MAX_PADDED_WRITE_BYTES = 64 << 10;
 
   private final Disk directory;
   private final DiskFile file;
@@ -159,7 +159,7 @@ final class LogSegment {
   }
 
   /** Syncs the removal, so that no stale frame can reappear after a later append. */
-  private void removeBytesAfterEnd() {
+  void removeBytesAfterEnd() {
     fileSize = toOffset(endPosition);
     file.truncate(fileSize);
     file.sync();

@@ -62,6 +62,8 @@ final class LogSegments {
     for (int from = 0, to = 0; from < records.size(); from = to) {
       long usedBytes = getEndPosition() - getTail().getStartPosition();
       if (usedBytes >= segmentBytes) {
+        // Without padding, the file size shows at recovery whether the next segment is missing.
+        getTail().removeBytesAfterEnd();
         addSegment(getEndPosition());
         usedBytes = 0;
       }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record's position is its byte offset in the log; the first is 0. Changes take effect in
  * memory at once, and reach the disk in order through {@link #flush} or {@link #sync}. After a
- * crash the log holds everything that was synced, then a prefix of the later changes.
+ * crash the log holds everything that was synced, then a prefix of the later changes; an unsynced
+ * truncation may have removed only its last records.
  *
  * <p>{@link #flush} and {@link #deleteBefore} belong to the event loop; the other methods are
  * thread-safe. Only opening, reading, {@link #sync} and {@link #close} block on the disk.

@@ -1,0 +1,99 @@
+package io.nereid.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalDiskTest {
+  @TempDir Path directory;
+
+  @Test
+  void createsEntriesForTheOwnerOnly() throws IOException {
+    new LocalDisk(directory.resolve("data")).openDirectory("log").open("file").close();
+
+    assertThat(getPermissions("data")).isEqualTo("rwx------");
+    assertThat(getPermissions("data/log")).isEqualTo("rwx------");
+    assertThat(getPermissions("data/log/file")).isEqualTo("rw-------");
+  }
+
+  @Test
+  void readsALargeWriteAfterTheFileIsDeleted() {
+    Disk disk = new LocalDisk(directory);
+    byte[] content = new byte[3_000_000];
+    new Random(1).nextBytes(content);
+    try (DiskFile file = disk.open("file")) {
+      file.write(7, ByteBuffer.wrap(content));
+      disk.delete("file");
+      ByteBuffer copy = ByteBuffer.allocate(content.length);
+      file.read(7, copy);
+
+      assertThat(copy.array()).isEqualTo(content);
+      assertThat(disk.listFiles()).isEmpty();
+      assertThatThrownBy(() -> file.read(8, copy.clear()))
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining("past the end");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".", "..", "../file", "log/file"})
+  void rejectsANameThatIsNotAnEntry(String name) {
+    Disk disk = new LocalDisk(directory.resolve("data"));
+
+    assertThatThrownBy(() -> disk.open(name)).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void atomicFileHoldsTheLastContent() {
+    AtomicFile file = new AtomicFile(new LocalDisk(directory), "term");
+    assertThat(file.read()).isEmpty();
+
+    file.write(new byte[] {1, 2, 3});
+    file.write(new byte[] {4});
+
+    assertThat(file.read()).contains(new byte[] {4});
+  }
+
+  @Test
+  void atomicFileDetectsEveryCorruptByteAndEveryTruncation() throws IOException {
+    AtomicFile file = new AtomicFile(new LocalDisk(directory), "term");
+    file.write(new byte[] {1, 2, 3});
+    Path path = directory.resolve("term");
+    byte[] stored = Files.readAllBytes(path);
+
+    for (int offset = 0; offset < stored.length; offset++) {
+      byte[] corrupted = stored.clone();
+      corrupted[offset] ^= 1;
+      for (byte[] content : List.of(corrupted, Arrays.copyOf(stored, offset))) {
+        Files.write(path, content);
+        assertThatThrownBy(file::read).isInstanceOf(CorruptDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void anUnknownFormatVersionIsNotReportedAsCorruption() throws IOException {
+    Files.write(directory.resolve("term"), new Envelope(0x4e524146, 2).wrap(new byte[1]));
+
+    assertThatThrownBy(new AtomicFile(new LocalDisk(directory), "term")::read)
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("format version 2, expected 1");
+  }
+
+  private String getPermissions(String path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(path)));
+  }
+}
