@@ -124,15 +124,16 @@ final class LogSegment {
   /** Appends {@code records} with one write and one sync. */
   void appendAndSync(List<byte[]> records) {
     int byteCount = records.stream().mapToInt(record -> FRAME_HEADER_BYTES + record.length).sum();
-    long offset = toOffset(endPosition);
+    long position = endPosition;
+    long offset = toOffset(position);
     ByteBuffer buffer = ByteBuffer.allocate(byteCount + computePadding(offset, byteCount));
     for (byte[] record : records) {
-      encodeFrame(buffer, endPosition + buffer.position(), record);
+      encodeFrame(buffer, position + buffer.position(), record);
     }
     file.write(offset, buffer.clear());
     fileSize = Math.max(fileSize, offset + buffer.capacity());
     file.sync();
-    endPosition += byteCount;
+    endPosition = position + byteCount;
     writeWatermark();
   }
 
