@@ -7,7 +7,8 @@ import java.util.List;
  * What the contract records about one zone.
  *
  * @param keys by generation
- * @param bond what remains of the operator's bond; the zone's net debit cap
+ * @param slice never below {@code -bond}; a negative slice is the part of the bond in use
+ * @param bond what the operator has posted; the zone's net debit cap
  * @param booksHeight the zone block of the newest books claim
  * @param booksLedgerHeight the ledger height that this zone block had consumed
  * @param booksIncludedAt the ledger block that included that claim
@@ -15,7 +16,8 @@ import java.util.List;
  *     that the zone has not answered; 0 if there is none
  * @param sealedAt the ledger block that sealed the zone; 0 if it is not sealed
  * @param depositsTotal deposits and reclaims to the zone's channels
- * @param payoutsWaiting withdrawals and exit payouts that the slice and bond cannot cover yet
+ * @param payoutsWaiting withdrawals and exit payouts that are due but not paid yet
+ * @param openExitCount the exits that are not due yet, are held, or wait for their payout
  * @param reclaimed by recipient zone, what was reclaimed of this zone's transfers
  */
 public record ZoneAccount(

@@ -1,0 +1,291 @@
+package io.nereid.peer.ledger;
+
+import io.nereid.peer.ledger.LedgerTopics.Blocks;
+import io.nereid.peer.ledger.LedgerTopics.ClaimResults;
+import io.nereid.peer.ledger.LedgerTopics.Cursors;
+import io.nereid.peer.ledger.LedgerTopics.Exits;
+import io.nereid.peer.ledger.LedgerTopics.FetchBlocks;
+import io.nereid.peer.ledger.LedgerTopics.FetchCursors;
+import io.nereid.peer.ledger.LedgerTopics.FetchExits;
+import io.nereid.peer.ledger.LedgerTopics.FetchFreshHead;
+import io.nereid.peer.ledger.LedgerTopics.FreshHead;
+import io.nereid.peer.ledger.LedgerTopics.Freshness;
+import io.nereid.peer.ledger.LedgerTopics.NewHead;
+import io.nereid.peer.ledger.LedgerTopics.Request;
+import io.nereid.peer.ledger.LedgerTopics.Response;
+import io.nereid.peer.ledger.LedgerTopics.SubmitClaims;
+import io.nereid.peer.ledger.LedgerTopics.Subscribe;
+import io.nereid.protocol.api.ClaimBatchFormat;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.CursorView;
+import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's connection to the ledger. It verifies every head and block against the genesis. Create
+ * one per node, since it is the only receiver of the ledger's responses. Owned by the event loop.
+ */
+public final class LedgerClient {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerClient.class);
+  private static final Duration RETRY_PERIOD = Duration.ofMillis(500);
+  private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Genesis genesis;
+  private final List<Consumer<LedgerHead>> followers = new ArrayList<>();
+  private final List<Call<FetchBlocks, List<LedgerBlock>>> blockCalls = new ArrayList<>();
+  private final List<Call<FetchFreshHead, LedgerHead>> freshHeadCalls = new ArrayList<>();
+  private final List<Call<FetchExits, ExitPage>> exitCalls = new ArrayList<>();
+  private final List<Call<FetchCursors, CursorView>> cursorCalls = new ArrayList<>();
+  private final Map<Long, Consumer<List<ClaimResult>>> submissions = new HashMap<>();
+  private @Nullable LedgerHead head;
+
+  public LedgerClient(Environment environment, Genesis genesis) {
+    this.loop = environment.loop();
+    this.network = environment.network();
+    this.genesis = genesis;
+    network.subscribe(LedgerTopics.RESPONSES, this::receiveResponse);
+  }
+
+  /** Passes each newer head to {@code follower}, for ever. Heights may be skipped. */
+  public void followHead(Consumer<LedgerHead> follower) {
+    if (followers.isEmpty()) {
+      renewSubscription();
+      loop.scheduleRepeating(LedgerTopics.RENEWAL_PERIOD, this::renewSubscription);
+    }
+    followers.add(follower);
+  }
+
+  /** Returns the newest head that this client has seen. */
+  public @Nullable LedgerHead getHead() {
+    return head;
+  }
+
+  /**
+   * Passes a bounded, non-empty run of blocks that starts at {@code fromHeight} to {@code
+   * callback}, once. It retries until the ledger has that block.
+   */
+  public Cancellable fetchBlocks(long fromHeight, Consumer<List<LedgerBlock>> callback) {
+    Ranges.requirePositive("fromHeight", fromHeight);
+    return new Call<>(blockCalls, new FetchBlocks(fromHeight, Integer.MAX_VALUE), callback);
+  }
+
+  /** Passes the block {@code height} to {@code callback}. It retries until the ledger has it. */
+  public Cancellable fetchBlock(long height, Consumer<LedgerBlock> callback) {
+    Ranges.requirePositive("height", height);
+    return new Call<>(
+        blockCalls, new FetchBlocks(height, 1), blocks -> callback.accept(blocks.getFirst()));
+  }
+
+  /**
+   * Passes to {@code callback} up to {@link ExitPage#MAX_EXITS} exits of {@code zone}, from the
+   * 0-based {@code fromIndex}. It retries until the ledger answers. The page is not signed.
+   */
+  public Cancellable fetchExits(int zone, long fromIndex, int limit, Consumer<ExitPage> callback) {
+    Hash nonce = Hash.generate(loop.getRandom());
+    return new Call<>(exitCalls, new FetchExits(nonce, zone, fromIndex, limit), callback);
+  }
+
+  /** Passes the cursors of {@code zone}, which are not signed, to {@code callback}. It retries. */
+  public Cancellable fetchCursors(int zone, Consumer<CursorView> callback) {
+    return new Call<>(
+        cursorCalls, new FetchCursors(Hash.generate(loop.getRandom()), zone), callback);
+  }
+
+  /** Passes to {@code callback} a head that was the newest at some time after this call. */
+  public Cancellable fetchFreshHead(Consumer<LedgerHead> callback) {
+    return new Call<>(
+        freshHeadCalls, new FetchFreshHead(Hash.generate(loop.getRandom())), callback);
+  }
+
+  /** Sends {@code claim} once. The caller retries until it sees the effect in a block. */
+  public void submit(Claim claim) {
+    submit(List.of(claim), _ -> {});
+  }
+
+  /**
+   * Sends at most {@link ClaimBatchFormat#MAX_CLAIMS} claims, once. {@code callback} runs exactly
+   * once: with a result for each claim, or with an empty list after a timeout.
+   */
+  public void submit(List<Claim> claims, Consumer<List<ClaimResult>> callback) {
+    Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
+    // Random, so that a response to an earlier process matches nothing.
+    long requestId = loop.getRandom().nextLong(Long.MAX_VALUE);
+    Cancellable timeout = loop.schedule(SUBMIT_TIMEOUT, () -> finishSubmit(requestId, List.of()));
+    submissions.put(
+        requestId,
+        results -> {
+          timeout.cancel();
+          callback.accept(results);
+        });
+    sendRequest(new SubmitClaims(requestId, claims));
+  }
+
+  private void finishSubmit(long requestId, List<ClaimResult> results) {
+    Consumer<List<ClaimResult>> callback = submissions.remove(requestId);
+    if (callback != null) {
+      callback.accept(results);
+    }
+  }
+
+  private void renewSubscription() {
+    sendRequest(new Subscribe(getHeight()));
+  }
+
+  private long getHeight() {
+    return head == null ? 0 : head.getHeight();
+  }
+
+  private void sendRequest(Request request) {
+    network.send(NodeId.LEDGER, LedgerTopics.REQUESTS, request);
+  }
+
+  private void receiveResponse(NodeId sender, Response response) {
+    if (!sender.equals(NodeId.LEDGER)) {
+      return;
+    }
+    switch (response) {
+      case NewHead(LedgerHead newHead) -> {
+        if (newHead.getHeight() > getHeight() && isVerified(() -> newHead.verify(genesis))) {
+          advanceHead(newHead);
+        }
+      }
+      case Blocks(FetchBlocks request, List<LedgerBlock> blocks) -> receiveBlocks(request, blocks);
+      case Exits(FetchExits request, ExitPage page) -> completeCalls(exitCalls, request, page);
+      case Cursors(FetchCursors request, CursorView cursors) ->
+          completeCalls(cursorCalls, request, cursors);
+      case FreshHead fresh -> receiveFreshHead(fresh);
+      case ClaimResults(long requestId, List<ClaimResult> results) ->
+          finishSubmit(requestId, results);
+    }
+  }
+
+  private void receiveBlocks(FetchBlocks request, List<LedgerBlock> blocks) {
+    if (blocks.isEmpty() || blockCalls.stream().noneMatch(call -> call.request.equals(request))) {
+      return;
+    }
+    loop.compute(
+        () -> isVerified(() -> verifyBlocks(request.fromHeight(), blocks)),
+        verified -> {
+          if (verified) {
+            advanceHead(blocks.getLast().head());
+            completeCalls(blockCalls, request, blocks);
+          }
+        });
+  }
+
+  private void verifyBlocks(long fromHeight, List<LedgerBlock> blocks) {
+    long expectedHeight = fromHeight;
+    for (LedgerBlock block : blocks) {
+      block.verify(genesis);
+      if (block.head().getHeight() != expectedHeight) {
+        throw new VerificationException(
+            "height is " + block.head().getHeight() + ", expected " + expectedHeight);
+      }
+      expectedHeight++;
+    }
+  }
+
+  private <R extends Request, T> void completeCalls(List<Call<R, T>> calls, R request, T result) {
+    for (Call<R, T> call : List.copyOf(calls)) {
+      if (call.request.equals(request)) {
+        call.complete(result);
+      }
+    }
+  }
+
+  private void receiveFreshHead(FreshHead fresh) {
+    for (Call<FetchFreshHead, LedgerHead> call : List.copyOf(freshHeadCalls)) {
+      if (call.request.nonce().equals(fresh.nonce()) && isVerified(() -> verifyFreshness(fresh))) {
+        advanceHead(fresh.head());
+        call.complete(fresh.head());
+      }
+    }
+  }
+
+  private void verifyFreshness(FreshHead fresh) {
+    fresh.head().verify(genesis);
+    Freshness freshness = new Freshness(fresh.nonce(), fresh.head().signedHeader().header());
+    if (!genesis.ledgerKey().verify(Domain.LEDGER_FRESHNESS, freshness, fresh.signature())) {
+      throw new VerificationException("the ledger did not sign nonce " + fresh.nonce());
+    }
+  }
+
+  private void advanceHead(LedgerHead newHead) {
+    long priorHeight = getHeight();
+    if (newHead.getHeight() <= priorHeight) {
+      return;
+    }
+    head = newHead;
+    // A request for a block that did not exist yet need not wait for its retry timer.
+    for (Call<FetchBlocks, List<LedgerBlock>> call : blockCalls) {
+      long fromHeight = call.request.fromHeight();
+      if (fromHeight > priorHeight && fromHeight <= newHead.getHeight()) {
+        sendRequest(call.request);
+      }
+    }
+    List.copyOf(followers).forEach(follower -> follower.accept(newHead));
+  }
+
+  private static boolean isVerified(Runnable verification) {
+    try {
+      verification.run();
+      return true;
+    } catch (VerificationException e) {
+      LOG.warn("Dropped a response from the ledger: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  /** A request that is sent again until it is completed or cancelled. */
+  private final class Call<R extends Request, T> implements Cancellable {
+    final R request;
+    private final List<Call<R, T>> activeCalls;
+    private final Consumer<T> callback;
+    private final Cancellable retryTimer;
+
+    Call(List<Call<R, T>> activeCalls, R request, Consumer<T> callback) {
+      this.activeCalls = activeCalls;
+      this.request = request;
+      this.callback = callback;
+      this.retryTimer = loop.scheduleRepeating(RETRY_PERIOD, () -> sendRequest(request));
+      activeCalls.add(this);
+      sendRequest(request);
+    }
+
+    void complete(T result) {
+      if (activeCalls.contains(this)) {
+        cancel();
+        callback.accept(result);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      retryTimer.cancel();
+      activeCalls.remove(this);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.nereid.peer.ledger;
+
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.CursorView;
+import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.LedgerHeader;
+import io.nereid.runtime.net.Topic;
+import java.time.Duration;
+import java.util.List;
+
+/** The messages between the ledger and other nodes. */
+public final class LedgerTopics {
+  public static final Topic<Request> REQUESTS = Topic.of(20, Request.class);
+  public static final Topic<Response> RESPONSES = Topic.of(21, Response.class);
+
+  /** How often a follower renews its subscription. */
+  public static final Duration RENEWAL_PERIOD = Duration.ofMillis(500);
+
+  /** A message to the ledger. */
+  public sealed interface Request {}
+
+  /** Asks for every new head for a few renewal periods, and for the current one if it is newer. */
+  @Variant(1)
+  public record Subscribe(long knownHeight) implements Request {}
+
+  /** Asks for blocks. The ledger stays silent if it has none from {@code fromHeight} yet. */
+  @Variant(2)
+  public record FetchBlocks(long fromHeight, int maxCount) implements Request {}
+
+  @Variant(3)
+  public record FetchFreshHead(Hash nonce) implements Request {}
+
+  @Variant(4)
+  public record SubmitClaims(long requestId, List<Claim> claims) implements Request {}
+
+  @Variant(5)
+  public record FetchExits(Hash nonce, int zone, long fromIndex, int limit) implements Request {}
+
+  @Variant(6)
+  public record FetchCursors(Hash nonce, int zone) implements Request {}
+
+  /** A message from the ledger. */
+  public sealed interface Response {}
+
+  @Variant(1)
+  public record NewHead(LedgerHead head) implements Response {}
+
+  /** A non-empty run of consecutive blocks. */
+  @Variant(2)
+  public record Blocks(FetchBlocks request, List<LedgerBlock> blocks) implements Response {}
+
+  /** The newest head, with the ledger's signature on its {@link Freshness}. */
+  @Variant(3)
+  public record FreshHead(Hash nonce, LedgerHead head, Signature signature) implements Response {}
+
+  @Variant(4)
+  public record ClaimResults(long requestId, List<ClaimResult> results) implements Response {}
+
+  @Variant(5)
+  public record Exits(FetchExits request, ExitPage page) implements Response {}
+
+  @Variant(6)
+  public record Cursors(FetchCursors request, CursorView cursors) implements Response {}
+
+  /** States that {@code header} was the newest after the ledger had received {@code nonce}. */
+  public record Freshness(Hash nonce, LedgerHeader header) {}
+
+  private LedgerTopics() {}
+}

@@ -1,0 +1,30 @@
+package io.nereid.protocol.api;
+
+import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.core.Int128;
+import java.util.List;
+
+/**
+ * The ledger's cursors of one zone at block {@code height}.
+ *
+ * @param nextWithdrawalSequence the lowest withdrawal that the ledger has not accepted
+ * @param links by peer zone
+ */
+public record CursorView(int zone, long height, long nextWithdrawalSequence, List<Link> links) {
+  /**
+   * The cursors of the links to and from one peer.
+   *
+   * @param totals what the zone has signed as sent to the peer and as received from it
+   * @param peerReceivedCount what the peer has signed as received from the zone
+   * @param reclaimable true once {@code peerReceivedCount} is final
+   * @param nextReclaimSequence the lowest transfer above {@code peerReceivedCount} that is not
+   *     reclaimed
+   * @param unsettled what the zone owes to the peer, but its slice and bond cannot cover yet
+   */
+  public record Link(
+      LinkTotals totals,
+      long peerReceivedCount,
+      boolean reclaimable,
+      long nextReclaimSequence,
+      Int128 unsettled) {}
+}

@@ -1,0 +1,22 @@
+package io.nereid.protocol.api;
+
+import io.nereid.protocol.core.Int128;
+import java.util.List;
+
+/**
+ * The body of the ledger's {@code GET /v1/status}.
+ *
+ * @param time the newest block's time, in Unix milliseconds
+ * @param pausedBlockCount the blocks in which no window advanced, since challenges filled them
+ */
+public record LedgerStatus(
+    long height, long time, long pausedBlockCount, Int128 pool, List<Lane> lanes) {
+  /**
+   * One lane of the claim queue.
+   *
+   * @param name {@code books}, {@code transfers}, {@code challenges}, {@code exits} or {@code
+   *     top_ups}
+   * @param includedCount the lane's claims in all blocks
+   */
+  public record Lane(String name, int queueDepth, long includedCount) {}
+}
