@@ -67,5 +67,5 @@ not notice the gap; only a read did. A segment is now trimmed before the next on
 
 - A 512-byte sector is assumed to be written atomically.
 - If a power loss drops the newest watermark and the last batch is also corrupt, that batch is taken for a torn tail.
-- The loss of the first or last segment file looks like a deletion or a truncation. Owners check the start position against their
-  snapshot, and nodes treat a shorter log as an old disk.
+- The loss of the first or last segment file looks like a deletion or a truncation. An owner must check the start position against its
+  snapshot, and treat a shorter log as an old disk.
