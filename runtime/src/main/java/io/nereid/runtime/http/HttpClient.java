@@ -4,6 +4,7 @@ import io.nereid.runtime.Cancellable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** An asynchronous HTTP client with pooled connections. Owned by the event loop. */
 public interface HttpClient {
@@ -22,4 +23,14 @@ public interface HttpClient {
 
   /** Sends {@code request} to {@code baseUrl}; {@code timeout} covers the whole exchange. */
   Cancellable send(String baseUrl, HttpRequest request, Duration timeout, Listener listener);
+
+  /** Like {@link #send}, and buffers the whole response. Exactly one of the callbacks runs. */
+  default Cancellable fetch(
+      String baseUrl,
+      HttpRequest request,
+      Duration timeout,
+      Consumer<HttpResponse> onResponse,
+      Consumer<IOException> onFailure) {
+    return new ResponseBuffer(onResponse, onFailure).start(this, baseUrl, request, timeout);
+  }
 }

@@ -9,4 +9,9 @@ public record HttpRequest(
     String path,
     Map<String, String> query,
     Map<String, String> headers,
-    Bytes body) {}
+    Bytes body) {
+  /** Returns a GET request without a query or headers. */
+  public static HttpRequest ofGet(String path) {
+    return new HttpRequest("GET", path, Map.of(), Map.of(), Bytes.EMPTY);
+  }
+}

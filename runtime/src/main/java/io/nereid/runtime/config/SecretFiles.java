@@ -1,0 +1,75 @@
+package io.nereid.runtime.config;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Set;
+
+/** Files that only their owner may read. A failure throws {@link UncheckedIOException}. */
+public final class SecretFiles {
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
+
+  private SecretFiles() {}
+
+  /** Replaces {@code file} atomically and durably, with mode 0600. */
+  public static void write(Path file, byte[] content) {
+    write(file, content, "rw-------");
+  }
+
+  /** Like {@link #write}, with mode 0644, for the public files that accompany secrets. */
+  public static void writePublic(Path file, byte[] content) {
+    write(file, content, "rw-r--r--");
+  }
+
+  private static void write(Path file, byte[] content, String mode) {
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    try {
+      // A temporary file has mode 0600 from its creation.
+      Path temporary = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
+      try {
+        Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(mode));
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
+      try (FileChannel handle = FileChannel.open(directory)) {
+        handle.force(true);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the content of {@code file}, and refuses it if other users have any access. */
+  public static byte[] read(Path file) {
+    try {
+      Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
+      if (!OWNER_ONLY.containsAll(mode)) {
+        throw new IOException(
+            "secret file %s has mode %s, which other users can access; run 'chmod 600' on it"
+                .formatted(file, PosixFilePermissions.toString(mode)));
+      }
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Creates {@code directory} and its missing parents with mode 0700. */
+  public static Path createDirectories(Path directory) {
+    try {
+      return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.nereid.runtime.netty;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of a client, which passes the parts of a response to the current call. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class HttpClientConnection extends ChannelInboundHandlerAdapter {
+  private final NettyEventLoop loop;
+  private final HttpConnectionPool pool;
+  private final Channel channel;
+  private @Nullable HttpCall call;
+  private boolean isInterimResponse;
+  private boolean keepAlive;
+  private boolean isClosed;
+
+  HttpClientConnection(NettyEventLoop loop, HttpConnectionPool pool, Channel channel) {
+    this.loop = loop;
+    this.pool = pool;
+    this.channel = channel;
+  }
+
+  void send(HttpCall next) {
+    call = next;
+    channel.write(next.start(this), channel.voidPromise());
+    loop.scheduleFlush(channel);
+  }
+
+  void close() {
+    if (!isClosed) {
+      isClosed = true;
+      pool.onClose(this);
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      if (call == null || !(message instanceof HttpObject part)) {
+        close();
+      } else if (part.decoderResult().isFailure()) {
+        fail(part.decoderResult().cause());
+      } else {
+        readPart(call, part);
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void readPart(HttpCall current, HttpObject part) {
+    if (part instanceof HttpResponse head) {
+      isInterimResponse = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
+      keepAlive = HttpUtil.isKeepAlive(head);
+      if (!isInterimResponse) {
+        Map<String, String> headers = HttpRequestReader.toMap(head.headers());
+        current.notifyListener(listener -> listener.onHeaders(head.status().code(), headers));
+      }
+    }
+    if (part instanceof HttpContent content && content.content().isReadable()) {
+      byte[] data = ByteBufUtil.getBytes(content.content());
+      current.notifyListener(listener -> listener.onData(data));
+    }
+    if (part instanceof LastHttpContent && !isInterimResponse) {
+      call = null;
+      if (keepAlive && !isClosed && channel.isActive()) {
+        pool.release(this);
+      } else {
+        close();
+      }
+      current.complete();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail(new IOException("closed by the server"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    loop.reportIfFatal(cause);
+    fail(cause);
+  }
+
+  private void fail(Throwable cause) {
+    HttpCall failed = call;
+    call = null;
+    if (failed != null) {
+      String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+      IOException failure =
+          new IOException("the connection to " + pool.getBase() + " failed: " + reason, cause);
+      // A write can fail inside HttpClient.send, where the listener must not run.
+      loop.execute(() -> failed.fail(failure));
+    }
+    close();
+  }
+}

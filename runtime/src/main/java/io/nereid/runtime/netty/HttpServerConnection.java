@@ -1,0 +1,229 @@
+package io.nereid.runtime.netty;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.http.HttpRequest;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection. Pipelined requests are handled one at a time, in order. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class HttpServerConnection extends ChannelInboundHandlerAdapter {
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
+  private static final HttpRequest INVALID_REQUEST =
+      new HttpRequest("", "", Map.of(), Map.of(), Bytes.EMPTY);
+
+  private final NettyHttpServer server;
+  private final NettyEventLoop loop;
+  private final Channel channel;
+  private final InputScheduler.Gate gate;
+  private final HttpRequestReader reader;
+  private final Deque<HttpRequestReader.Result> waitingRequests = new ArrayDeque<>(2);
+  private @Nullable NettyHttpExchange exchange;
+
+  /** The error that follows the waiting requests and ends the connection. */
+  private @Nullable ApiError rejection;
+
+  private boolean isDiscardingInput;
+  private boolean isClosing;
+  private boolean isReceivingRequest;
+  private long waitingSince;
+  private long unwritableSince;
+
+  HttpServerConnection(
+      NettyHttpServer server, NettyEventLoop loop, Channel channel, InputScheduler scheduler) {
+    this.server = server;
+    this.loop = loop;
+    this.channel = channel;
+    this.gate = scheduler.new Gate(channel, this::onInput);
+    this.reader = new HttpRequestReader(server);
+    this.waitingSince = loop.nanoTime();
+  }
+
+  void start(@Nullable SslContext tlsContext) {
+    channel.config().setWriteBufferWaterMark(WATER_MARK);
+    channel.pipeline().addLast(gate);
+    if (tlsContext != null) {
+      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+    }
+    HttpDecoderConfig decoding =
+        new HttpDecoderConfig()
+            .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
+            .setMaxChunkSize(1 << 16);
+    channel.pipeline().addLast(new HttpServerCodec(decoding), this);
+  }
+
+  private void onInput() {
+    if (!isReceivingRequest) {
+      isReceivingRequest = true;
+      waitingSince = loop.nanoTime();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      if (!isDiscardingInput && message instanceof HttpObject part) {
+        readPart(part);
+      }
+    } catch (ApiException e) {
+      isDiscardingInput = true;
+      rejection = e.getError();
+      reader.discard();
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+    startNextExchange();
+  }
+
+  private void readPart(HttpObject part) {
+    HttpRequestReader.Result result = reader.read(part);
+    if (result != null) {
+      isReceivingRequest = false;
+      isDiscardingInput = !result.keepAlive();
+      waitingRequests.add(result);
+      if (waitingRequests.size() > HttpLimits.MAX_PIPELINED_REQUESTS) {
+        throw new ApiException(
+            ErrorCode.OVERLOADED,
+            "more than " + HttpLimits.MAX_PIPELINED_REQUESTS + " pipelined requests");
+      }
+    } else if (part instanceof io.netty.handler.codec.http.HttpRequest head
+        && HttpUtil.is100ContinueExpected(head)
+        && exchange == null
+        && waitingRequests.isEmpty()) {
+      write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void startNextExchange() {
+    if (exchange == null && isWritable()) {
+      if (!waitingRequests.isEmpty()) {
+        HttpRequestReader.Result next = waitingRequests.remove();
+        server.releaseBodyBytes(next.request().body().size());
+        NettyHttpExchange started = startExchange(next.request(), next.keepAlive());
+        if (next.request().method().equals("OPTIONS")) {
+          started.respondToPreflight();
+        } else {
+          loop.runGuarded(() -> server.dispatch(started));
+        }
+      } else if (rejection != null) {
+        ApiError error = rejection;
+        startExchange(INVALID_REQUEST, false).fail(error);
+      }
+    }
+    // Reading continues during an exchange, to notice a disconnect, until a request has to wait.
+    gate.setPaused(!waitingRequests.isEmpty());
+  }
+
+  private NettyHttpExchange startExchange(HttpRequest request, boolean keepAlive) {
+    server.setIdle(this, false);
+    exchange = new NettyHttpExchange(this, loop, request, keepAlive);
+    return exchange;
+  }
+
+  void finishExchange(int status, boolean keepAlive) {
+    exchange = null;
+    waitingSince = loop.nanoTime();
+    server.recordResponse(status);
+    server.setIdle(this, true);
+    if (!keepAlive) {
+      isClosing = true;
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> closeAfterResponse());
+    } else if (!waitingRequests.isEmpty() || rejection != null) {
+      loop.execute(this::startNextExchange);
+    }
+  }
+
+  private void closeAfterResponse() {
+    if (rejection == null) {
+      channel.close();
+    } else {
+      // Closing with unread input resets the connection, which can destroy the error response.
+      loop.schedule(Duration.ofSeconds(1), channel::close);
+    }
+  }
+
+  void write(HttpObject part) {
+    channel.write(part, channel.voidPromise());
+    loop.scheduleFlush(channel);
+  }
+
+  boolean isOpen() {
+    return !isClosing && channel.isActive();
+  }
+
+  boolean isWritable() {
+    return isOpen() && channel.isWritable();
+  }
+
+  long getBacklogBytes() {
+    return channel.isActive() ? channel.bytesBeforeWritable() : 0;
+  }
+
+  long getUnwritableSince() {
+    return unwritableSince;
+  }
+
+  boolean hasTimedOut(long now, HttpLimits limits) {
+    if (!channel.isWritable()) {
+      return now - unwritableSince > limits.writeTimeout().toNanos();
+    }
+    Duration timeout = isReceivingRequest ? limits.requestTimeout() : limits.idleTimeout();
+    return exchange == null && now - waitingSince > timeout.toNanos();
+  }
+
+  /** Closes the socket at once, without waiting for TLS to flush its close notification. */
+  void abort() {
+    isClosing = true;
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (!channel.isWritable()) {
+      unwritableSince = loop.nanoTime();
+    } else if (exchange != null) {
+      exchange.onWritable();
+    } else {
+      loop.execute(this::startNextExchange);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isDiscardingInput = true;
+    server.remove(this);
+    reader.discard();
+    waitingRequests.forEach(waiting -> server.releaseBodyBytes(waiting.request().body().size()));
+    waitingRequests.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    loop.reportIfFatal(cause);
+    abort();
+  }
+}

@@ -1,0 +1,117 @@
+package io.nereid.runtime.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Gives HTTP input a time budget per loop iteration, so that a flood cannot starve timers and
+ * node-to-node messages. Connections over the budget take turns in later iterations.
+ */
+final class InputScheduler {
+  private static final long BUDGET_NANOS = Duration.ofMillis(4).toNanos();
+
+  private final NettyEventLoop loop;
+  private final Deque<Gate> waitingGates = new ArrayDeque<>();
+  private long spentNanos;
+  private boolean isResetScheduled;
+
+  InputScheduler(NettyEventLoop loop) {
+    this.loop = loop;
+  }
+
+  private void runMetered(Gate gate) {
+    if (!isResetScheduled) {
+      isResetScheduled = true;
+      loop.getExecutor().executeAfterEventLoopIteration(this::resetBudget);
+    }
+    long start = loop.nanoTime();
+    gate.forwardInput();
+    spentNanos += loop.nanoTime() - start;
+  }
+
+  private void resetBudget() {
+    isResetScheduled = false;
+    spentNanos = 0;
+    if (!waitingGates.isEmpty()) {
+      loop.execute(this::resumeGates);
+    }
+  }
+
+  private void resumeGates() {
+    while (spentNanos < BUDGET_NANOS && !waitingGates.isEmpty()) {
+      runMetered(waitingGates.remove());
+    }
+  }
+
+  /** The first handler of a connection. It holds raw input, so TLS and parsing are metered too. */
+  final class Gate extends ChannelDuplexHandler {
+    private final Channel channel;
+    private final Runnable onInput;
+    private final Deque<Object> input = new ArrayDeque<>(2);
+    private boolean isPaused;
+
+    Gate(Channel channel, Runnable onInput) {
+      this.channel = channel;
+      this.onInput = onInput;
+    }
+
+    /** Stops or resumes reading from the socket. */
+    void setPaused(boolean paused) {
+      isPaused = paused;
+      updateAutoRead();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      input.add(bytes);
+      if (input.size() > 1) {
+        updateAutoRead();
+      } else if (spentNanos < BUDGET_NANOS && waitingGates.isEmpty()) {
+        runMetered(this);
+      } else {
+        waitingGates.add(this);
+      }
+    }
+
+    /** Decoders ask for more input regardless of auto-read, which would defeat the pause. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (channel.config().isAutoRead()) {
+        context.read();
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      // forwardInput signals completion.
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      input.forEach(ReferenceCountUtil::release);
+      input.clear();
+    }
+
+    private void forwardInput() {
+      ChannelHandlerContext context = channel.pipeline().context(this);
+      if (context != null) {
+        onInput.run();
+        while (!input.isEmpty()) {
+          context.fireChannelRead(input.remove());
+        }
+        context.fireChannelReadComplete();
+        updateAutoRead();
+      }
+    }
+
+    /** One held buffer does not pause, which spares a typical request two epoll_ctl calls. */
+    private void updateAutoRead() {
+      channel.config().setAutoRead(!isPaused && input.size() < 2);
+    }
+  }
+}

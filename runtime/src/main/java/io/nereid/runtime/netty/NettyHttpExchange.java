@@ -1,0 +1,153 @@
+package io.nereid.runtime.netty;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.Responses;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Writes the response to one request. Any origin may read it, since the API uses no cookies. */
+final class NettyHttpExchange implements HttpExchange {
+  private static final int MAX_STREAM_BACKLOG_BYTES = 16 << 20;
+  private static final Map<String, String> PREFLIGHT_HEADERS =
+      Map.of(
+          "access-control-allow-methods", "GET, POST",
+          "access-control-allow-headers", "*, authorization",
+          "access-control-max-age", "7200");
+
+  private final HttpServerConnection connection;
+  private final NettyEventLoop loop;
+  private final HttpRequest request;
+  private final boolean keepAlive;
+  private final List<Runnable> tasksAwaitingWritable = new ArrayList<>(0);
+  private int status;
+  private boolean isComplete;
+
+  NettyHttpExchange(
+      HttpServerConnection connection,
+      NettyEventLoop loop,
+      HttpRequest request,
+      boolean keepAlive) {
+    this.connection = connection;
+    this.loop = loop;
+    this.request = request;
+    this.keepAlive = keepAlive;
+  }
+
+  @Override
+  public HttpRequest getRequest() {
+    return request;
+  }
+
+  @Override
+  public void respond(int status, Map<String, String> headers, byte[] body) {
+    if (isOpen()) {
+      HttpResponse response =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1,
+              HttpResponseStatus.valueOf(status),
+              Unpooled.wrappedBuffer(body));
+      HttpUtil.setContentLength(response, body.length);
+      writeHead(response, headers);
+      complete();
+    }
+  }
+
+  @Override
+  public void startStream(int status, Map<String, String> headers) {
+    if (isOpen()) {
+      HttpResponse response =
+          new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
+      HttpUtil.setTransferEncodingChunked(response, true);
+      writeHead(response, headers);
+    }
+  }
+
+  @Override
+  public void write(byte[] chunk) {
+    if (connection.getBacklogBytes() > MAX_STREAM_BACKLOG_BYTES) {
+      connection.abort();
+    } else if (isOpen() && chunk.length > 0) {
+      connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
+    }
+  }
+
+  @Override
+  public void end() {
+    if (isOpen()) {
+      connection.write(LastHttpContent.EMPTY_LAST_CONTENT);
+      complete();
+    }
+  }
+
+  @Override
+  public void runWhenWritable(Runnable task) {
+    loop.execute(
+        () -> {
+          if (isOpen() && connection.isWritable()) {
+            task.run();
+          } else if (isOpen()) {
+            tasksAwaitingWritable.add(task);
+          }
+        });
+  }
+
+  @Override
+  public boolean isOpen() {
+    return !isComplete && connection.isOpen();
+  }
+
+  void onWritable() {
+    tasksAwaitingWritable.forEach(this::runWhenWritable);
+    tasksAwaitingWritable.clear();
+  }
+
+  void respondToPreflight() {
+    respond(204, PREFLIGHT_HEADERS, new byte[0]);
+  }
+
+  /** Sends {@code error}, or breaks the connection if a stream has already started. */
+  void fail(ApiError error) {
+    if (status == 0) {
+      Responses.sendError(this, error);
+    } else if (!isComplete) {
+      connection.abort();
+    }
+  }
+
+  private void writeHead(HttpResponse response, Map<String, String> headers) {
+    if (status != 0) {
+      // A handler that fails in the middle of a stream cannot send an error response any more.
+      ReferenceCountUtil.release(response);
+      connection.abort();
+      return;
+    }
+    headers.forEach(response.headers()::set);
+    response
+        .headers()
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*")
+        .set("x-content-type-options", "nosniff");
+    HttpUtil.setKeepAlive(response, keepAlive);
+    status = response.status().code();
+    connection.write(response);
+  }
+
+  private void complete() {
+    isComplete = true;
+    connection.finishExchange(status, keepAlive);
+  }
+}

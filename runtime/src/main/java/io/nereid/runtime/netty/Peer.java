@@ -1,0 +1,194 @@
+package io.nereid.runtime.netty;
+
+import io.nereid.runtime.net.NodeId;
+import io.netty.channel.Channel;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections to one node, and the messages that wait for one.
+ *
+ * <p>An unresponsive connection stays in use until its replacement has completed a handshake. So a
+ * paused peer loses no message, and a healed partition does not wait for TCP's backoff.
+ */
+final class Peer implements PeerConnection.Listener {
+  private record Message(int topicId, byte[] payload, long queueTime) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final long MESSAGE_LIFETIME_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+  private static final Duration REFUSED_RETRY_DELAY = Duration.ofMillis(50);
+
+  /** Attempts overlap at this interval, so a lost handshake does not delay the next one. */
+  private static final Duration ATTEMPT_INTERVAL = Duration.ofSeconds(1);
+
+  private final NettyNetwork network;
+  private final NettyEventLoop loop;
+  private final NodeId node;
+  private final boolean prefersOutbound;
+  private final Deque<Message> waitingMessages = new ArrayDeque<>();
+  private final List<PeerConnection> handshakes = new ArrayList<>();
+  private long waitingBytes;
+  private long nextAttemptTime;
+  private @Nullable PeerConnection outbound;
+  private @Nullable PeerConnection inbound;
+
+  Peer(NettyNetwork network, NettyEventLoop loop, NodeId node) {
+    this.network = network;
+    this.loop = loop;
+    this.node = node;
+    // After simultaneous dials, both ends keep the connection that the lower name opened.
+    this.prefersOutbound = network.getLocalNode().toString().compareTo(node.toString()) < 0;
+    this.nextAttemptTime = loop.nanoTime();
+  }
+
+  void send(int topicId, byte[] payload) {
+    PeerConnection connection = getActiveConnection();
+    if (connection != null) {
+      network.recordSend(connection.send(topicId, payload), payload.length);
+      return;
+    }
+    long now = loop.nanoTime();
+    waitingMessages.add(new Message(topicId, payload, now));
+    waitingBytes += payload.length + MESSAGE_OVERHEAD_BYTES;
+    dropExcessMessages(now);
+    dialIfNeeded(now);
+  }
+
+  void onTick(long now) {
+    dropExcessMessages(now);
+    if (outbound != null) {
+      outbound.sendHeartbeatIfDue(now);
+    }
+    if (inbound != null) {
+      inbound.sendHeartbeatIfDue(now);
+    }
+    PeerConnection redundant = prefersOutbound ? inbound : outbound;
+    if (redundant != null && !redundant.equals(getActiveConnection()) && redundant.isIdle(now)) {
+      redundant.close();
+    }
+    dialIfNeeded(now);
+  }
+
+  boolean isConnected(long now) {
+    PeerConnection connection = getActiveConnection();
+    return connection != null && !connection.isUnresponsive(now);
+  }
+
+  void closeConnectionsIf(Predicate<PeerConnection> condition) {
+    Stream.of(inbound, outbound)
+        .filter(Objects::nonNull)
+        .filter(condition)
+        .forEach(PeerConnection::close);
+  }
+
+  /** Adopts a connection that the peer opened, which supersedes its earlier one. */
+  void acceptInbound(PeerConnection connection) {
+    if (inbound != null) {
+      inbound.close();
+    }
+    inbound = connection;
+    // Tells the peer that its certificate was accepted, which TLS 1.3 does not.
+    connection.sendHeartbeat();
+    onConnected();
+  }
+
+  @Override
+  public void onHandshake(PeerConnection connection, X509Certificate certificate) {
+    handshakes.remove(connection);
+    NodeId actual = network.authenticate(certificate);
+    if (!node.equals(actual)) {
+      LOG.warn("Dialled {} but reached {}", node, certificate.getSubjectX500Principal());
+      connection.close();
+      return;
+    }
+    handshakes.forEach(PeerConnection::close);
+    if (outbound != null) {
+      outbound.close();
+    }
+    outbound = connection;
+    onConnected();
+  }
+
+  @Override
+  public void onMessage(PeerConnection connection, int topicId, byte[] payload) {
+    network.deliver(node, topicId, payload);
+  }
+
+  @Override
+  public void onClose(PeerConnection connection) {
+    handshakes.remove(connection);
+    if (connection.equals(inbound)) {
+      inbound = null;
+    } else if (connection.equals(outbound)) {
+      outbound = null;
+    }
+    scheduleAttempt(connection.wasRejected() ? ATTEMPT_INTERVAL : REFUSED_RETRY_DELAY);
+  }
+
+  private void onConnected() {
+    long now = loop.nanoTime();
+    closeConnectionsIf(connection -> connection.isUnresponsive(now));
+    List<Message> messages = List.copyOf(waitingMessages);
+    waitingMessages.clear();
+    waitingBytes = 0;
+    messages.forEach(message -> send(message.topicId, message.payload));
+  }
+
+  private @Nullable PeerConnection getActiveConnection() {
+    PeerConnection preferred = prefersOutbound ? outbound : inbound;
+    PeerConnection other = prefersOutbound ? inbound : outbound;
+    if (preferred != null && !preferred.isClosed()) {
+      return preferred;
+    }
+    return other != null && !other.isClosed() ? other : null;
+  }
+
+  private void dropExcessMessages(long now) {
+    while (!waitingMessages.isEmpty()
+        && (waitingBytes > PeerConnection.MAX_QUEUED_BYTES
+            || now - waitingMessages.element().queueTime > MESSAGE_LIFETIME_NANOS)) {
+      int size = waitingMessages.remove().payload.length;
+      waitingBytes -= size + MESSAGE_OVERHEAD_BYTES;
+      network.recordSend(false, size);
+    }
+  }
+
+  private void scheduleAttempt(Duration delay) {
+    nextAttemptTime = loop.nanoTime() + delay.toNanos();
+    loop.schedule(delay, () -> dialIfNeeded(loop.nanoTime()));
+  }
+
+  private void dialIfNeeded(long now) {
+    PeerConnection connection = getActiveConnection();
+    boolean isNeeded =
+        connection == null ? !waitingMessages.isEmpty() : connection.isUnresponsive(now);
+    if (isNeeded && now - nextAttemptTime >= 0) {
+      nextAttemptTime = now + ATTEMPT_INTERVAL.toNanos();
+      network.dial(
+          node,
+          ATTEMPT_INTERVAL,
+          this::startHandshake,
+          failure -> {
+            LOG.debug("Cannot reach {}: {}", node, failure.getMessage());
+            scheduleAttempt(REFUSED_RETRY_DELAY);
+          });
+    }
+  }
+
+  private void startHandshake(Channel channel) {
+    PeerConnection connection = network.createOutboundConnection(channel, this);
+    handshakes.add(connection);
+    connection.start();
+  }
+}

@@ -1,0 +1,192 @@
+package io.nereid.runtime.netty;
+
+import io.nereid.runtime.net.Network;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TLS connection to another node. A frame is a 32-bit length, then a topic byte and the
+ * payload. A frame of length 0 is a heartbeat, sent only if received data has had no reply for a
+ * while.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class PeerConnection extends ByteToMessageDecoder {
+  /** The events of a connection. */
+  interface Listener {
+    void onHandshake(PeerConnection connection, X509Certificate certificate);
+
+    void onMessage(PeerConnection connection, int topicId, byte[] payload);
+
+    void onClose(PeerConnection connection);
+  }
+
+  static final int MAX_QUEUED_BYTES = 2 * Network.MAX_MESSAGE_BYTES;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+  private static final long HEARTBEAT_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long UNRESPONSIVE_AFTER_NANOS = Duration.ofMillis(1200).toNanos();
+
+  private final NettyEventLoop loop;
+  private final Channel channel;
+  private final SslHandler tls;
+  private final Listener listener;
+  private @Nullable X509Certificate certificate;
+  private boolean closed;
+  private boolean hasReceived;
+  private boolean hasTlsError;
+  private boolean owesReply;
+  private long owesReplySince;
+  private boolean awaitsReply;
+  private long awaitsReplySince;
+  private long lastDataTime;
+
+  PeerConnection(NettyEventLoop loop, Channel channel, SslHandler tls, Listener listener) {
+    this.loop = loop;
+    this.channel = channel;
+    this.tls = tls;
+    this.listener = listener;
+    this.lastDataTime = loop.nanoTime();
+  }
+
+  void start() {
+    channel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
+    channel.pipeline().addLast(tls, this);
+  }
+
+  /** Returns false, and drops the message, if the queue is full. */
+  boolean send(int topicId, byte[] payload) {
+    if (!awaitsReply) {
+      awaitsReply = true;
+      awaitsReplySince = loop.nanoTime();
+    }
+    if (!channel.isWritable()) {
+      return false;
+    }
+    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + 1 + payload.length);
+    write(frame.writeInt(1 + payload.length).writeByte(topicId).writeBytes(payload));
+    return true;
+  }
+
+  void sendHeartbeat() {
+    write(channel.alloc().directBuffer(Integer.BYTES).writeInt(0));
+  }
+
+  void sendHeartbeatIfDue(long now) {
+    if (owesReply && now - owesReplySince >= HEARTBEAT_DELAY_NANOS) {
+      sendHeartbeat();
+    }
+  }
+
+  private void write(ByteBuf frame) {
+    owesReply = false;
+    channel.write(frame, channel.voidPromise());
+    loop.scheduleFlush(channel);
+  }
+
+  /** Returns true if nothing has arrived although a reply or a heartbeat is overdue. */
+  boolean isUnresponsive(long now) {
+    return awaitsReply && now - awaitsReplySince >= UNRESPONSIVE_AFTER_NANOS;
+  }
+
+  /** Returns true if no message is in flight in either direction, as far as this end can tell. */
+  boolean isIdle(long now) {
+    return !awaitsReply && now - lastDataTime >= UNRESPONSIVE_AFTER_NANOS;
+  }
+
+  /** Returns true if either end refused the other's certificate. */
+  boolean wasRejected() {
+    return !hasReceived && (hasTlsError || certificate != null);
+  }
+
+  boolean hasSerialIn(Set<BigInteger> serials) {
+    return certificate != null && serials.contains(certificate.getSerialNumber());
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      channel.close();
+      loop.execute(() -> listener.onClose(this));
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
+    if (event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.isSuccess()
+        && !closed) {
+      var peerCertificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      certificate = peerCertificate;
+      loop.runGuarded(() -> listener.onHandshake(this, peerCertificate));
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    awaitsReply = false;
+    hasReceived = true;
+    while (!closed && input.readableBytes() >= Integer.BYTES) {
+      int length = input.getInt(input.readerIndex());
+      if (length < 0 || length > 1 + Network.MAX_MESSAGE_BYTES) {
+        throw new CorruptedFrameException("frame length " + length + " is out of range");
+      } else if (length == 0) {
+        input.skipBytes(Integer.BYTES);
+        continue;
+      }
+      // A partial frame counts too, so that a large message on a slow link does not look lost.
+      if (!owesReply) {
+        owesReply = true;
+        lastDataTime = loop.nanoTime();
+        owesReplySince = lastDataTime;
+      }
+      if (input.readableBytes() < Integer.BYTES + length) {
+        return;
+      }
+      int topicId = input.skipBytes(Integer.BYTES).readUnsignedByte();
+      byte[] payload = new byte[length - 1];
+      input.readBytes(payload);
+      loop.runGuarded(() -> listener.onMessage(this, topicId, payload));
+    }
+    if (closed) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    close();
+    super.channelInactive(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    loop.reportIfFatal(cause);
+    if (!closed && !(cause instanceof IOException)) {
+      hasTlsError = cause.getCause() instanceof SSLException;
+      LOG.warn("Closed the connection with {}: {}", channel.remoteAddress(), cause.getMessage());
+    }
+    close();
+  }
+}

@@ -1,0 +1,26 @@
+package io.nereid.runtime.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecretFilesTest {
+  @Test
+  void writesOwnerOnlyAndRefusesAReadableFile(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("key"), "previous");
+    SecretFiles.write(file, new byte[] {1});
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    assertThat(SecretFiles.read(file)).containsExactly(1);
+
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+    assertThatThrownBy(() -> SecretFiles.read(file))
+        .hasMessageContainingAll(file.toString(), "rw-r-----");
+  }
+}

@@ -1,0 +1,314 @@
+package io.nereid.runtime.netty;
+
+import static io.nereid.runtime.netty.NettyFixture.ANY_PORT;
+import static io.nereid.runtime.netty.NettyFixture.AUTHORITY;
+import static io.nereid.runtime.netty.NettyFixture.issue;
+import static io.nereid.runtime.netty.NettyFixture.takeNext;
+import static io.nereid.runtime.netty.NettyFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.PrometheusMetrics;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.tls.CertificateAuthority;
+import io.nereid.runtime.tls.Pem;
+import io.nereid.runtime.tls.TlsCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NettyHttpTest {
+  private static final Duration SHORT = Duration.ofMillis(100);
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final int CHUNK_BYTES = 1 << 16;
+
+  @AutoClose private final NettyFixture fixture = new NettyFixture();
+  private final NettyEventLoop loop = fixture.startLoop();
+  private final NettyEventLoop clientLoop = fixture.startLoop();
+  private final HttpClient client =
+      new NettyHttpClient(clientLoop, Pem.encode(AUTHORITY.getCertificate()));
+  private final PrometheusMetrics metrics = new PrometheusMetrics();
+  private final Router router = new Router();
+  private final BlockingQueue<HttpExchange> heldExchanges = new LinkedBlockingQueue<>();
+  private final AtomicInteger streamedChunks = new AtomicInteger();
+  private int port;
+
+  @BeforeEach
+  void addRoutes() {
+    router.addRoute(
+        "POST",
+        "/echo/{name}",
+        (exchange, _) -> Responses.sendJson(exchange, exchange.getRequest()));
+    router.addRoute(
+        "GET",
+        "/delay/{millis}",
+        (exchange, parameters) ->
+            loop.schedule(
+                Duration.ofMillis(Long.parseLong(parameters.getFirst())),
+                () -> Responses.sendJson(exchange, "after " + parameters.getFirst())));
+    router.addRoute("GET", "/hold", (exchange, _) -> heldExchanges.add(exchange));
+    router.addRoute(
+        "GET",
+        "/stream/{count}",
+        (exchange, parameters) -> {
+          exchange.startStream(200, Map.of());
+          writeChunks(exchange, Integer.parseInt(parameters.getFirst()));
+        });
+  }
+
+  private void writeChunks(HttpExchange exchange, int count) {
+    if (count == 0) {
+      exchange.end();
+    } else {
+      streamedChunks.incrementAndGet();
+      exchange.write(new byte[CHUNK_BYTES]);
+      exchange.runWhenWritable(() -> writeChunks(exchange, count - 1));
+    }
+  }
+
+  private String startServer(TlsCredentials credentials, HttpLimits limits) {
+    NettyHttpServer server = new NettyHttpServer(loop, router, credentials, limits);
+    server.registerMetrics(metrics);
+    port = server.listen(ANY_PORT).getPort();
+    return (credentials == null ? "http" : "https") + "://127.0.0.1:" + port;
+  }
+
+  private Object fetch(String url, HttpRequest request, Duration timeout)
+      throws InterruptedException {
+    BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+    clientLoop.execute(() -> client.fetch(url, request, timeout, results::add, results::add));
+    return takeNext(results);
+  }
+
+  private HttpResponse get(String url, String path) throws InterruptedException {
+    return (HttpResponse) fetch(url, HttpRequest.ofGet(path), LONG);
+  }
+
+  private Socket sendRaw(String text) throws IOException {
+    Socket socket = new Socket("127.0.0.1", port);
+    socket.setSoTimeout(20_000);
+    socket.getOutputStream().write(text.replace("\n", "\r\n").getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String readUntilClosed(Socket socket) throws IOException {
+    try (socket) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private long getMetric(String name) {
+    return NettyFixture.readMetric(loop, metrics, "nereid_http_" + name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void carriesRequestsUnchangedOnOneConnection(boolean tls) throws Exception {
+    String url =
+        startServer(tls ? issue(AUTHORITY, NodeId.LEDGER, "127.0.0.1") : null, HttpLimits.DEFAULT);
+    for (int size : new int[] {0, 100, HttpLimits.MAX_BODY_BYTES}) {
+      byte[] body = new byte[size];
+      new Random(size).nextBytes(body);
+      HttpRequest sent =
+          new HttpRequest(
+              "POST",
+              "/echo/a b+é?%",
+              Map.of("k&", "v=; +é"),
+              Map.of("X-Name", "value"),
+              new Bytes(body));
+      HttpRequest received = ((HttpResponse) fetch(url, sent, LONG)).decodeJson(HttpRequest.class);
+      assertThat(List.of(received.path(), received.query(), received.body()))
+          .isEqualTo(List.of(sent.path(), sent.query(), sent.body()));
+      assertThat(received.headers()).containsEntry("x-name", "value");
+    }
+    assertThat(getMetric("connections")).isEqualTo(1);
+  }
+
+  @Test
+  void clientRejectsCertificateOfAnotherHostOrAuthority() throws Exception {
+    for (TlsCredentials credentials :
+        List.of(
+            issue(AUTHORITY, NodeId.LEDGER, "ledger.invalid"),
+            issue(CertificateAuthority.generate(Instant.now()), NodeId.LEDGER, "127.0.0.1"))) {
+      assertThat(
+              fetch(
+                  startServer(credentials, HttpLimits.DEFAULT),
+                  HttpRequest.ofGet("/delay/0"),
+                  LONG))
+          .isInstanceOfSatisfying(
+              IOException.class,
+              e -> assertThat(e).hasStackTraceContaining("SSLHandshakeException"));
+    }
+  }
+
+  @Test
+  void refusesPlainHttpOutsideLoopback() {
+    NettyHttpServer server = new NettyHttpServer(loop, router, null, HttpLimits.DEFAULT);
+    assertThatThrownBy(() -> server.listen(new InetSocketAddress(0)))
+        .hasMessageContaining("requires TLS");
+  }
+
+  static Stream<Arguments> listInvalidRequests() {
+    return Stream.of(
+        arguments("not http\n\n", "400", "malformed"),
+        arguments("GET /%zz HTTP/1.1\n\n", "400", "malformed"),
+        arguments("GET /hold?a=1&a=2 HTTP/1.1\n\n", "400", "'a' is repeated"),
+        arguments(
+            "GET /hold HTTP/1.1\nx: " + "x".repeat(20_000) + "\n\n", "413", "request_too_large"),
+        arguments("POST /echo/x HTTP/1.1\ncontent-length: 1048577\n\n", "413", "1048577"),
+        arguments(
+            "POST /echo/x HTTP/1.1\ncontent-length: 1\ncontent-length: 2\n\nxx",
+            "400",
+            "malformed"),
+        arguments(
+            "POST /echo/x HTTP/1.1\ntransfer-encoding: chunked\n\n100001\n" + "x".repeat(0x100001),
+            "413",
+            "request_too_large"));
+  }
+
+  @ParameterizedTest(name = "{index}: {1} {2}")
+  @MethodSource("listInvalidRequests")
+  void rejectsInvalidRequestWithJsonError(String request, String status, String detail)
+      throws Exception {
+    startServer(null, HttpLimits.DEFAULT);
+    try (Socket socket = sendRaw(request)) {
+      socket.shutdownOutput();
+      assertThat(readUntilClosed(socket))
+          .startsWith("HTTP/1.1 " + status)
+          .contains("application/json", detail);
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    startServer(null, HttpLimits.DEFAULT);
+    String requests =
+        "GET /delay/50 HTTP/1.1\n\nOPTIONS /x HTTP/1.1\n\nGET /delay/0 HTTP/1.1\nconnection: close\n\n";
+    assertThat(readUntilClosed(sendRaw(requests)))
+        .containsSubsequence("after 50", "204", "access-control-allow-origin: *", "after 0");
+  }
+
+  @Test
+  void handlerDefectFailsOnlyItsRequest() throws Exception {
+    String url = startServer(null, HttpLimits.DEFAULT);
+    assertThat(get(url, "/delay/not-a-number").status()).isEqualTo(503);
+    assertThat(get(url, "/delay/0").status()).isEqualTo(200);
+  }
+
+  @Test
+  void streamsALargeResponse() throws Exception {
+    assertThat(get(startServer(null, HttpLimits.DEFAULT), "/stream/300").body().size())
+        .isEqualTo(300 * CHUNK_BYTES);
+  }
+
+  @Test
+  void slowReaderStopsTheStreamAndIsDisconnected() throws Exception {
+    startServer(null, new HttpLimits(10, 1 << 20, LONG, LONG, SHORT));
+    try (Socket _ = sendRaw("GET /stream/100000 HTTP/1.1\n\n")) {
+      waitUntil(() -> getMetric("dropped_connections_total") == 1);
+      assertThat(streamedChunks).hasValueLessThan(1000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET /hold HT", "POST /echo/x HTTP/1.1\ncontent-length: 9\n\nx"})
+  void closesIdleAndIncompleteConnections(String prefix) throws Exception {
+    startServer(
+        null,
+        new HttpLimits(
+            10, 1 << 20, prefix.isEmpty() ? SHORT : LONG, prefix.isEmpty() ? LONG : SHORT, LONG));
+    assertThat(readUntilClosed(sendRaw(prefix))).isEmpty();
+  }
+
+  @Test
+  void connectionLimitEvictsIdleConnectionsButNotExchanges() throws Exception {
+    String url = startServer(null, new HttpLimits(2, 1 << 20, LONG, LONG, LONG));
+    try (Socket _ = sendRaw("GET /hold HTTP/1.1\n\n")) {
+      HttpExchange held = takeNext(heldExchanges);
+      Socket idle = sendRaw("");
+      assertThat(get(url, "/delay/0").status()).isEqualTo(200);
+      assertThat(readUntilClosed(idle)).isEmpty();
+      assertThat(loop.call(held::isOpen)).isTrue();
+    }
+  }
+
+  @Test
+  void timeoutFailsTheCallAndClosesTheExchange() throws Exception {
+    String url = startServer(null, HttpLimits.DEFAULT);
+    get(url, "/delay/0");
+    assertThat(fetch(url, HttpRequest.ofGet("/hold"), SHORT))
+        .isInstanceOf(SocketTimeoutException.class);
+    HttpExchange held = takeNext(heldExchanges);
+    waitUntil(() -> !loop.call(held::isOpen));
+  }
+
+  @Test
+  void reportsStoppedServer() throws Exception {
+    String url = startServer(null, HttpLimits.DEFAULT);
+    loop.close();
+    assertThat(fetch(url, HttpRequest.ofGet("/hold"), LONG).toString())
+        .contains("cannot connect to 127.0.0.1");
+  }
+
+  @Test
+  void timersRunBetweenTheRequestsOfAFlood() throws Exception {
+    int requestCount = 50;
+    AtomicInteger handledCount = new AtomicInteger();
+    BlockingQueue<Integer> handledCountsAtTimer = new LinkedBlockingQueue<>();
+    router.addRoute(
+        "GET",
+        "/busy",
+        (exchange, _) -> {
+          handledCount.incrementAndGet();
+          java.util.concurrent.locks.LockSupport.parkNanos(3_000_000);
+          loop.schedule(Duration.ZERO, () -> handledCountsAtTimer.add(handledCount.get()));
+          Responses.sendJson(exchange, "done");
+        });
+    startServer(null, HttpLimits.DEFAULT);
+    List<Socket> sockets = new ArrayList<>();
+    for (int i = 0; i < requestCount; i++) {
+      sockets.add(sendRaw(""));
+    }
+    waitUntil(() -> getMetric("connections") == requestCount);
+    CompletableFuture<Void> allSent = new CompletableFuture<>();
+    loop.execute(allSent::join);
+    for (Socket socket : sockets) {
+      socket
+          .getOutputStream()
+          .write("GET /busy HTTP/1.1\r\nconnection: close\r\n\r\n".getBytes(UTF_8));
+    }
+    allSent.complete(null);
+    for (Socket socket : sockets) {
+      assertThat(readUntilClosed(socket)).contains("done");
+    }
+    assertThat(takeNext(handledCountsAtTimer)).isLessThan(10);
+  }
+}

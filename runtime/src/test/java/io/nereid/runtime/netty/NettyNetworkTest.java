@@ -1,0 +1,204 @@
+package io.nereid.runtime.netty;
+
+import static io.nereid.runtime.netty.NettyFixture.AUTHORITY;
+import static io.nereid.runtime.netty.NettyFixture.issue;
+import static io.nereid.runtime.netty.NettyFixture.takeNext;
+import static io.nereid.runtime.netty.NettyFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.PrometheusMetrics;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.tls.CertificateAuthority;
+import io.nereid.runtime.tls.TlsCredentials;
+import java.math.BigInteger;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NettyNetworkTest {
+  private static final NodeId FIRST = NodeId.ofReplica(0, 0);
+  private static final NodeId SECOND = NodeId.ofWatchtower(1);
+  private static final int TOPIC = 200;
+  private static final byte[] PAYLOAD = {1, 2, 3};
+
+  private record Delivery(NodeId sender, Bytes payload) {}
+
+  @AutoClose private final NettyFixture fixture = new NettyFixture();
+
+  private final class Endpoint {
+    final NettyEventLoop loop = fixture.startLoop();
+    final BlockingQueue<Delivery> inbox = new LinkedBlockingQueue<>();
+    final PrometheusMetrics metrics = new PrometheusMetrics();
+    final TlsCredentials credentials;
+    final NettyNetwork network;
+    final int port;
+
+    Endpoint(NodeId node) {
+      this(issue(AUTHORITY, node, "127.0.0.1"), 0);
+    }
+
+    Endpoint(TlsCredentials credentials, int port) {
+      this.credentials = credentials;
+      this.network = new NettyNetwork(loop, credentials, new Topology(List.of(), List.of()));
+      network.registerMetrics(metrics);
+      network.subscribeBytes(
+          TOPIC, (sender, payload) -> inbox.add(new Delivery(sender, new Bytes(payload))));
+      this.port = network.listen(new InetSocketAddress("127.0.0.1", port)).getPort();
+    }
+
+    void setPeer(NodeId peer, int peerPort, BigInteger... revokedSerials) {
+      Topology.Node address = new Topology.Node(peer, "127.0.0.1", peerPort, "");
+      loop.runAndWait(
+          () ->
+              network.reconfigure(
+                  new Topology(List.of(address), List.of()), Set.of(revokedSerials)));
+    }
+
+    void send(NodeId destination, byte[] payload) {
+      loop.runAndWait(() -> network.sendBytes(destination, TOPIC, payload));
+    }
+
+    void sendRepeatedly(NodeId destination, byte[] payload) {
+      loop.runAndWait(
+          () ->
+              loop.scheduleRepeating(
+                  Duration.ofMillis(20), () -> network.sendBytes(destination, TOPIC, payload)));
+    }
+
+    long getMetric(String name) {
+      return NettyFixture.readMetric(loop, metrics, "nereid_network_" + name);
+    }
+  }
+
+  private final Endpoint first = new Endpoint(FIRST);
+  private final Endpoint second = new Endpoint(SECOND);
+
+  @BeforeEach
+  void configurePeers() {
+    first.setPeer(SECOND, second.port);
+    second.setPeer(FIRST, first.port);
+  }
+
+  private void connect() throws InterruptedException {
+    waitUntil(
+        () -> {
+          first.send(SECOND, PAYLOAD);
+          return !second.inbox.isEmpty();
+        });
+    first.send(SECOND, new byte[0]);
+    while (takeNext(second.inbox).payload.size() > 0) {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 16_384, Network.MAX_MESSAGE_BYTES})
+  void deliversInBothDirectionsOnOneConnection(int size) throws Exception {
+    connect();
+    byte[] payload = new byte[size];
+    new Random(size).nextBytes(payload);
+    first.send(SECOND, payload);
+    assertThat(takeNext(second.inbox)).isEqualTo(new Delivery(FIRST, new Bytes(payload)));
+    second.send(FIRST, payload);
+    assertThat(takeNext(first.inbox)).isEqualTo(new Delivery(SECOND, new Bytes(payload)));
+    assertThat(second.getMetric("handshakes_total")).isEqualTo(1);
+  }
+
+  @Test
+  void deliversMessagesQueuedDuringSimultaneousDials() throws Exception {
+    first.send(SECOND, PAYLOAD);
+    second.send(FIRST, PAYLOAD);
+    assertThat(takeNext(first.inbox).sender).isEqualTo(SECOND);
+    assertThat(takeNext(second.inbox).sender).isEqualTo(FIRST);
+  }
+
+  @Test
+  void reachesRestartedPeer() throws Exception {
+    connect();
+    second.loop.close();
+    first.sendRepeatedly(SECOND, PAYLOAD);
+    Endpoint restarted = new Endpoint(second.credentials, second.port);
+    restarted.setPeer(FIRST, first.port);
+    assertThat(takeNext(restarted.inbox).sender).isEqualTo(FIRST);
+  }
+
+  @Test
+  void replacesConnectionAfterSilentPartition() throws Exception {
+    try (BlackholeProxy proxy = new BlackholeProxy(second.port)) {
+      first.setPeer(SECOND, proxy.getPort());
+      connect();
+      proxy.setPartitioned(true);
+      first.sendRepeatedly(SECOND, PAYLOAD);
+      waitUntil(() -> proxy.getConnectionCount() >= 3);
+      assertThat(second.inbox).isEmpty();
+      proxy.setPartitioned(false);
+      assertThat(takeNext(second.inbox).sender).isEqualTo(FIRST);
+    }
+  }
+
+  @Test
+  void dropsMessagesBeyondTheQueueLimitOfAPausedPeer() throws Exception {
+    connect();
+    CompletableFuture<Void> resume = new CompletableFuture<>();
+    second.loop.execute(resume::join);
+    for (int i = 0; i < 100; i++) {
+      first.send(SECOND, new byte[1 << 20]);
+    }
+    resume.complete(null);
+    assertThat(first.getMetric("dropped_messages_total")).isBetween(1L, 70L);
+    assertThat(takeNext(second.inbox).payload.size()).isEqualTo(1 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"foreign", "expired", "revoked"})
+  void rejectsInvalidCertificateInBothDirections(String defect) throws Exception {
+    TlsCredentials issued =
+        switch (defect) {
+          case "foreign" -> issue(CertificateAuthority.generate(Instant.now()), FIRST, "127.0.0.1");
+          case "expired" ->
+              AUTHORITY.issue(FIRST, List.of("127.0.0.1"), Instant.now(), Duration.ofHours(-1));
+          default -> issue(AUTHORITY, FIRST, "127.0.0.1");
+        };
+    Endpoint invalid =
+        new Endpoint(
+            new TlsCredentials(AUTHORITY.getCertificate(), issued.certificate(), issued.key()), 0);
+    invalid.setPeer(SECOND, second.port);
+    BigInteger revoked =
+        defect.equals("revoked") ? issued.certificate().getSerialNumber() : BigInteger.ONE;
+    second.setPeer(FIRST, invalid.port, revoked);
+    invalid.sendRepeatedly(SECOND, PAYLOAD);
+    second.send(FIRST, PAYLOAD);
+    waitUntil(() -> second.getMetric("dropped_messages_total") == 1);
+    assertThat(second.inbox).isEmpty();
+    assertThat(invalid.inbox).isEmpty();
+  }
+
+  @Test
+  void revocationClosesAnOpenConnection() throws Exception {
+    connect();
+    second.setPeer(FIRST, first.port, first.credentials.certificate().getSerialNumber());
+    first.sendRepeatedly(SECOND, PAYLOAD);
+    waitUntil(() -> second.getMetric("handshakes_total") >= 2);
+    assertThat(second.inbox).isEmpty();
+  }
+
+  @Test
+  void sendsNothingToAnotherNodeAtThePeersAddress() throws Exception {
+    first.setPeer(NodeId.LEDGER, second.port);
+    first.send(NodeId.LEDGER, PAYLOAD);
+    waitUntil(() -> first.getMetric("dropped_messages_total") == 1);
+    assertThat(second.inbox).isEmpty();
+  }
+}
