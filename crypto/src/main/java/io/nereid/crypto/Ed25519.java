@@ -1,5 +1,8 @@
 package io.nereid.crypto;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /**
  * Ed25519 verification on raw bytes. All methods are thread-safe.
  *
@@ -21,9 +24,14 @@ public final class Ed25519 {
   static final SignatureProvider PROVIDER =
       CorrettoProvider.load().orElseGet(BouncyCastleProvider::new);
 
+  private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
+  private static final CountDownLatch WARM_UP_FINISHED = new CountDownLatch(1);
+
+  private static volatile Verifier verifier = PROVIDER;
+
   private Ed25519() {}
 
-  /** Returns the name of the library that signs and verifies single signatures. */
+  /** Returns the name of the library that signs, and verifies what is not vectorized. */
   public static String getProviderName() {
     return PROVIDER.getName();
   }
@@ -48,15 +56,57 @@ public final class Ed25519 {
 
   /** Verifies one signature. A key or signature of the wrong length gives {@code false}. */
   public static boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
+    return verifier.verify(publicKey, message, signature);
+  }
+
+  /** Like {@link #verify}, but always on the provider: the baseline that benchmarks report. */
+  public static boolean verifyWithProvider(byte[] publicKey, byte[] message, byte[] signature) {
     return PROVIDER.verify(publicKey, message, signature);
   }
 
-  /** Returns, for each index, what {@link #verify} returns for the arguments at that index. */
+  /**
+   * Returns, for each index, what {@link #verify} returns for the arguments at that index. After
+   * {@link #startBatchWarmUp}, large batches are several times faster than single verification,
+   * whether or not they contain invalid signatures.
+   */
   public static boolean[] verifyBatch(byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
-    boolean[] results = new boolean[messages.length];
-    for (int i = 0; i < results.length; i++) {
-      results[i] = verify(publicKeys[i], messages[i], signatures[i]);
+    if (publicKeys.length != messages.length || signatures.length != messages.length) {
+      throw new IllegalArgumentException(
+          "publicKeys, messages and signatures must have equal lengths, but have %d, %d and %d"
+              .formatted(publicKeys.length, messages.length, signatures.length));
     }
-    return results;
+    return verifier.verifyBatch(publicKeys, messages, signatures);
+  }
+
+  /**
+   * Starts compiling the Vector API verifiers on a daemon thread, once per process. Until they are
+   * measurably faster, the provider does all verification. Results are the same either way.
+   */
+  public static void startBatchWarmUp() {
+    if (IS_WARM_UP_STARTED.compareAndSet(false, true)) {
+      Thread.ofPlatform().daemon().name("ed25519-warm-up").start(Ed25519::runWarmUp);
+    }
+  }
+
+  /** Starts the warm-up, waits for it, and returns whether the vector verifiers are in use. */
+  public static boolean awaitBatchWarmUp() throws InterruptedException {
+    startBatchWarmUp();
+    WARM_UP_FINISHED.await();
+    return isVectorized();
+  }
+
+  /** Returns whether the vector verifiers are in use. */
+  public static boolean isVectorized() {
+    return verifier instanceof VectorVerifier;
+  }
+
+  private static void runWarmUp() {
+    try {
+      VectorWarmUp.run(PROVIDER).ifPresent(vectorVerifier -> verifier = vectorVerifier);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      WARM_UP_FINISHED.countDown();
+    }
   }
 }

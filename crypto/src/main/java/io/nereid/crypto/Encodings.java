@@ -26,6 +26,11 @@ final class Encodings {
 
   private Encodings() {}
 
+  /** Returns whether both inputs pass every check of this class. */
+  static boolean isWellFormed(byte[] publicKey, byte[] signature) {
+    return isWellFormedPublicKey(publicKey) && isWellFormedSignature(signature);
+  }
+
   /** Returns whether {@code publicKey} has 32 bytes, y below p, and no small-order point's y. */
   static boolean isWellFormedPublicKey(byte[] publicKey) {
     if (publicKey.length != ELEMENT_LENGTH || !isLess(publicKey, 0, 0x7f, FIELD_PRIME)) {
@@ -40,7 +45,7 @@ final class Encodings {
   }
 
   /** Returns whether {@code signature} has 64 bytes and encodes R and S canonically. */
-  static boolean isWellFormedSignature(byte[] signature) {
+  private static boolean isWellFormedSignature(byte[] signature) {
     return signature.length == 2 * ELEMENT_LENGTH
         && isLess(signature, 0, 0x7f, FIELD_PRIME)
         && !hasNegativeZeroX(signature)

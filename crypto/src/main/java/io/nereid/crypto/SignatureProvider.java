@@ -3,7 +3,7 @@ package io.nereid.crypto;
 import java.util.function.UnaryOperator;
 
 /** An Ed25519 library, adapted to the validity rule of {@link Ed25519}. Thread-safe. */
-interface SignatureProvider {
+interface SignatureProvider extends Verifier {
   /** A public key and the thread-safe function from a message to its signature. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and copied before it is exposed.
   record SigningKey(byte[] publicKey, UnaryOperator<byte[]> signFunction) {}
@@ -12,14 +12,4 @@ interface SignatureProvider {
 
   /** Derives a key pair from a 32-byte {@code seed}, which is not retained. */
   SigningKey deriveKey(byte[] seed);
-
-  /** Decodes A and R and checks the cofactored equation. {@link Encodings} accepted both inputs. */
-  boolean checkEquation(byte[] publicKey, byte[] message, byte[] signature);
-
-  /** Applies the whole validity rule. */
-  default boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
-    return Encodings.isWellFormedPublicKey(publicKey)
-        && Encodings.isWellFormedSignature(signature)
-        && checkEquation(publicKey, message, signature);
-  }
 }

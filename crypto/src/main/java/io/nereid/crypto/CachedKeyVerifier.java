@@ -1,0 +1,99 @@
+package io.nereid.crypto;
+
+import static io.nereid.crypto.FieldKernels.LANES;
+import static io.nereid.crypto.Scalars.DIGIT_COUNT;
+import static io.nereid.crypto.Scalars.ORDER;
+
+import io.nereid.crypto.PointVector.Addend;
+import java.math.BigInteger;
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies one signature under a key with a precomputed table, by splitting each scalar across the
+ * lanes. With 8 lanes, lane i multiplies [2^(32 i)]A by bits 32 i to 32 i + 31, which takes 28
+ * doublings instead of 252. Not thread-safe.
+ */
+final class CachedKeyVerifier {
+  private static final int DIGITS_PER_LANE = DIGIT_COUNT / LANES;
+  private static final PointTable BASE_TABLE =
+      Objects.requireNonNull(createTable(PointDecoder.BASE_POINT, 128));
+
+  private final MessageDigest sha512 = Scalars.createSha512();
+  private final PointDecoder decoder = new PointDecoder();
+  private final PointVector point = new PointVector();
+  private final PointVector otherPoint = new PointVector();
+  private final Addend addend = new Addend();
+  private final byte[] keyDigits = new byte[DIGIT_COUNT];
+  private final byte[] baseDigits = new byte[DIGIT_COUNT];
+
+  /** Returns the table of a well-formed {@code publicKey}, or null if it is not on the curve. */
+  static @Nullable PointTable createKeyTable(byte[] publicKey) {
+    return createTable(publicKey, 8);
+  }
+
+  /** Decodes R and checks the cofactored equation. {@link Encodings} accepted both inputs. */
+  boolean checkEquation(PointTable keyTable, byte[] publicKey, byte[] message, byte[] signature) {
+    BigInteger challenge = Scalars.computeChallenge(sha512, publicKey, message, signature);
+    Scalars.recodeRadix16(challenge.mod(ORDER), keyDigits, 0);
+    Scalars.recodeRadix256(ORDER.subtract(Scalars.decodeS(signature)), baseDigits, 0);
+    computePartialSums(keyTable);
+    sumLanes();
+    decoder.setEncoding(0, signature);
+    PointDecoder.decode(decoder);
+    decoder.copyTo(otherPoint);
+    addOtherPoint();
+    point.doubleRepeatedly(3);
+    return decoder.isOnCurve(0) && point.isIdentity(0);
+  }
+
+  /** Leaves points whose sum is [k]A - [S]B in the lanes of {@link #point}. */
+  private void computePartialSums(PointTable keyTable) {
+    point.setIdentity();
+    for (int position = DIGITS_PER_LANE - 1; position >= 0; position--) {
+      keyTable.select(addend, keyDigits, position, DIGITS_PER_LANE);
+      point.add(addend);
+      if (position % 2 == 0) {
+        BASE_TABLE.select(addend, baseDigits, position, DIGITS_PER_LANE);
+        point.add(addend);
+      }
+      point.doubleRepeatedly(position > 0 ? 4 : 0);
+    }
+  }
+
+  /** Leaves the sum of all lanes in lane 0. */
+  private void sumLanes() {
+    for (int half = LANES / 2; half > 0; half /= 2) {
+      for (int lane = 0; lane < half; lane++) {
+        otherPoint.copyLane(lane, point, half + lane);
+      }
+      addOtherPoint();
+    }
+  }
+
+  private void addOtherPoint() {
+    otherPoint.convertTo(addend);
+    point.add(addend);
+  }
+
+  /** Lane i of the table holds the multiples of [16^(i * DIGITS_PER_LANE)]P. */
+  private static @Nullable PointTable createTable(byte[] encodedPoint, int maxDigit) {
+    PointDecoder decoder = new PointDecoder();
+    decoder.setEncoding(0, encodedPoint);
+    PointDecoder.decode(decoder);
+    if (!decoder.isOnCurve(0)) {
+      return null;
+    }
+    PointVector current = new PointVector();
+    PointVector shiftedPoints = new PointVector();
+    decoder.copyTo(current);
+    for (int lane = 0; lane < LANES; lane++) {
+      current.doubleRepeatedly(lane > 0 ? 4 * DIGITS_PER_LANE : 0);
+      shiftedPoints.copyLane(lane, current, 0);
+    }
+    PointTable table = new PointTable(maxDigit);
+    table.fill(shiftedPoints, new Addend(), new Addend());
+    return table;
+  }
+}
