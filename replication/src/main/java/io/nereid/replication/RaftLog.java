@@ -1,14 +1,330 @@
 package io.nereid.replication;
 
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.metrics.Metrics;
+import io.nereid.runtime.net.NodeId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The {@link ReplicatedLog} of a zone's three replicas. */
-public final class RaftLog {
-  private RaftLog() {}
+/**
+ * The {@link ReplicatedLog} of a zone's three replicas. It routes messages and ticks to its parts.
+ *
+ * <p>No message that promises durability leaves before the sync, and the event loop never waits for
+ * one. The leader syncs an entry while its followers do.
+ */
+public final class RaftLog implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+  private static final int MAX_COMMAND_BYTES = 4 << 20;
+  private static final int PROBE_INTERVAL_TICKS = 4;
+  private static final int TRANSFER_TIMEOUT_TICKS = 20;
 
-  /** Joins {@code generation} of the group of {@code zone}, with its data in {@code env.disk()}. */
+  private final EventLoop loop;
+  private final NodeId localNode;
+  private final List<NodeId> peers;
+  private final Events events = new Events();
+  private final LogStore store;
+  private final StartupGuard guard;
+  private final PeerSessions sessions;
+  private final Snapshotter snapshotter;
+  private final SnapshotDownload download;
+  private final Applier applier;
+  private final Cancellable ticker;
+  private final List<Runnable> transferCallbacks = new ArrayList<>();
+
+  /** Null until both peers have answered the start-up probe. */
+  private @Nullable MicroRaftCore core;
+
+  private @Nullable Leadership leadership;
+  private long leaderCommitIndex;
+  private long tickCount;
+  private long transferDeadlineTick;
+  private boolean stopped;
+
+  /**
+   * Joins {@code generation} of the group of {@code zone}, with its data in {@code env.disk()}.
+   * Blocks to verify that data. {@code machine} is first called in a later task.
+   */
   public static ReplicatedLog start(
-      Environment env, int zone, int generation, ReplicatedLog.StateMachine machine) {
-    throw new UnsupportedOperationException("the Raft group is not implemented yet");
+      Environment env, int zone, int generation, StateMachine machine) {
+    return start(env, zone, generation, machine, SnapshotPolicy.DEFAULT);
+  }
+
+  public static ReplicatedLog start(
+      Environment env, int zone, int generation, StateMachine machine, SnapshotPolicy policy) {
+    NodeId localNode = env.network().getLocalNode();
+    if (!localNode.isReplicaOf(zone)) {
+      throw new IllegalArgumentException(localNode + " is not a replica of zone " + zone);
+    }
+    return new RaftLog(env, generation, machine, policy);
+  }
+
+  private RaftLog(Environment env, int generation, StateMachine machine, SnapshotPolicy policy) {
+    loop = env.loop();
+    localNode = env.network().getLocalNode();
+    peers =
+        NodeId.listReplicas(localNode.zone()).stream().filter(n -> !n.equals(localNode)).toList();
+    LongConsumer syncTimer =
+        env.metrics()
+            .registerTimer("nereid_raft_sync_seconds", "Time from a log append to its sync.");
+    store = new LogStore(loop, env.disk(), policy.getSegmentBytes(), syncTimer);
+    guard = new StartupGuard(peers);
+    sessions = new PeerSessions(env, peers, generation, store, events);
+    snapshotter = new Snapshotter(loop.getRandom(), policy, store, machine, this::getReplicators);
+    download = new SnapshotDownload(loop.getRandom(), store, sessions, this::installSnapshot);
+    applier = new Applier(loop, store, machine, snapshotter);
+    ticker = loop.scheduleRepeating(MicroRaftCore.TICK, this::tick);
+    registerMetrics(env.metrics());
+    peers.forEach(sessions::sendProbe);
+    loop.execute(applier::applyCommitted);
+  }
+
+  private void registerMetrics(Metrics metrics) {
+    metrics.registerGauge("nereid_raft_term", "Current term.", store::getTerm);
+    metrics.registerGauge(
+        "nereid_raft_leader", "1 if this replica leads.", () -> applier.isLeading() ? 1 : 0);
+    metrics.registerGauge(
+        "nereid_raft_caught_up",
+        "1 once the start-up guard has passed.",
+        () -> isCaughtUp() ? 1 : 0);
+    metrics.registerGauge(
+        "nereid_raft_commit_index", "Last committed entry.", store::getCommitIndex);
+    metrics.registerCounter(
+        "nereid_raft_snapshots_total", "Snapshots taken.", snapshotter::getSnapshotCount);
+  }
+
+  @Override
+  public void propose(byte[] command) {
+    if (command.length == 0 || command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException(
+          "command has " + command.length + " bytes, expected 1 to " + MAX_COMMAND_BYTES);
+    }
+    if (leadership != null && applier.isLeading()) {
+      leadership.propose(command);
+    }
+  }
+
+  @Override
+  public @Nullable NodeId getLeader() {
+    return core == null || stopped ? null : core.getLeader();
+  }
+
+  @Override
+  public boolean isCaughtUp() {
+    return (guard.isCaughtUp() || applier.isLeading()) && !stopped;
+  }
+
+  @Override
+  public void transferLeadership(Runnable onDone) {
+    if (leadership == null) {
+      loop.execute(onDone);
+      return;
+    }
+    if (transferCallbacks.isEmpty()) {
+      transferDeadlineTick = tickCount + TRANSFER_TIMEOUT_TICKS;
+    }
+    transferCallbacks.add(onDone);
+    leadership.setTransferring(true);
+  }
+
+  @Override
+  public void stop() {
+    if (stopped) {
+      return;
+    }
+    stopped = true;
+    ticker.cancel();
+    sessions.stop();
+    applier.stop();
+    endLeadership();
+    finishTransfer();
+    if (core != null) {
+      core.stop();
+    }
+    store.close();
+  }
+
+  private void tick() {
+    if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !guard.isCaughtUp()) {
+      peers.forEach(sessions::sendProbe);
+    }
+    if (core == null) {
+      return;
+    }
+    core.tick();
+    download.tick();
+    if (leadership != null && leadership.isCurrent()) {
+      leadership.tick();
+    }
+    advance();
+  }
+
+  private void receive(MicroRaftCore raft, NodeId peer, Message message) {
+    switch (message) {
+      case Message.Append append -> appendEntries(raft, peer, append);
+      case Message.SnapshotOffer offer -> {
+        var heartbeat =
+            new Message.Append(offer.term(), offer.last(), offer.last().index(), List.of());
+        if (!appendEntries(raft, peer, heartbeat) && offer.term() == store.getTerm()) {
+          download.start(peer, offer);
+        }
+      }
+      case Message.ChunkReply reply -> download.onChunks(reply);
+      case Message.RequestVote request when !guard.isElectable(request.last()) -> {}
+      case Message.RequestVote _, Message.Vote _, Message.TimeoutNow _ ->
+          raft.receive(peer, message);
+      case Message.Reject reject when reject.term() > store.getTerm() ->
+          raft.observeTerm(reject.term());
+      default -> {
+        if (leadership != null) {
+          leadership.receive(peer, message);
+        }
+      }
+    }
+  }
+
+  /** Answers the leader, and returns whether the log matched. */
+  private boolean appendEntries(MicroRaftCore raft, NodeId leader, Message.Append append) {
+    leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
+    long matchIndex = raft.append(leader, append);
+    if (matchIndex < 0) {
+      long previousIndex = append.previous().index();
+      long hintIndex =
+          previousIndex > store.getLastIndex() ? store.getLastIndex() : store.getCommitIndex();
+      sessions.send(leader, new Message.Reject(store.getTerm(), previousIndex, hintIndex));
+      return false;
+    }
+    if (append.entries().isEmpty() || matchIndex <= store.getDurableIndex()) {
+      // A heartbeat does not wait for the disk, so that a slow sync does not depose the leader.
+      long durableIndex = Math.min(matchIndex, store.getDurableIndex());
+      sessions.send(leader, new Message.Ack(append.term(), durableIndex));
+    } else {
+      Message ack = new Message.Ack(append.term(), matchIndex);
+      store.flush(() -> sessions.send(leader, ack));
+    }
+    return true;
+  }
+
+  private void installSnapshot(SnapshotFile file) {
+    LogPosition last = file.last();
+    if (leadership != null
+        || last.index() <= store.getCommitIndex()
+        || (last.index() <= store.getLastIndex() && store.getPosition(last.index()).equals(last))) {
+      store.deleteSnapshot(file);
+      return;
+    }
+    LOG.info("{} installs a snapshot at index {}", localNode, last.index());
+    store.installSnapshot(file);
+    restartCore();
+    advance();
+  }
+
+  private void restartCore() {
+    if (core != null) {
+      core.stop();
+    }
+    core = new MicroRaftCore(loop, localNode, store, events);
+  }
+
+  /** Acts on what the last event changed. Any call to the state machine may stop this log. */
+  private void advance() {
+    MicroRaftCore raft = Objects.requireNonNull(core);
+    if (leadership != null && !leadership.isCurrent()) {
+      LOG.info("{} no longer leads, in term {}", localNode, store.getTerm());
+      endLeadership();
+    }
+    if (leadership == null && raft.isLeader() && !stopped) {
+      LOG.info("{} leads in term {}", localNode, store.getTerm());
+      leadership = new Leadership(peers, store, raft, sessions);
+      applier.setLeadership(leadership);
+    }
+    if (!transferCallbacks.isEmpty()
+        && (tickCount >= transferDeadlineTick || (leadership == null && getLeader() != null))) {
+      finishTransfer();
+    }
+    if (leadership != null) {
+      leadership.advance();
+    }
+    applier.applyCommitted();
+    checkCaughtUp();
+  }
+
+  /** An entry of the current term proves that all earlier commits are known. */
+  private void checkCaughtUp() {
+    long index = applier.getAppliedIndex();
+    long durableIndex = store.getDurableIndex();
+    if (!guard.isCaughtUp()
+        && getLeader() != null
+        && index >= leaderCommitIndex
+        && Math.min(index, durableIndex) >= store.getBaseIndex()
+        && store.getPosition(index).term() == store.getTerm()) {
+      guard.tryFinish(store.getPosition(durableIndex));
+    }
+  }
+
+  private void endLeadership() {
+    if (leadership != null) {
+      leadership.stop();
+      leadership = null;
+      applier.setLeadership(null);
+    }
+  }
+
+  private void finishTransfer() {
+    transferCallbacks.forEach(loop::execute);
+    transferCallbacks.clear();
+    if (leadership != null) {
+      leadership.setTransferring(false);
+    }
+  }
+
+  private Collection<Replicator> getReplicators() {
+    return leadership == null ? List.of() : leadership.getReplicators();
+  }
+
+  private final class Events implements PeerSessions.Listener, MicroRaftCore.Listener {
+    @Override
+    public void onPeerRestarted(NodeId peer) {
+      if (leadership != null) {
+        leadership.discardAcknowledgements(peer);
+      }
+    }
+
+    @Override
+    public void onProbeReply(NodeId peer, Message.ProbeReply reply) {
+      guard.recordReply(peer, reply);
+      if (core == null && guard.hasAllReplies()) {
+        // A vote for itself excludes any other vote in this term.
+        store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
+        restartCore();
+      }
+    }
+
+    @Override
+    public void onMessage(NodeId peer, Message message) {
+      if (core != null) {
+        receive(core, peer, message);
+        advance();
+      }
+    }
+
+    @Override
+    public void sendElectionMessage(NodeId peer, Message message) {
+      if (!(message instanceof Message.RequestVote request) || guard.isElectable(request.last())) {
+        store.flush(() -> sessions.send(peer, message));
+      }
+    }
+
+    @Override
+    public void onStateChanged() {
+      advance();
+    }
   }
 }

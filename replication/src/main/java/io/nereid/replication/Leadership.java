@@ -1,0 +1,130 @@
+package io.nereid.replication;
+
+import io.nereid.runtime.net.NodeId;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A replica's work as the leader of one term: proposals, replication and the handover. */
+final class Leadership {
+  static final int MAX_PENDING_PROPOSALS = 1024;
+
+  /**
+   * The followers can commit without this replica's disk, which must not fall ever further back.
+   */
+  private static final int MAX_UNSYNCED_BYTES = 16 << 20;
+
+  private final int term;
+  private final long firstIndex;
+  private final LogStore store;
+  private final MicroRaftCore core;
+  private final PeerSessions sessions;
+  private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
+  private final Deque<byte[]> waitingProposals = new ArrayDeque<>();
+  private final Deque<byte[]> unappliedProposals = new ArrayDeque<>();
+  private boolean transferring;
+  private boolean timeoutNowSent;
+
+  Leadership(List<NodeId> peers, LogStore store, MicroRaftCore core, PeerSessions sessions) {
+    this.term = store.getTerm();
+    this.firstIndex = store.getLastIndex();
+    this.store = store;
+    this.core = core;
+    this.sessions = sessions;
+    peers.forEach(peer -> replicators.put(peer, new Replicator(peer, store, sessions)));
+  }
+
+  boolean isCurrent() {
+    return core.isLeader() && store.getTerm() == term;
+  }
+
+  /** Returns the index of the empty entry that starts the term. Proposals follow it. */
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  void propose(byte[] command) {
+    if (unappliedProposals.size() >= MAX_PENDING_PROPOSALS) {
+      throw new IllegalStateException(
+          "more than " + MAX_PENDING_PROPOSALS + " proposals are not yet applied");
+    }
+    unappliedProposals.add(command);
+    waitingProposals.add(command);
+    advance();
+  }
+
+  /** Returns the oldest proposal that is not yet applied, as the array that was proposed. */
+  byte[] takeProposal() {
+    return unappliedProposals.remove();
+  }
+
+  /** Appends and sends whatever can go now. */
+  void advance() {
+    while (!transferring
+        && !waitingProposals.isEmpty()
+        && store.getUnsyncedBytes() < MAX_UNSYNCED_BYTES) {
+      core.propose(waitingProposals.remove());
+    }
+    for (Replicator replicator : replicators.values()) {
+      replicator.sendEntries();
+      if (transferring
+          && !timeoutNowSent
+          && replicator.isResponsive()
+          && replicator.getMatchIndex() == store.getLastIndex()) {
+        timeoutNowSent = true;
+        sessions.send(
+            replicator.getFollower(), new Message.TimeoutNow(term, store.getLastPosition()));
+      }
+    }
+  }
+
+  /**
+   * While {@code transferring}, the log stops growing, and a follower that has it all takes over.
+   */
+  void setTransferring(boolean transferring) {
+    this.transferring = transferring;
+    advance();
+  }
+
+  void tick() {
+    timeoutNowSent = false;
+    replicators.values().forEach(Replicator::tick);
+  }
+
+  void receive(NodeId follower, Message message) {
+    Replicator replicator = getReplicator(follower);
+    switch (message) {
+      case Message.Ack ack when ack.term() == term -> {
+        core.receive(follower, ack);
+        replicator.onAck(ack.index());
+      }
+      case Message.Reject reject when reject.term() == term -> {
+        core.recordResponse(follower);
+        replicator.onReject(reject);
+      }
+      case Message.ChunkRequest request -> replicator.onChunkRequest(request);
+      default -> {} // A response from an earlier term.
+    }
+  }
+
+  void discardAcknowledgements(NodeId follower) {
+    core.discardAcknowledgements(follower);
+    getReplicator(follower).reset();
+  }
+
+  Collection<Replicator> getReplicators() {
+    return replicators.values();
+  }
+
+  void stop() {
+    replicators.values().forEach(Replicator::stop);
+  }
+
+  private Replicator getReplicator(NodeId follower) {
+    return Objects.requireNonNull(replicators.get(follower));
+  }
+}

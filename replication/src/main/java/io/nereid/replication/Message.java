@@ -1,0 +1,64 @@
+package io.nereid.replication;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Variant;
+import java.util.List;
+
+/** What the replicas of a zone send each other. */
+sealed interface Message {
+  /** Announces the sender's {@code incarnation}, a random number for each start. */
+  @Variant(1)
+  record Probe(long incarnation) implements Message {}
+
+  /** The sender's durable state, and the {@code token} that the prober's messages must carry. */
+  @Variant(2)
+  record ProbeReply(long incarnation, long token, int term, LogPosition last) implements Message {}
+
+  /** Answers a message with an invalid token. The receiver probes again. */
+  @Variant(3)
+  record SessionExpired() implements Message {}
+
+  /** Asks for a vote in {@code term}, for a log that ends at {@code last}. */
+  @Variant(4)
+  record RequestVote(VoteKind kind, int term, LogPosition last) implements Message {}
+
+  @Variant(5)
+  record Vote(boolean preVote, int term, boolean granted) implements Message {}
+
+  /** Tells a follower whose log ends at {@code last} to start an election at once. */
+  @Variant(6)
+  record TimeoutNow(int term, LogPosition last) implements Message {}
+
+  /** The entries that follow {@code previous}. Without entries, it is a heartbeat. */
+  @Variant(7)
+  record Append(int term, LogPosition previous, long commitIndex, List<Entry> entries)
+      implements Message {}
+
+  /** The sender's log is durable and equal to the leader's up to {@code index}. */
+  @Variant(8)
+  record Ack(int term, long index) implements Message {}
+
+  /** The sender lacks the entry at {@code previousIndex}, and may match at {@code hintIndex}. */
+  @Variant(9)
+  record Reject(int term, long previousIndex, long hintIndex) implements Message {}
+
+  /** Replaces the heartbeat for a follower that needs entries which the leader has deleted. */
+  @Variant(10)
+  record SnapshotOffer(int term, LogPosition last, long byteCount) implements Message {}
+
+  @Variant(11)
+  record ChunkRequest(SnapshotOffer offer, long offset) implements Message {}
+
+  @Variant(12)
+  record ChunkReply(ChunkRequest request, List<Bytes> chunks) implements Message {}
+
+  /** A log entry. An empty {@code command} is the first entry of a leader's term. */
+  record Entry(int term, Bytes command) {}
+
+  /** A voter that still hears its leader grants only a {@code TRANSFER} request. */
+  enum VoteKind {
+    PRE_VOTE,
+    ELECTION,
+    TRANSFER
+  }
+}

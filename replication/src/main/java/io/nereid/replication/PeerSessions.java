@@ -1,0 +1,115 @@
+package io.nereid.replication;
+
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.Topic;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Carries messages between replicas, and drops those that an earlier incarnation sent.
+ *
+ * <p>A message must carry a token that its receiver chose. A probe from another incarnation
+ * replaces the token, and only the reply to that probe reveals the new one. So no message that was
+ * in flight at a restart is accepted after the probe, even if old probes are delayed or duplicated.
+ */
+final class PeerSessions {
+  static final Topic<Packet> TOPIC = Topic.of(10, Packet.class);
+
+  /** The wire format. Probes, their replies and {@code SessionExpired} need no valid token. */
+  record Packet(int generation, long token, Message message) {}
+
+  /** Receives what the peers send. */
+  interface Listener {
+    /** From now on, nothing that {@code peer} acknowledged earlier may count toward a quorum. */
+    void onPeerRestarted(NodeId peer);
+
+    void onProbeReply(NodeId peer, Message.ProbeReply reply);
+
+    void onMessage(NodeId peer, Message message);
+  }
+
+  private static final class Session {
+    long peerIncarnation;
+    long inboundToken;
+    long outboundToken;
+  }
+
+  private final Environment env;
+  private final int generation;
+  private final LogStore store;
+  private final Listener listener;
+  private final long incarnation;
+  private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
+  private final Encoder encoder = new Encoder();
+  private boolean stopped;
+
+  PeerSessions(
+      Environment env, List<NodeId> peers, int generation, LogStore store, Listener listener) {
+    this.env = env;
+    this.generation = generation;
+    this.store = store;
+    this.listener = listener;
+    this.incarnation = generateNonce();
+    for (NodeId peer : peers) {
+      Session session = new Session();
+      session.inboundToken = generateNonce();
+      sessions.put(peer, session);
+    }
+    env.network().subscribe(TOPIC, this::receive);
+  }
+
+  void sendProbe(NodeId peer) {
+    send(peer, new Message.Probe(incarnation));
+  }
+
+  void send(NodeId peer, Message message) {
+    long token = Objects.requireNonNull(sessions.get(peer)).outboundToken;
+    TOPIC.codec().write(encoder.reset(), new Packet(generation, token, message));
+    env.network().sendBytes(peer, TOPIC.id(), encoder.toByteArray());
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void receive(NodeId peer, Packet packet) {
+    Session session = sessions.get(peer);
+    if (stopped || session == null || packet.generation() != generation) {
+      return;
+    }
+    switch (packet.message()) {
+      case Message.Probe probe -> answerProbe(peer, session, probe);
+      case Message.ProbeReply reply -> {
+        if (reply.incarnation() == incarnation) {
+          session.outboundToken = reply.token();
+          listener.onProbeReply(peer, reply);
+        }
+      }
+      case Message.SessionExpired _ -> sendProbe(peer);
+      case Message message when packet.token() == session.inboundToken ->
+          listener.onMessage(peer, message);
+      default -> send(peer, new Message.SessionExpired());
+    }
+  }
+
+  private void answerProbe(NodeId peer, Session session, Message.Probe probe) {
+    if (probe.incarnation() != session.peerIncarnation) {
+      session.peerIncarnation = probe.incarnation();
+      session.inboundToken = generateNonce();
+      listener.onPeerRestarted(peer);
+      sendProbe(peer); // The new incarnation has chosen a new token too.
+    }
+    Message reply =
+        new Message.ProbeReply(
+            probe.incarnation(), session.inboundToken, store.getTerm(), store.getLastPosition());
+    store.flush(() -> send(peer, reply));
+  }
+
+  private long generateNonce() {
+    return env.loop().getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,93 @@
+package io.nereid.replication;
+
+import io.nereid.runtime.net.NodeId;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the snapshot that a leader offers to a local file, a few chunks at a time. */
+final class SnapshotDownload {
+  private static final int RETRY_TICKS = 20;
+
+  private final RandomGenerator random;
+  private final LogStore store;
+  private final PeerSessions sessions;
+  private final Consumer<SnapshotFile> onComplete;
+  private @Nullable Progress progress;
+  private boolean writing;
+  private int silentTickCount;
+
+  private record Progress(NodeId leader, Message.SnapshotOffer offer, SnapshotFile file) {
+    Message.ChunkRequest toRequest() {
+      return new Message.ChunkRequest(offer, file.byteCount());
+    }
+  }
+
+  SnapshotDownload(
+      RandomGenerator random,
+      LogStore store,
+      PeerSessions sessions,
+      Consumer<SnapshotFile> onComplete) {
+    this.random = random;
+    this.store = store;
+    this.sessions = sessions;
+    this.onComplete = onComplete;
+  }
+
+  /** Starts to download {@code offer} from the current leader, unless that is under way. */
+  void start(NodeId leader, Message.SnapshotOffer offer) {
+    if (writing
+        || (progress != null
+            && progress.offer().term() == offer.term()
+            && !progress.offer().last().isBehind(offer.last()))) {
+      return;
+    }
+    cancel();
+    requestChunks(new Progress(leader, offer, SnapshotFile.allocate(offer.last(), random)));
+  }
+
+  void tick() {
+    if (progress == null || writing) {
+      return;
+    }
+    if (progress.offer().term() < store.getTerm()
+        || progress.offer().last().index() <= store.getCommitIndex()) {
+      cancel();
+    } else if (++silentTickCount >= RETRY_TICKS) {
+      requestChunks(progress);
+    }
+  }
+
+  void onChunks(Message.ChunkReply reply) {
+    Progress current = progress;
+    if (current == null || writing || !reply.request().equals(current.toRequest())) {
+      return;
+    }
+    writing = true;
+    store.writeChunks(
+        current.file(),
+        sink -> reply.chunks().forEach(chunk -> sink.accept(chunk.array())),
+        file -> {
+          writing = false;
+          if (file.byteCount() < current.offer().byteCount()) {
+            requestChunks(new Progress(current.leader(), current.offer(), file));
+          } else {
+            progress = null;
+            onComplete.accept(file);
+          }
+        });
+  }
+
+  private void requestChunks(Progress next) {
+    progress = next;
+    silentTickCount = 0;
+    sessions.send(next.leader(), next.toRequest());
+  }
+
+  private void cancel() {
+    if (progress != null) {
+      store.deleteSnapshot(progress.file());
+      progress = null;
+    }
+  }
+}

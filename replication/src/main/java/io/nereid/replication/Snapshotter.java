@@ -1,0 +1,95 @@
+package io.nereid.replication;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Takes snapshots in the background, and then deletes the log that nobody needs any more. */
+final class Snapshotter {
+  // Amounts of log, in multiples of the policy's threshold.
+  private static final double MIN_RETENTION = 0.25;
+  private static final double MAX_RETENTION = 4;
+  private static final double TRIGGER_JITTER = 0.25;
+
+  private final RandomGenerator random;
+  private final SnapshotPolicy policy;
+  private final LogStore store;
+  private final ReplicatedLog.StateMachine machine;
+  private final Supplier<Collection<Replicator>> replicators;
+  private double trigger;
+  private boolean writing;
+  private long snapshotCount;
+
+  Snapshotter(
+      RandomGenerator random,
+      SnapshotPolicy policy,
+      LogStore store,
+      ReplicatedLog.StateMachine machine,
+      Supplier<Collection<Replicator>> replicators) {
+    this.random = random;
+    this.policy = policy;
+    this.store = store;
+    this.machine = machine;
+    this.replicators = replicators;
+    drawTrigger();
+  }
+
+  long getSnapshotCount() {
+    return snapshotCount;
+  }
+
+  void takeSnapshotIfDue(long appliedIndex) {
+    if (writing || measureLog(getSnapshotIndex(), appliedIndex) < trigger) {
+      return;
+    }
+    writing = true;
+    SnapshotFile file = SnapshotFile.allocate(store.getPosition(appliedIndex), random);
+    store.writeChunks(file, machine.takeSnapshot(), this::compactLog);
+  }
+
+  private void compactLog(SnapshotFile file) {
+    writing = false;
+    drawTrigger();
+    long index = file.last().index();
+    if (index <= getSnapshotIndex()) {
+      store.deleteSnapshot(file); // A newer one has arrived from the leader.
+      return;
+    }
+    long requiredIndex =
+        replicators.get().stream().mapToLong(Replicator::getRequiredIndex).min().orElse(index);
+    long baseIndex = store.getBaseIndex();
+    while (measureLog(baseIndex, index)
+        > (baseIndex < requiredIndex ? MIN_RETENTION : MAX_RETENTION)) {
+      baseIndex++;
+    }
+    List<SnapshotFile> offered =
+        replicators.get().stream()
+            .map(Replicator::getOfferedSnapshot)
+            .filter(Objects::nonNull)
+            .toList();
+    store.compact(file, baseIndex, offered);
+    snapshotCount++;
+  }
+
+  /** Returns the amount of log between two indexes, in multiples of the policy's threshold. */
+  private double measureLog(long fromIndex, long toIndex) {
+    SnapshotFile snapshot = store.getSnapshot();
+    double byteThreshold =
+        (double) Math.max(policy.minLogBytes(), snapshot == null ? 0 : snapshot.byteCount());
+    return Math.max(
+        (double) (toIndex - fromIndex) / policy.logEntryCount(),
+        (double) store.countBytes(fromIndex, toIndex) / byteThreshold);
+  }
+
+  private long getSnapshotIndex() {
+    SnapshotFile snapshot = store.getSnapshot();
+    return snapshot == null ? 0 : snapshot.last().index();
+  }
+
+  /** Keeps the replicas from writing their snapshots at the same moment. */
+  private void drawTrigger() {
+    trigger = random.nextDouble(1 - TRIGGER_JITTER, 1 + TRIGGER_JITTER);
+  }
+}
