@@ -123,9 +123,7 @@ public final class SimulatedNetwork {
 
       @Override
       public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
-        if (process.getReceivers().putIfAbsent(topicId, receiver) != null) {
-          throw new IllegalStateException("topic " + topicId + " already has a receiver");
-        }
+        process.getReceivers().put(topicId, receiver);
       }
     };
   }
