@@ -1,0 +1,140 @@
+package io.nereid.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.runtime.Environment;
+import io.nereid.simulator.DiskImage;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.NetworkConditions;
+import io.nereid.simulator.SimulatedNetwork;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/**
+ * Random faults within the fault model: one replica at a time has an old, empty or corrupt disk.
+ */
+final class FaultSchedule {
+  private static final int STEP_COUNT = 40;
+
+  private final ReplicaGroup group;
+  private final SimulatedNetwork network;
+  private final RandomGenerator random;
+  private final Map<Host, DiskImage> images = new HashMap<>();
+  private Host damagedHost;
+
+  private FaultSchedule(ReplicaGroup group) {
+    this.group = group;
+    this.network = group.simulation.getNetwork();
+    this.random = group.simulation.getRandom();
+  }
+
+  /** Checks safety under faults, then progress after healing. Returns the trace hash. */
+  static long run(long seed, UnaryOperator<Environment> decorator) {
+    var policy = new SnapshotPolicy(seed % 3 == 0 ? 1000 : 20, seed % 2 == 0 ? 1024 : 16_384);
+    ReplicaGroup group = new ReplicaGroup(seed, policy, decorator);
+    FaultSchedule schedule = new FaultSchedule(group);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      group.simulation.runFor(schedule.drawDuration(step % 2 == 0 ? 1500 : 20));
+      schedule.injectFault(group.hosts.get(schedule.random.nextInt(group.hosts.size())));
+    }
+    schedule.heal();
+    schedule.network.setConditions(NetworkConditions.RELIABLE);
+    for (Host host : group.hosts) {
+      host.getDrive().setLatency(Duration.ofMillis(1));
+      host.injectDiskFault(Integer.MAX_VALUE, Host::crash);
+    }
+    schedule.heal();
+    group.waitForProgress(10);
+    for (Host host : group.hosts) {
+      assertThat(host.listIoFailures()).isEmpty();
+    }
+    return group.simulation.getTraceHash();
+  }
+
+  private void injectFault(Host host) {
+    if (damagedHost != null && group.isCaughtUp(damagedHost)) {
+      damagedHost = null;
+    }
+    switch (random.nextInt(20)) {
+      case 0 -> host.restart();
+      case 1 -> {
+        host.losePower();
+        group.simulation.schedule(drawDuration(800), host::start);
+      }
+      case 2 -> {
+        group.hosts.forEach(Host::losePower);
+        group.hosts.forEach(Host::start);
+      }
+      case 3 -> {
+        if (host.isRunning()) {
+          host.injectDiskFault(random.nextInt(40), Host::losePower);
+        }
+      }
+      case 4 -> {
+        host.pause();
+        group.simulation.schedule(drawDuration(1000), host::resume);
+      }
+      case 5 -> network.isolate(host);
+      case 6 -> network.partitionOneWay(List.of(host), group.listOthers(host));
+      case 7 -> network.partition(List.of(host), List.of(group.listOthers(host).getFirst()));
+      case 8 ->
+          network.setConditions(
+              NetworkConditions.RELIABLE
+                  .withDelay(Duration.ofNanos(50_000), drawDuration(30))
+                  .withLoss(random.nextDouble(0.15))
+                  .withDuplication(random.nextDouble(0.3))
+                  .withReordering(random.nextDouble(0.3)));
+      case 9 -> host.getDrive().setLatency(drawDuration(random.nextBoolean() ? 200 : 5));
+      case 10 -> images.put(host, host.getDrive().copyImage());
+      case 11 -> {
+        if (group.isLeading(host) && !host.isPaused()) {
+          host.getLoop().execute(() -> group.getReplica(host).log.transferLeadership(() -> {}));
+        }
+      }
+      case 12, 13, 14 -> damageDisk(host);
+      case 15 -> {
+        // The worst case: the other holder of recent entries is cut off from the one that lacks
+        // them.
+        damageDisk(host);
+        network.heal();
+        group.hosts.stream().filter(group::isLeading).findFirst().ifPresent(this::isolateSoon);
+      }
+      default -> heal();
+    }
+  }
+
+  private void isolateSoon(Host host) {
+    group.simulation.runFor(drawDuration(10));
+    network.isolate(host);
+  }
+
+  private void damageDisk(Host host) {
+    if (damagedHost != null && damagedHost != host) {
+      return;
+    }
+    damagedHost = host;
+    host.losePower();
+    switch (random.nextInt(3)) {
+      case 0 -> host.getDrive().wipe();
+      case 1 -> host.getDrive().corruptRandomFile();
+      default ->
+          host.getDrive().restoreImage(images.getOrDefault(host, new DiskImage(new TreeMap<>())));
+    }
+    host.start();
+  }
+
+  private void heal() {
+    network.heal();
+    group.hosts.forEach(Host::resume);
+    group.hosts.forEach(Host::start);
+  }
+
+  private Duration drawDuration(int maxMillis) {
+    return Duration.ofNanos(random.nextLong(100_000, maxMillis * 1_000_000L));
+  }
+}

@@ -1,0 +1,183 @@
+package io.nereid.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import io.nereid.simulator.Topologies;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Three simulated replicas whose state is a hash chain, and the safety checks on what they do. */
+final class ReplicaGroup {
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  final Simulation simulation;
+  final List<Host> hosts = new ArrayList<>();
+
+  /** The hash after each command that any replica has applied. No replica may ever differ. */
+  private final List<Long> history = new ArrayList<>();
+
+  private final Replica[] replicas = new Replica[NodeId.REPLICAS_PER_ZONE];
+  private final SnapshotPolicy policy;
+  private long proposalCount;
+  int commandBytes = 16;
+  int snapshotPaddingBytes;
+  Duration proposalInterval = Duration.ofMillis(10);
+  boolean loadEnabled = true;
+
+  ReplicaGroup(long seed, SnapshotPolicy policy) {
+    this(seed, policy, UnaryOperator.identity());
+  }
+
+  ReplicaGroup(long seed, SnapshotPolicy policy, UnaryOperator<Environment> decorator) {
+    this.simulation = new Simulation(seed);
+    this.policy = policy;
+    for (NodeId node : NodeId.listReplicas(0)) {
+      hosts.add(
+          simulation.addNode(
+              Topologies.createNode(node), env -> startReplica(decorator.apply(env), 0)));
+    }
+  }
+
+  void startReplica(Environment env, int generation) {
+    replicas[env.network().getLocalNode().index()] = new Replica(env, generation);
+  }
+
+  Replica getReplica(Host host) {
+    return replicas[host.getNodeId().index()];
+  }
+
+  int getCommandCount() {
+    return history.size();
+  }
+
+  void clearHistory() {
+    history.clear();
+  }
+
+  boolean isCaughtUp(Host host) {
+    return host.isRunning() && getReplica(host).log.isCaughtUp();
+  }
+
+  boolean isLeading(Host host) {
+    return host.isRunning() && getReplica(host).leading;
+  }
+
+  List<Host> listOthers(Host host) {
+    return hosts.stream().filter(other -> other != host).toList();
+  }
+
+  Host waitForLeader() {
+    simulation.runUntil(() -> hosts.stream().filter(this::isLeading).count() == 1, TIMEOUT);
+    return hosts.stream().filter(this::isLeading).findFirst().orElseThrow();
+  }
+
+  /** Runs until every replica has caught up and applied {@code count} more commands. */
+  void waitForProgress(int count) {
+    int expectedCount = history.size() + count;
+    simulation.runUntil(
+        () ->
+            hosts.stream()
+                .allMatch(host -> isCaughtUp(host) && getReplica(host).count >= expectedCount),
+        TIMEOUT);
+  }
+
+  final class Replica implements ReplicatedLog.StateMachine {
+    final ReplicatedLog log;
+    final Deque<byte[]> proposals = new ArrayDeque<>();
+    int count;
+    int restoreCount;
+    boolean leading;
+    Runnable onApply = () -> {};
+    private long hash;
+
+    Replica(Environment env, int generation) {
+      Disk disk = env.disk().openDirectory("generation-" + generation);
+      var logEnv = new Environment(env.loop(), env.network(), disk, env.router(), env.metrics());
+      log = RaftLog.start(logEnv, 0, generation, this, policy);
+      scheduleProposal(env.loop());
+    }
+
+    private void scheduleProposal(EventLoop loop) {
+      if (loadEnabled && leading && proposals.size() < 2) {
+        propose(commandBytes);
+      }
+      loop.schedule(proposalInterval, () -> scheduleProposal(loop));
+    }
+
+    void propose(int byteCount) {
+      proposals.add(ByteBuffer.allocate(byteCount).putLong(++proposalCount).array());
+      log.propose(proposals.getLast());
+    }
+
+    @Override
+    public void apply(byte[] command) {
+      if (leading && command != proposals.poll()) {
+        throw new AssertionError("the leader applied a command that is not its next proposal");
+      }
+      hash = hash * 1_000_003 + ByteBuffer.wrap(command).getLong() + command.length;
+      if (++count > history.size()) {
+        history.add(hash);
+      }
+      checkHistory();
+      onApply.run();
+    }
+
+    private void checkHistory() {
+      if (count > 0 && history.get(count - 1) != hash) {
+        throw new AssertionError("replicas diverged at command " + count);
+      }
+    }
+
+    @Override
+    public ReplicatedLog.Snapshot takeSnapshot() {
+      byte[] state = ByteBuffer.allocate(12).putInt(count).putLong(hash).array();
+      return sink -> {
+        sink.accept(state);
+        for (int left = snapshotPaddingBytes; left > 0; left -= 1 << 20) {
+          sink.accept(new byte[Math.min(left, 1 << 20)]);
+        }
+      };
+    }
+
+    @Override
+    public void restoreSnapshot(Iterator<byte[]> chunks) {
+      ByteBuffer state = ByteBuffer.wrap(chunks.next());
+      assertThat(leading).isFalse();
+      assertThat(state.getInt(0)).isGreaterThanOrEqualTo(count);
+      count = state.getInt();
+      hash = state.getLong();
+      int paddingBytes = 0;
+      while (chunks.hasNext()) {
+        paddingBytes += chunks.next().length;
+      }
+      assertThat(paddingBytes).isEqualTo(snapshotPaddingBytes);
+      restoreCount++;
+      checkHistory();
+    }
+
+    @Override
+    public void onLeadershipGained() {
+      assertThat(leading).isFalse();
+      leading = true;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      assertThat(leading).isTrue();
+      leading = false;
+      proposals.clear();
+    }
+  }
+}
