@@ -1,0 +1,303 @@
+package io.nereid.peer.watchtower;
+
+import io.nereid.peer.watchtower.ReleaseTopics.Acknowledgement;
+import io.nereid.peer.watchtower.ReleaseTopics.Notice;
+import io.nereid.peer.watchtower.ReleaseTopics.Probe;
+import io.nereid.peer.watchtower.ReleaseTopics.RecoveryPoint;
+import io.nereid.peer.watchtower.ReleaseTopics.Released;
+import io.nereid.peer.watchtower.ReleaseTopics.Standing;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Stores a leader's blocks on its watchtowers, and reports a height as released once two of them
+ * have synced it. It keeps only unreleased blocks, whose number the caller bounds. Owned by the
+ * event loop.
+ *
+ * <p>Two acknowledgements form a quorum only if each names the other's incarnation. A watchtower
+ * that lost its disk backfills what its peers held when they learned of its new incarnation, so its
+ * earlier acknowledgement can complete a quorum only for a block that it recovers.
+ */
+public final class BlockReleaser {
+  private static final Duration TICK_PERIOD = Duration.ofMillis(50);
+  private static final int MIN_RETRANSMIT_TICKS = 3;
+  private static final int MAX_RETRANSMIT_TICKS = 20;
+  private static final int RECOVERY_RETRY_TICKS = 10;
+  private static final int QUORUM = 2;
+  private static final long WINDOW_BYTES = 8 << 20;
+
+  /** {@code startOffset} counts the bytes of the blocks appended before this one. */
+  private record PendingBlock(BlockId id, byte[] payload, long startOffset) {}
+
+  private record Confirmation(long round, long height, Runnable callback) {}
+
+  /** What the leader knows about one watchtower. */
+  private static final class Target {
+    final NodeId node;
+    final int index;
+    List<Long> incarnations;
+    boolean active;
+    long syncedHeight;
+    long sentHeight;
+    long confirmedRound;
+    int stalledTicks;
+    int retransmitTicks = MIN_RETRANSMIT_TICKS;
+    long nextRecoveryTick;
+
+    Target(NodeId node, int index, int watchtowerCount) {
+      this.node = node;
+      this.index = index;
+      this.incarnations = Collections.nCopies(watchtowerCount, 0L);
+    }
+
+    boolean isCurrentFor(Target other) {
+      return active && incarnations.get(index).equals(other.incarnations.get(index));
+    }
+  }
+
+  private final EventLoop loop;
+  private final Network network;
+  private final int generation;
+  private final LongConsumer onReleased;
+  private final Consumer<Runnable> leadershipBarrier;
+  private final List<Target> targets = new ArrayList<>();
+  private final Map<Long, PendingBlock> unreleased = new HashMap<>();
+  private final Deque<Confirmation> confirmations = new ArrayDeque<>();
+  private final Cancellable ticker;
+
+  /** A probe's nonce is this plus its round, so no answer to another leadership matches. */
+  private final long nonceBase;
+
+  private long releasedHeight;
+  private long appendedHeight;
+  private long appendedBytes;
+  private long startedRound;
+  private long confirmedRound;
+  private long tickCount;
+  private boolean stopped;
+
+  BlockReleaser(
+      Environment environment,
+      List<NodeId> watchtowers,
+      int generation,
+      long releasedHeight,
+      LongConsumer onReleased,
+      Consumer<Runnable> leadershipBarrier) {
+    this.loop = environment.loop();
+    this.network = environment.network();
+    this.generation = generation;
+    this.releasedHeight = releasedHeight;
+    this.appendedHeight = releasedHeight;
+    this.onReleased = onReleased;
+    this.leadershipBarrier = leadershipBarrier;
+    this.nonceBase = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    for (NodeId watchtower : watchtowers) {
+      targets.add(new Target(watchtower, targets.size(), watchtowers.size()));
+    }
+    this.ticker = loop.scheduleRepeating(TICK_PERIOD, this::tick);
+    sendProbe();
+  }
+
+  /** Sends {@code block}, whose height must follow that of the last one. */
+  public void append(SignedBlock block) {
+    append(block.header(), encodeBlock(block));
+  }
+
+  /** Like {@link #append(SignedBlock)}, given the result of {@link #encodeBlock}. */
+  public void append(BlockHeader header, byte[] encodedBlock) {
+    if (stopped) {
+      return;
+    }
+    if (header.height() != appendedHeight + 1) {
+      throw new IllegalArgumentException(
+          "height is " + header.height() + ", expected " + (appendedHeight + 1));
+    }
+    appendedHeight++;
+    unreleased.put(
+        appendedHeight, new PendingBlock(BlockId.of(header), encodedBlock, appendedBytes));
+    appendedBytes += encodedBlock.length;
+    targets.forEach(this::sendBlocks);
+  }
+
+  /** Encodes {@code block} for {@link #append(BlockHeader, byte[])}, on any thread. */
+  public static byte[] encodeBlock(SignedBlock block) {
+    Encoder out = new Encoder(512 + 512 * block.entries().size());
+    ReleaseTopics.BLOCKS.codec().write(out, block);
+    return out.toByteArray();
+  }
+
+  /**
+   * Runs {@code callback} once every block appended so far is released, and two watchtowers have
+   * confirmed the key generation after this call. The caller bounds the number of waiting calls.
+   */
+  public void confirm(Runnable callback) {
+    if (!stopped) {
+      confirmations.add(new Confirmation(startedRound + 1, appendedHeight, callback));
+      startRoundIfNeeded();
+    }
+  }
+
+  /** Drops the unreleased blocks. No callback runs afterwards. */
+  public void stop() {
+    stopped = true;
+    ticker.cancel();
+    unreleased.clear();
+    confirmations.clear();
+  }
+
+  void receiveAcknowledgement(NodeId sender, Acknowledgement acknowledgement) {
+    if (stopped || acknowledgement.incarnations().size() != targets.size()) {
+      return;
+    }
+    for (Target target : targets) {
+      if (target.node.equals(sender)) {
+        updateTarget(target, acknowledgement);
+        sendBlocks(target);
+        advanceRelease();
+        completeConfirmations();
+      }
+    }
+  }
+
+  private void updateTarget(Target target, Acknowledgement acknowledgement) {
+    boolean sameGeneration = acknowledgement.generation() == generation;
+    boolean active = sameGeneration && acknowledgement.standing() == Standing.ACTIVE;
+    if (active != target.active || !acknowledgement.incarnations().equals(target.incarnations)) {
+      // A height counts only with the standing and the incarnations that it was sent with.
+      target.active = active;
+      target.incarnations = acknowledgement.incarnations();
+      target.syncedHeight = 0;
+      target.retransmitTicks = MIN_RETRANSMIT_TICKS;
+    }
+    BlockId synced = acknowledgement.synced();
+    PendingBlock block = unreleased.get(synced.height());
+    if (synced.height() > target.syncedHeight
+        && (synced.height() <= releasedHeight || (block != null && block.id.equals(synced)))) {
+      target.syncedHeight = synced.height();
+      target.stalledTicks = 0;
+      target.retransmitTicks = MIN_RETRANSMIT_TICKS;
+    }
+    if (active && acknowledgement.nonce() == nonceBase + startedRound) {
+      target.confirmedRound = startedRound;
+    }
+    if (sameGeneration
+        && acknowledgement.standing() == Standing.RECOVERING
+        && tickCount >= target.nextRecoveryTick) {
+      target.nextRecoveryTick = tickCount + RECOVERY_RETRY_TICKS;
+      long incarnation = target.incarnations.get(target.index);
+      leadershipBarrier.accept(() -> sendRecoveryPoint(target, incarnation));
+    }
+  }
+
+  private void sendRecoveryPoint(Target target, long incarnation) {
+    if (!stopped) {
+      network.send(
+          target.node,
+          ReleaseTopics.NOTICES,
+          new RecoveryPoint(generation, incarnation, appendedHeight));
+    }
+  }
+
+  private void sendBlocks(Target target) {
+    long baseHeight = Math.max(target.syncedHeight, releasedHeight);
+    target.sentHeight = Math.max(target.sentHeight, baseHeight);
+    while (target.sentHeight < appendedHeight) {
+      PendingBlock block = getBlock(target.sentHeight + 1);
+      if (block.startOffset - getBlock(baseHeight + 1).startOffset >= WINDOW_BYTES) {
+        return;
+      }
+      network.sendBytes(target.node, ReleaseTopics.BLOCKS.id(), block.payload);
+      target.sentHeight++;
+    }
+  }
+
+  private void advanceRelease() {
+    long quorumHeight = releasedHeight;
+    for (Target first : targets) {
+      for (Target second : targets.subList(0, first.index)) {
+        if (first.isCurrentFor(second) && second.isCurrentFor(first)) {
+          quorumHeight = Math.max(quorumHeight, Math.min(first.syncedHeight, second.syncedHeight));
+        }
+      }
+    }
+    if (quorumHeight == releasedHeight) {
+      return;
+    }
+    BlockId releasedBlock = getBlock(quorumHeight).id;
+    while (releasedHeight < quorumHeight) {
+      unreleased.remove(++releasedHeight);
+    }
+    broadcastNotice(new Released(releasedBlock));
+    targets.forEach(this::sendBlocks);
+    onReleased.accept(releasedHeight);
+  }
+
+  private void completeConfirmations() {
+    if (confirmedRound < startedRound
+        && targets.stream().filter(target -> target.confirmedRound == startedRound).count()
+            >= QUORUM) {
+      confirmedRound = startedRound;
+      startRoundIfNeeded();
+    }
+    while (!confirmations.isEmpty()
+        && confirmations.getFirst().round <= confirmedRound
+        && confirmations.getFirst().height <= releasedHeight) {
+      confirmations.removeFirst().callback.run();
+    }
+  }
+
+  /** One round is in flight at a time, and the calls made during it share the next. */
+  private void startRoundIfNeeded() {
+    if (confirmedRound == startedRound
+        && !confirmations.isEmpty()
+        && confirmations.getLast().round > startedRound) {
+      startedRound++;
+      sendProbe();
+    }
+  }
+
+  private void tick() {
+    tickCount++;
+    sendProbe();
+    for (Target target : targets) {
+      if (Math.max(target.syncedHeight, releasedHeight) >= appendedHeight) {
+        target.stalledTicks = 0;
+      } else if (++target.stalledTicks >= target.retransmitTicks) {
+        target.stalledTicks = 0;
+        target.retransmitTicks = Math.min(2 * target.retransmitTicks, MAX_RETRANSMIT_TICKS);
+        target.sentHeight = 0;
+        sendBlocks(target);
+      }
+    }
+  }
+
+  private void sendProbe() {
+    broadcastNotice(new Probe(nonceBase + startedRound, appendedHeight));
+  }
+
+  private void broadcastNotice(Notice notice) {
+    byte[] payload = ReleaseTopics.NOTICES.codec().encode(notice);
+    targets.forEach(target -> network.sendBytes(target.node, ReleaseTopics.NOTICES.id(), payload));
+  }
+
+  private PendingBlock getBlock(long height) {
+    return Objects.requireNonNull(unreleased.get(height));
+  }
+}

@@ -1,0 +1,82 @@
+package io.nereid.peer.watchtower;
+
+import io.nereid.peer.api.PageQuery;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.runtime.net.Topic;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Requests from zones to watchtowers, each with one response. */
+public final class QueryTopics {
+  public static final Topic<Request> REQUESTS = Topic.of(33, Request.class);
+  public static final Topic<Response> RESPONSES = Topic.of(34, Response.class);
+
+  public static final Codec<StatePage> STATE_PAGE = Codec.of(StatePage.class);
+  public static final Codec<CreditPage> CREDIT_PAGE = Codec.of(CreditPage.class);
+  public static final Codec<List<DebitSegment>> DEBIT_SEGMENTS =
+      Codec.of(DebitSegment.class).toListCodec();
+  public static final Codec<List<CreditSegment>> CREDIT_SEGMENTS =
+      Codec.of(CreditSegment.class).toListCodec();
+  public static final Codec<List<Bytes>> ENCODED_BLOCKS = Bytes.CUSTOM_CODEC.toListCodec();
+  public static final Codec<List<SnapshotId>> SNAPSHOT_IDS =
+      Codec.of(SnapshotId.class).toListCodec();
+  public static final Codec<Integer> CHUNK_INDEX = Codec.of(Integer.class);
+
+  public record Request(long requestId, int zone, Query query) {}
+
+  /** {@code body} is absent if the watchtower cannot answer now. */
+  public record Response(long requestId, @Nullable Bytes body) {}
+
+  /** Identifies one upload, since two replicas may serialize one state differently. */
+  public record SnapshotId(long height, long uploadId, int chunkCount) {
+    public static final int MAX_CHUNK_COUNT = 16_384;
+
+    public SnapshotId {
+      Ranges.require("chunk_count", chunkCount, 1, MAX_CHUNK_COUNT);
+    }
+  }
+
+  /** A question about one zone. Each member names the codec of its answer. */
+  public sealed interface Query {}
+
+  /** {@link #STATE_PAGE}. */
+  @Variant(1)
+  public record States(PageQuery page, long minHeight) implements Query {}
+
+  /** {@link #CREDIT_PAGE}. */
+  @Variant(2)
+  public record Credits(PageQuery page, long minHeight) implements Query {}
+
+  /** {@link #DEBIT_SEGMENTS}. */
+  @Variant(3)
+  public record DebitSegments(int peerZone, long fromLinkSequence) implements Query {}
+
+  /** {@link #CREDIT_SEGMENTS}. */
+  @Variant(4)
+  public record CreditSegments(int peerZone, long fromLinkSequence) implements Query {}
+
+  /** {@link #ENCODED_BLOCKS}, each a payload of {@link ReleaseTopics#BLOCKS}. */
+  @Variant(5)
+  public record Blocks(long fromHeight) implements Query {}
+
+  /** {@link #SNAPSHOT_IDS}: the complete snapshot, unless it is above {@code maxHeight}. */
+  @Variant(6)
+  public record FindSnapshot(long maxHeight) implements Query {}
+
+  /** {@link Bytes#CUSTOM_CODEC}. */
+  @Variant(7)
+  public record GetChunk(SnapshotId snapshot, int index) implements Query {}
+
+  /** {@link #CHUNK_INDEX}: the chunk to send next, or the chunk count if none is needed. */
+  @Variant(8)
+  public record PutChunk(SnapshotId snapshot, int index, Bytes chunk) implements Query {}
+
+  private QueryTopics() {}
+}

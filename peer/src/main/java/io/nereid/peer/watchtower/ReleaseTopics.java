@@ -1,0 +1,58 @@
+package io.nereid.peer.watchtower;
+
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.runtime.net.Topic;
+import java.util.List;
+
+/** The messages with which a zone's leader stores its blocks on watchtowers. */
+public final class ReleaseTopics {
+  /** Leader to watchtower. The watchtower stores the payload as it arrives. */
+  public static final Topic<SignedBlock> BLOCKS = Topic.of(30, SignedBlock.class);
+
+  public static final Topic<Notice> NOTICES = Topic.of(31, Notice.class);
+  public static final Topic<Acknowledgement> ACKNOWLEDGEMENTS = Topic.of(32, Acknowledgement.class);
+
+  /** A message from a leader, about the sender's own zone. */
+  public sealed interface Notice {}
+
+  /** A quorum holds the chain up to {@code block}. */
+  @Variant(1)
+  public record Released(BlockId block) implements Notice {}
+
+  /** Asks for an acknowledgement of at most {@code appendedHeight} that echoes {@code nonce}. */
+  @Variant(2)
+  public record Probe(long nonce, long appendedHeight) implements Notice {}
+
+  /** No block above {@code height} was signed before the process {@code incarnation} started. */
+  @Variant(3)
+  public record RecoveryPoint(int generation, long incarnation, long height) implements Notice {}
+
+  /** Whether a watchtower counts toward a quorum. The binary encoding uses the ordinal. */
+  public enum Standing {
+    ACTIVE,
+    /** It may lack blocks that it acknowledged before its start. */
+    RECOVERING,
+    /** The zone is sealed, its key is retired, or the watchtower has no fresh ledger head. */
+    FENCED
+  }
+
+  /**
+   * A watchtower's report to a leader.
+   *
+   * @param generation the zone's key generation in the newest ledger head that the sender knows
+   * @param synced the end of a chain that the sender has synced
+   * @param incarnations for each of the zone's watchtowers, the random id of the process that the
+   *     sender takes to be running there, or 0 if it knows none
+   * @param nonce that of the {@link Probe} that this answers, or 0
+   */
+  public record Acknowledgement(
+      int zone,
+      int generation,
+      Standing standing,
+      BlockId synced,
+      List<Long> incarnations,
+      long nonce) {}
+
+  private ReleaseTopics() {}
+}

@@ -1,0 +1,124 @@
+package io.nereid.peer.watchtower;
+
+import io.nereid.peer.watchtower.QueryTopics.FindSnapshot;
+import io.nereid.peer.watchtower.QueryTopics.GetChunk;
+import io.nereid.peer.watchtower.QueryTopics.PutChunk;
+import io.nereid.peer.watchtower.QueryTopics.SnapshotId;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Moves one zone's snapshots to and from its watchtowers, one chunk at a time. */
+final class SnapshotTransfer {
+  /** Limits an upload of 1 MiB chunks to 25 MiB/s on each connection, which blocks share. */
+  private static final Duration CHUNK_INTERVAL = Duration.ofMillis(40);
+
+  private final EventLoop loop;
+  private final QueryDispatcher dispatcher;
+  private final int zone;
+  private final List<NodeId> watchtowers;
+
+  SnapshotTransfer(EventLoop loop, QueryDispatcher dispatcher, int zone, List<NodeId> watchtowers) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
+    this.zone = zone;
+    this.watchtowers = watchtowers;
+  }
+
+  void upload(ZoneSnapshot snapshot, Runnable onDone) {
+    SnapshotId id =
+        new SnapshotId(
+            snapshot.height(), loop.getRandom().nextLong(Long.MAX_VALUE), snapshot.chunks().size());
+    Set<NodeId> unfinished = new HashSet<>(watchtowers);
+    for (NodeId watchtower : watchtowers) {
+      uploadChunk(
+          watchtower,
+          id,
+          snapshot.chunks(),
+          0,
+          () -> {
+            unfinished.remove(watchtower);
+            if (unfinished.isEmpty()) {
+              onDone.run();
+            }
+          });
+    }
+  }
+
+  private void uploadChunk(
+      NodeId watchtower, SnapshotId id, List<byte[]> chunks, int index, Runnable onDone) {
+    dispatcher.send(
+        List.of(watchtower),
+        zone,
+        new PutChunk(id, index, new Bytes(chunks.get(index))),
+        QueryTopics.CHUNK_INDEX::decode,
+        WatchtowerClient.BULK_TIMEOUT,
+        (@Nullable Integer next) -> {
+          // A watchtower that restarted, or took another upload, waits for the next snapshot.
+          if (next == null || next <= index || next >= chunks.size()) {
+            onDone.run();
+          } else {
+            loop.schedule(CHUNK_INTERVAL, () -> uploadChunk(watchtower, id, chunks, next, onDone));
+          }
+        });
+  }
+
+  void download(long maxHeight, Consumer<@Nullable ZoneSnapshot> callback) {
+    List<@Nullable List<SnapshotId>> answers = new ArrayList<>();
+    for (NodeId watchtower : watchtowers) {
+      dispatcher.send(
+          List.of(watchtower),
+          zone,
+          new FindSnapshot(maxHeight),
+          QueryTopics.SNAPSHOT_IDS::decode,
+          WatchtowerClient.QUERY_TIMEOUT,
+          (@Nullable List<SnapshotId> answer) -> {
+            answers.add(answer);
+            if (answers.size() == watchtowers.size()) {
+              downloadNewest(answers.stream().filter(Objects::nonNull).toList(), callback);
+            }
+          });
+    }
+  }
+
+  private void downloadNewest(
+      List<List<SnapshotId>> answers, Consumer<@Nullable ZoneSnapshot> callback) {
+    answers.stream()
+        .flatMap(List::stream)
+        .max(Comparator.comparingLong(SnapshotId::height))
+        .ifPresentOrElse(
+            id -> downloadChunk(id, new ArrayList<>(), callback),
+            () -> callback.accept(answers.isEmpty() ? null : ZoneSnapshot.NONE));
+  }
+
+  private void downloadChunk(
+      SnapshotId id, List<byte[]> chunks, Consumer<@Nullable ZoneSnapshot> callback) {
+    if (chunks.size() == id.chunkCount()) {
+      callback.accept(new ZoneSnapshot(id.height(), chunks));
+      return;
+    }
+    dispatcher.send(
+        watchtowers,
+        zone,
+        new GetChunk(id, chunks.size()),
+        Bytes.CUSTOM_CODEC::decode,
+        WatchtowerClient.BULK_TIMEOUT,
+        (@Nullable Bytes chunk) -> {
+          if (chunk == null) {
+            callback.accept(null);
+          } else {
+            chunks.add(chunk.array());
+            downloadChunk(id, chunks, callback);
+          }
+        });
+  }
+}

@@ -1,0 +1,23 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.watchtower.BlockId;
+
+/**
+ * The state of one zone in one watchtower.
+ *
+ * @param stored the end of the synced chain
+ * @param generation the zone's newest key generation on the ledger, as far as it is known here
+ * @param retired the key of {@code generation} is retired, so no new block is acknowledged
+ * @param recovering blocks acknowledged before this process started may still be missing, so {@code
+ *     stored} is no basis for a cut
+ * @param ledgerFresh a fresh ledger head arrived within half a challenge window
+ */
+public record ArchiveStatus(
+    int zone,
+    BlockId stored,
+    long actionableHeight,
+    int generation,
+    boolean retired,
+    boolean sealed,
+    boolean recovering,
+    boolean ledgerFresh) {}

@@ -1,0 +1,33 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.evidence.ProvenBlock;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One zone's blocks in a watchtower. A block is <em>actionable</em> once a quorum holds it, or once
+ * the zone is sealed; nothing else is served. Owned by the event loop.
+ */
+public interface ZoneArchive {
+  int getZone();
+
+  /** Returns the newest actionable block, or null if there is none. */
+  @Nullable ZoneHead getHead();
+
+  ArchiveStatus getStatus();
+
+  /**
+   * Runs {@code query} off the event loop, on at least the blocks that are actionable now. {@code
+   * callback} receives its result, or null if the queue is full or a block awaits repair.
+   */
+  <T> void read(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback);
+
+  /** Passes each block that becomes actionable from now on to {@code listener}, in order. */
+  void addBlockListener(Consumer<ProvenBlock> listener);
+
+  /** Passes a stored header and a second validly signed one of its height to {@code listener}. */
+  void addEquivocationListener(BiConsumer<SignedHeader, SignedHeader> listener);
+}

@@ -1,0 +1,47 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.api.PageQuery;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.DebitSegment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking reads of a zone's actionable blocks, valid only inside {@link ZoneArchive#read}. A page
+ * or list is bounded in bytes and work, and is empty only if nothing matches.
+ */
+public interface ZoneHistory {
+  StatePage readStates(PageQuery query);
+
+  CreditPage readCredits(PageQuery query);
+
+  /** Returns the last sequence of the state chain, or 0, without reading a block. */
+  long findStateHead(Address channel);
+
+  /** Returns the last sequence of the credit chain, or 0, without reading a block. */
+  long findCreditHead(Address channel);
+
+  /** Returns the latest element of each chain. */
+  ChannelEvidence readEvidence(Address channel);
+
+  /** Returns up to {@code limit} debits to {@code peerZone}, which may be the ledger's. */
+  List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit);
+
+  /** Returns debit segments, from the one that contains {@code fromLinkSequence}. */
+  List<DebitSegment> readDebitSegments(int peerZone, long fromLinkSequence);
+
+  /** Returns credit segments, from the one that contains {@code fromLinkSequence}. */
+  List<CreditSegment> readCreditSegments(int peerZone, long fromLinkSequence);
+
+  /** Returns the first checkpoint whose {@code nextEpoch} is above {@code epoch}, if any. */
+  @Nullable CheckpointEvidence readCheckpoint(long epoch);
+
+  /** Returns the header and the books of block {@code height}, if it is actionable. */
+  @Nullable ZoneHead readHead(long height);
+}
