@@ -10,6 +10,10 @@ public record ClaimResult(Status status, String message) {
   public static final ClaimResult QUEUED = new ClaimResult(Status.QUEUED, "");
   public static final ClaimResult DONE = new ClaimResult(Status.DONE, "");
 
+  public static ClaimResult ofRejection(RuntimeException cause) {
+    return new ClaimResult(Status.REJECTED, String.valueOf(cause.getMessage()));
+  }
+
   /** Append-only: the binary encoding uses the ordinal. */
   public enum Status {
     /** The claim, or one that is at least as good, waits for a block. */

@@ -16,7 +16,7 @@ public record LedgerStatus(
    *
    * @param name {@code books}, {@code transfers}, {@code challenges}, {@code exits} or {@code
    *     top_ups}
-   * @param includedCount the lane's claims in all blocks
+   * @param includedCount the lane's claims in the blocks since the process started
    */
   public record Lane(String name, int queueDepth, long includedCount) {}
 }

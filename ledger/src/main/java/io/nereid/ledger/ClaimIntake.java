@@ -1,0 +1,115 @@
+package io.nereid.ledger;
+
+import io.nereid.ledger.contract.ClaimVerifier;
+import io.nereid.ledger.contract.Instruction;
+import io.nereid.ledger.queue.ClaimQueue;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Verifies claims on worker threads and offers them to the queue. HTTP clients and nodes each have
+ * their own instance, so that a public flood cannot shed a watchtower's challenges. Owned by the
+ * event loop.
+ */
+final class ClaimIntake {
+  /** At most a second of one core, which is how long the other instance's claims can wait. */
+  private static final int MAX_CLAIMS_IN_FLIGHT = 4_096;
+
+  private final EventLoop loop;
+  private final Genesis genesis;
+  private final Chain chain;
+  private final Map<ClaimResult.Status, Long> resultCounts =
+      new EnumMap<>(ClaimResult.Status.class);
+  private ClaimVerifier verifier;
+  private int claimsInFlight;
+  private long shedCount;
+
+  /** {@code source} is the value of the metrics' label. */
+  ClaimIntake(Environment environment, Genesis genesis, Chain chain, String source) {
+    this.loop = environment.loop();
+    this.genesis = genesis;
+    this.chain = chain;
+    LedgerHead head = chain.getHead();
+    this.verifier =
+        new ClaimVerifier(
+            genesis, head == null ? KeyRegistry.fromGenesis(genesis) : head.toRegistry());
+    chain.addListener(this::updateKeys);
+    for (ClaimResult.Status status : ClaimResult.Status.values()) {
+      environment
+          .metrics()
+          .registerCounter(
+              "nereid_ledger_claims_total",
+              "Submitted claims, by result",
+              () -> resultCounts.getOrDefault(status, 0L),
+              "source",
+              source,
+              "result",
+              status.name().toLowerCase(Locale.ROOT));
+    }
+    environment
+        .metrics()
+        .registerCounter(
+            "nereid_ledger_shed_requests_total",
+            "Submissions refused before verification",
+            () -> shedCount,
+            "source",
+            source);
+  }
+
+  /** Returns whether the caller may {@link #submit} now, and counts a refusal. */
+  boolean tryAdmit() {
+    if (claimsInFlight >= MAX_CLAIMS_IN_FLIGHT || chain.isBacklogged()) {
+      shedCount++;
+      return false;
+    }
+    return true;
+  }
+
+  /** Passes the results to {@code callback}, once the state that they reflect is durable. */
+  void submit(List<Claim> claims, Consumer<List<ClaimResult>> callback) {
+    ClaimVerifier currentVerifier = verifier;
+    claimsInFlight += claims.size();
+    loop.compute(
+        () -> claims.stream().map(claim -> verify(currentVerifier, claim)).toList(),
+        offers -> {
+          claimsInFlight -= claims.size();
+          List<ClaimResult> results = new ArrayList<>();
+          for (Function<ClaimQueue, ClaimResult> offer : offers) {
+            results.add(offer.apply(chain.getQueue()));
+            resultCounts.merge(results.getLast().status(), 1L, Long::sum);
+          }
+          chain.runWhenDurable(() -> callback.accept(results));
+        });
+  }
+
+  /** Runs on a worker, and returns the step that remains for the event loop. */
+  private static Function<ClaimQueue, ClaimResult> verify(ClaimVerifier verifier, Claim claim) {
+    try {
+      Instruction instruction = verifier.verify(claim);
+      return queue -> queue.offer(instruction);
+    } catch (VerificationException | MalformedException e) {
+      return _ -> ClaimResult.ofRejection(e);
+    }
+  }
+
+  private void updateKeys(LedgerHead head) {
+    KeyRegistry registry = head.toRegistry();
+    if (!registry.equals(verifier.getRegistry())) {
+      verifier = new ClaimVerifier(genesis, registry);
+    }
+  }
+}

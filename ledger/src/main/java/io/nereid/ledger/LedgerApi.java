@@ -1,0 +1,210 @@
+package io.nereid.ledger;
+
+import io.nereid.ledger.contract.ContractReader;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.ClaimBatchFormat;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.api.LedgerBlockPage;
+import io.nereid.protocol.api.LedgerStatus;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger's HTTP API. Everything on the ledger is public, and each claim is its own authority.
+ */
+final class LedgerApi {
+  /** The largest claim, the books of 256 zones in JSON, is below this. */
+  private static final int MAX_CLAIM_BYTES = 64 << 10;
+
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int OVERLOAD_RETRY_MILLIS = 100;
+
+  private final Router router;
+  private final Genesis genesis;
+  private final Chain chain;
+  private final ContractReader reader;
+  private final ClaimIntake intake;
+
+  LedgerApi(Environment environment, Genesis genesis, Chain chain) {
+    this.router = environment.router();
+    this.genesis = genesis;
+    this.chain = chain;
+    this.reader = chain.createReader();
+    this.intake = new ClaimIntake(environment, genesis, chain, "http");
+  }
+
+  void start() {
+    router.addRoute("POST", "/v1/claims", (exchange, _) -> submitClaim(exchange));
+    router.addRoute("POST", "/v1/claims/batch", (exchange, _) -> submitBatch(exchange));
+    router.addRoute("GET", "/v1/ledger/blocks", (exchange, _) -> sendBlocks(exchange));
+    addRead("/v1/genesis", (_, _) -> genesis);
+    addRead("/v1/ledger/head", (_, _) -> requireHead());
+    addRead("/v1/status", (_, _) -> getStatus());
+    addRead("/v1/ready", (_, _) -> getStatus());
+    addRead("/v1/accounts/{key}", (_, path) -> reader.getAccount(PublicKey.parse(path.getFirst())));
+    addRead("/v1/deposits/{id}", (_, path) -> reader.findDeposit(Hash.parse(path.getFirst())));
+    addRead(
+        "/v1/withdrawals/{zone}/{link_sequence}",
+        (_, path) ->
+            reader.findWithdrawal(
+                parseZone(path), parseNumber("link_sequence", path.get(1), 1, Long.MAX_VALUE)));
+    addRead("/v1/exits/{address}", (_, path) -> findExit(Address.parse(path.getFirst())));
+    addRead("/v1/zones/{zone}/cursors", (_, path) -> reader.getCursors(parseZone(path)));
+    addRead(
+        "/v1/zones/{zone}/exits",
+        (request, path) ->
+            reader.listExits(parseZone(path), parseFrom(request, 0), parseLimit(request)));
+  }
+
+  /** Adds a route that answers with the result of {@code read}, or 404 if that is null. */
+  private void addRead(
+      String pathTemplate, BiFunction<HttpRequest, List<String>, @Nullable Object> read) {
+    router.addRoute(
+        "GET",
+        pathTemplate,
+        (exchange, path) -> {
+          requireCapacity(!chain.isBacklogged());
+          Object body = read.apply(exchange.getRequest(), path);
+          if (body == null) {
+            throw new ApiException(
+                ErrorCode.NOT_FOUND, "the ledger has no record at " + exchange.getRequest().path());
+          }
+          chain.runWhenDurable(() -> Responses.sendJson(exchange, body));
+        });
+  }
+
+  private void submitClaim(HttpExchange exchange) {
+    Claim claim = Json.decode(admitBody(exchange, MAX_CLAIM_BYTES), Claim.class);
+    intake.submit(List.of(claim), results -> sendResult(exchange, results.getFirst()));
+  }
+
+  private void sendResult(HttpExchange exchange, ClaimResult result) {
+    switch (result.status()) {
+      case QUEUED, DONE -> Responses.sendJson(exchange, result);
+      case REJECTED ->
+          Responses.sendError(exchange, ApiError.of(ErrorCode.CLAIM_REJECTED, result.message()));
+      case QUEUE_FULL ->
+          Responses.sendError(
+              exchange,
+              ApiError.ofRetryable(
+                  ErrorCode.OVERLOADED, result.message(), genesis.blockIntervalMillis()));
+    }
+  }
+
+  private void submitBatch(HttpExchange exchange) {
+    List<Claim> claims = ClaimBatchFormat.CLAIMS.decode(admitBody(exchange, MAX_BATCH_BYTES));
+    Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
+    intake.submit(
+        claims,
+        results ->
+            exchange.respond(
+                200,
+                Map.of("content-type", BatchFormat.CONTENT_TYPE),
+                ClaimBatchFormat.RESULTS.encode(results)));
+  }
+
+  /** Sheds overload before it costs any parsing. */
+  private byte[] admitBody(HttpExchange exchange, int maxBytes) {
+    Bytes body = exchange.getRequest().body();
+    if (body.size() > maxBytes) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "the body has " + body.size() + " bytes, expected at most " + maxBytes);
+    }
+    requireCapacity(intake.tryAdmit());
+    return body.array();
+  }
+
+  private void sendBlocks(HttpExchange exchange) {
+    HttpRequest request = exchange.getRequest();
+    requireCapacity(
+        chain.tryReadBlocks(
+            parseFrom(request, 1),
+            parseLimit(request),
+            blocks ->
+                Responses.sendJson(exchange, new LedgerBlockPage(blocks, chain.getHeight()))));
+  }
+
+  private @Nullable ExitView findExit(Address channel) {
+    ExitView exit = reader.findExit(channel);
+    return exit != null ? exit : chain.getQueue().findQueuedExit(channel);
+  }
+
+  private LedgerStatus getStatus() {
+    LedgerHead head = requireHead();
+    return new LedgerStatus(
+        head.getHeight(),
+        head.signedHeader().header().time(),
+        reader.getPausedBlockCount(),
+        head.summary().pool(),
+        chain.getQueue().describeLanes());
+  }
+
+  private LedgerHead requireHead() {
+    LedgerHead head = chain.getHead();
+    if (head == null) {
+      throw new ApiException(
+          ApiError.ofRetryable(
+              ErrorCode.UNAVAILABLE, "the first block is not durable yet", OVERLOAD_RETRY_MILLIS));
+    }
+    return head;
+  }
+
+  private static void requireCapacity(boolean available) {
+    if (!available) {
+      throw new ApiException(
+          ApiError.ofRetryable(
+              ErrorCode.OVERLOADED,
+              "the ledger has too many requests in progress",
+              OVERLOAD_RETRY_MILLIS));
+    }
+  }
+
+  private int parseZone(List<String> path) {
+    return (int) parseNumber("zone", path.getFirst(), 0, reader.getZoneCount() - 1);
+  }
+
+  private static long parseFrom(HttpRequest request, long first) {
+    return parseNumber(
+        "from", request.query().getOrDefault("from", "" + first), first, Long.MAX_VALUE);
+  }
+
+  private static int parseLimit(HttpRequest request) {
+    return (int)
+        parseNumber(
+            "limit",
+            request.query().getOrDefault("limit", "" + DEFAULT_PAGE_SIZE),
+            1,
+            ExitPage.MAX_EXITS);
+  }
+
+  private static long parseNumber(String name, String text, long min, long max) {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw new MalformedException(name + " is '" + text + "', expected a decimal integer");
+    }
+    return Ranges.require(name, Long.parseLong(text), min, max);
+  }
+}

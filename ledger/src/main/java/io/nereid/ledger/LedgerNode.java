@@ -1,0 +1,128 @@
+package io.nereid.ledger;
+
+import io.nereid.ledger.queue.ClaimQueue;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.Metrics;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger process: a durable chain of signed blocks, served to nodes and over HTTP. */
+public final class LedgerNode {
+  private final Chain chain;
+
+  private LedgerNode(Chain chain) {
+    this.chain = chain;
+  }
+
+  /**
+   * Recovers the chain from the environment's disk and starts serving. Call it on the event loop.
+   */
+  public static LedgerNode start(
+      Environment environment, Genesis genesis, Topology topology, SigningKey ledgerKey) {
+    if (!ledgerKey.getPublicKey().equals(genesis.ledgerKey())) {
+      throw new IllegalArgumentException(
+          "ledgerKey is " + ledgerKey.getPublicKey() + ", expected " + genesis.ledgerKey());
+    }
+    Chain chain = new Chain(environment, genesis, ledgerKey);
+    new PeerService(environment, genesis, topology, ledgerKey, chain).start();
+    new LedgerApi(environment, genesis, chain).start();
+    LedgerNode node = new LedgerNode(chain);
+    node.registerMetrics(environment.metrics(), genesis.zones().size());
+    chain.start();
+    return node;
+  }
+
+  /** Returns the newest durable head, or null before the first block. */
+  public @Nullable LedgerHead getHead() {
+    return chain.getHead();
+  }
+
+  private void registerMetrics(Metrics metrics, int zoneCount) {
+    metrics.registerGauge(
+        "nereid_ledger_height", "Height of the newest durable block", chain::getHeight);
+    metrics.registerCounter(
+        "nereid_ledger_paused_blocks_total",
+        "Blocks in which no challenge window advanced",
+        chain.createReader()::getPausedBlockCount);
+    ClaimQueue queue = chain.getQueue();
+    for (int i = 0; i < queue.describeLanes().size(); i++) {
+      int index = i;
+      String lane = queue.describeLanes().get(index).name();
+      metrics.registerGauge(
+          "nereid_ledger_queue_depth",
+          "Claims that wait for a block",
+          () -> queue.describeLanes().get(index).queueDepth(),
+          "lane",
+          lane);
+      metrics.registerCounter(
+          "nereid_ledger_included_claims_total",
+          "Claims included in blocks",
+          () -> queue.describeLanes().get(index).includedCount(),
+          "lane",
+          lane);
+    }
+    registerZoneGauges(
+        metrics,
+        zoneCount,
+        "slice",
+        "Slice of the pool, in minor units",
+        zone -> clamp(zone.slice()));
+    registerZoneGauges(
+        metrics, zoneCount, "bond", "Bond, in minor units", zone -> clamp(zone.bond()));
+    registerZoneGauges(
+        metrics,
+        zoneCount,
+        "payouts_waiting",
+        "Due but unpaid, in minor units",
+        zone -> clamp(zone.payoutsWaiting()));
+    registerZoneGauges(
+        metrics, zoneCount, "open_exits", "Exits that are not paid", ZoneAccount::openExitCount);
+    registerZoneGauges(
+        metrics,
+        zoneCount,
+        "books_age_blocks",
+        "Blocks since the last books claim",
+        zone -> chain.getHeight() - zone.booksIncludedAt());
+    registerZoneGauges(
+        metrics,
+        zoneCount,
+        "unacknowledged_blocks",
+        "Blocks since the seal countdown started",
+        zone ->
+            zone.unacknowledgedSince() == 0 ? 0 : chain.getHeight() - zone.unacknowledgedSince());
+    registerZoneGauges(
+        metrics, zoneCount, "sealed", "1 if the zone is sealed", zone -> zone.isSealed() ? 1 : 0);
+    registerZoneGauges(
+        metrics,
+        zoneCount,
+        "key_retired",
+        "1 if the zone's newest key is retired",
+        zone -> zone.keys().getLast().retired() ? 1 : 0);
+  }
+
+  private void registerZoneGauges(
+      Metrics metrics, int zoneCount, String name, String help, ToLongFunction<ZoneAccount> value) {
+    for (int i = 0; i < zoneCount; i++) {
+      int zone = i;
+      metrics.registerGauge(
+          "nereid_ledger_zone_" + name,
+          help,
+          () -> {
+            LedgerHead head = getHead();
+            return head == null ? 0 : value.applyAsLong(head.getZone(zone));
+          },
+          "zone",
+          Integer.toString(zone));
+    }
+  }
+
+  private static long clamp(Int128 amount) {
+    return amount.min(Int128.of(Long.MAX_VALUE)).toLongExact();
+  }
+}

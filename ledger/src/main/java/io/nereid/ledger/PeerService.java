@@ -1,0 +1,139 @@
+package io.nereid.ledger;
+
+import io.nereid.ledger.contract.ContractReader;
+import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.peer.ledger.LedgerTopics.Response;
+import io.nereid.protocol.api.ClaimBatchFormat;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.CursorView;
+import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Serves the {@link LedgerClient}s of zones and watchtowers. They retry what it drops. */
+final class PeerService {
+  private static final long SUBSCRIPTION_NANOS = 6 * LedgerTopics.RENEWAL_PERIOD.toNanos();
+
+  private final EventLoop loop;
+  private final Network network;
+  private final SigningKey key;
+  private final Chain chain;
+  private final ContractReader reader;
+  private final ClaimIntake intake;
+  private final Set<NodeId> members;
+
+  /** The monotonic time of each subscriber's last renewal. */
+  private final Map<NodeId, Long> subscribers = new LinkedHashMap<>();
+
+  PeerService(
+      Environment environment, Genesis genesis, Topology topology, SigningKey key, Chain chain) {
+    this.loop = environment.loop();
+    this.network = environment.network();
+    this.key = key;
+    this.chain = chain;
+    this.reader = chain.createReader();
+    this.intake = new ClaimIntake(environment, genesis, chain, "node");
+    this.members = topology.nodes().stream().map(Topology.Node::name).collect(Collectors.toSet());
+  }
+
+  void start() {
+    chain.addListener(this::pushHead);
+    network.subscribe(LedgerTopics.REQUESTS, this::handleRequest);
+  }
+
+  private void pushHead(LedgerHead head) {
+    long now = loop.nanoTime();
+    subscribers.values().removeIf(renewedAt -> now - renewedAt > SUBSCRIPTION_NANOS);
+    byte[] payload = LedgerTopics.RESPONSES.codec().encode(new LedgerTopics.NewHead(head));
+    for (NodeId subscriber : subscribers.keySet()) {
+      network.sendBytes(subscriber, LedgerTopics.RESPONSES.id(), payload);
+    }
+  }
+
+  private void handleRequest(NodeId sender, LedgerTopics.Request request) {
+    if (!members.contains(sender) || chain.isBacklogged()) {
+      return;
+    }
+    switch (request) {
+      case LedgerTopics.Subscribe(long knownHeight) -> subscribe(sender, knownHeight);
+      case LedgerTopics.FetchBlocks fetch -> sendBlocks(sender, fetch);
+      case LedgerTopics.FetchFreshHead(Hash nonce) -> sendFreshHead(sender, nonce);
+      case LedgerTopics.SubmitClaims submit -> submitClaims(sender, submit);
+      case LedgerTopics.FetchExits fetch -> {
+        if (fetch.zone() < reader.getZoneCount()) {
+          ExitPage page = reader.listExits(fetch.zone(), fetch.fromIndex(), fetch.limit());
+          chain.runWhenDurable(() -> send(sender, new LedgerTopics.Exits(fetch, page)));
+        }
+      }
+      case LedgerTopics.FetchCursors fetch -> {
+        if (fetch.zone() < reader.getZoneCount()) {
+          CursorView cursors = reader.getCursors(fetch.zone());
+          chain.runWhenDurable(() -> send(sender, new LedgerTopics.Cursors(fetch, cursors)));
+        }
+      }
+    }
+  }
+
+  private void subscribe(NodeId sender, long knownHeight) {
+    subscribers.put(sender, loop.nanoTime());
+    LedgerHead head = chain.getHead();
+    if (head != null && head.getHeight() > knownHeight) {
+      send(sender, new LedgerTopics.NewHead(head));
+    }
+  }
+
+  private void sendBlocks(NodeId sender, LedgerTopics.FetchBlocks fetch) {
+    if (fetch.fromHeight() > 0 && fetch.fromHeight() <= chain.getHeight()) {
+      chain.tryReadBlocks(
+          fetch.fromHeight(),
+          fetch.maxCount(),
+          blocks -> send(sender, new LedgerTopics.Blocks(fetch, blocks)));
+    }
+  }
+
+  private void sendFreshHead(NodeId sender, Hash nonce) {
+    LedgerHead head = chain.getHead();
+    if (head != null) {
+      LedgerTopics.Freshness freshness =
+          new LedgerTopics.Freshness(nonce, head.signedHeader().header());
+      send(
+          sender,
+          new LedgerTopics.FreshHead(nonce, head, key.sign(Domain.LEDGER_FRESHNESS, freshness)));
+    }
+  }
+
+  private void submitClaims(NodeId sender, LedgerTopics.SubmitClaims submit) {
+    int claimCount = submit.claims().size();
+    if (claimCount > ClaimBatchFormat.MAX_CLAIMS) {
+      return;
+    }
+    Consumer<List<ClaimResult>> respond =
+        results -> send(sender, new LedgerTopics.ClaimResults(submit.requestId(), results));
+    if (intake.tryAdmit()) {
+      intake.submit(submit.claims(), respond);
+    } else {
+      ClaimResult full =
+          new ClaimResult(ClaimResult.Status.QUEUE_FULL, "too many claims await verification");
+      respond.accept(Collections.nCopies(claimCount, full));
+    }
+  }
+
+  private void send(NodeId destination, Response response) {
+    network.send(destination, LedgerTopics.RESPONSES, response);
+  }
+}

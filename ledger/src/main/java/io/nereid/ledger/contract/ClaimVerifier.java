@@ -1,0 +1,241 @@
+package io.nereid.ledger.contract;
+
+import io.nereid.ledger.contract.Instruction.Debit;
+import io.nereid.ledger.contract.Instruction.Dispute;
+import io.nereid.ledger.contract.Instruction.Observation;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.channel.CreditOpening;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.CreditEvidence;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.OperatorOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the checks of a claim that need no contract state but the zones' keys. Thread-safe. */
+public final class ClaimVerifier {
+  private final PublicKey operatorKey;
+  private final KeyRegistry registry;
+  private final EvidenceVerifier verifier;
+
+  public ClaimVerifier(Genesis genesis, KeyRegistry registry) {
+    this.operatorKey = genesis.operatorKey();
+    this.registry = registry;
+    this.verifier = new EvidenceVerifier(registry);
+  }
+
+  public KeyRegistry getRegistry() {
+    return registry;
+  }
+
+  /**
+   * Returns the instruction that {@code claim} authorizes.
+   *
+   * @throws VerificationException if the claim is invalid
+   */
+  public Instruction verify(Claim claim) {
+    return switch (claim) {
+      case Claim.Deposit deposit -> verifyDeposit(deposit);
+      case Claim.Settlement settlement -> verifySettlement(settlement);
+      case Claim.Withdrawal(DebitEvidence debit) -> verifyWithdrawal(debit);
+      case Claim.Reclaim(DebitEvidence debit) -> new Instruction.Reclaim(verifyCrossZone(debit));
+      case Claim.Close(DebitEvidence debit) -> new Instruction.Close(verifyCrossZone(debit));
+      case Claim.Exit exit -> verifyExit(exit);
+      case Claim.Challenge challenge -> verifyChallenge(challenge);
+      case Claim.HeaderEquivocation proof -> verifyHeaderEquivocation(proof);
+      case Claim.StateEquivocation proof -> verifyStateEquivocation(proof);
+      case Claim.Operator operator -> verifyOperatorOrder(operator);
+    };
+  }
+
+  private Instruction verifyDeposit(Claim.Deposit claim) {
+    DepositOrder order = claim.order();
+    Address recipient = order.recipient();
+    registry.requireNetwork(order.networkId());
+    if (!recipient.isLedgerAccount()) {
+      requireZone(recipient.zone());
+    }
+    require(recipient.key().isValid(), "recipient %s is not a valid Ed25519 key", recipient);
+    requireSignature(order.account(), Domain.DEPOSIT_ORDER, order, claim.signature());
+    return new Instruction.Deposit(order.computeId(), order.account(), recipient, order.amount());
+  }
+
+  private Instruction verifySettlement(Claim.Settlement claim) {
+    BlockHeader header = claim.block().header();
+    verifier.verifyBooks(claim.block(), claim.books());
+    require(
+        claim.books().isBalanced()
+            && claim.books().peers().get(header.zone()).equals(LinkTotals.ZERO),
+        "the books of block %d of zone %d do not balance",
+        header.height(),
+        header.zone());
+    return new Instruction.Settlement(header, claim.books());
+  }
+
+  private Instruction verifyWithdrawal(DebitEvidence debit) {
+    Address recipient = debit.terms().recipient();
+    require(recipient.isLedgerAccount(), "recipient is %s, expected a ledger account", recipient);
+    return new Instruction.Withdrawal(verifyLinkDebit(debit));
+  }
+
+  private Debit verifyCrossZone(DebitEvidence debit) {
+    Transfer terms = debit.terms();
+    require(
+        !terms.isWithdrawal() && !terms.isSameZone(),
+        "recipient is %s, expected a channel of another zone",
+        terms.recipient());
+    requireZone(terms.recipient().zone());
+    return verifyLinkDebit(debit);
+  }
+
+  private Debit verifyLinkDebit(DebitEvidence debit) {
+    require(
+        debit.linkSequence() > 0, "link_sequence is %d, expected 1 or more", debit.linkSequence());
+    verifier.verifyDebit(debit);
+    Transfer terms = debit.terms();
+    return new Debit(
+        Provenance.of(debit.inclusion().header()),
+        debit.transfer().id(),
+        terms.sender(),
+        terms.sequence(),
+        terms.recipient(),
+        terms.amount(),
+        debit.linkSequence());
+  }
+
+  private Instruction verifyExit(Claim.Exit exit) {
+    Address channel = exit.order().channel();
+    registry.requireNetwork(exit.order().networkId());
+    requireSignature(channel.key(), Domain.EXIT_ORDER, exit.order(), exit.signature());
+    return new Dispute(
+        channel, true, verifyObservations(channel, exit.state(), exit.credit(), null));
+  }
+
+  private Instruction verifyChallenge(Claim.Challenge claim) {
+    List<Observation> observations =
+        verifyObservations(claim.channel(), claim.state(), claim.credit(), claim.unopened());
+    require(!observations.isEmpty(), "state, credit and unopened are all absent");
+    return new Dispute(claim.channel(), false, observations);
+  }
+
+  private List<Observation> verifyObservations(
+      Address channel,
+      @Nullable StateEvidence state,
+      @Nullable CreditEvidence credit,
+      @Nullable DebitEvidence unopened) {
+    requireZone(channel.zone());
+    List<Observation> observations = new ArrayList<>();
+    if (state != null) {
+      Transfer terms = state.debit().terms();
+      requireChannel("state", terms.sender(), channel);
+      verifier.verifyState(state);
+      ExitEvidence evidence = ExitEvidence.of(state.opening().totals(), terms.sequence());
+      observations.add(createObservation(state.debit().inclusion(), evidence));
+    }
+    if (credit != null) {
+      CreditOpening opening = credit.state().opening();
+      requireChannel("credit", credit.state().channel(), channel);
+      verifier.verifyCredit(credit);
+      ExitEvidence evidence = ExitEvidence.of(opening.totals(), opening.stateSequence());
+      observations.add(createObservation(credit.inclusion(), evidence));
+    }
+    if (unopened != null) {
+      requireChannel("unopened", unopened.terms().sender(), channel);
+      verifier.verifyDebit(unopened);
+      ExitEvidence evidence = new ExitEvidence(Int128.ZERO, Int128.ZERO, 0, unopened);
+      observations.add(createObservation(unopened.inclusion(), evidence));
+    }
+    return List.copyOf(observations);
+  }
+
+  private static Observation createObservation(Inclusion inclusion, ExitEvidence evidence) {
+    return new Observation(Provenance.of(inclusion.header()), evidence);
+  }
+
+  private Instruction verifyHeaderEquivocation(Claim.HeaderEquivocation proof) {
+    BlockHeader first = proof.first().header();
+    BlockHeader second = proof.second().header();
+    require(
+        first.height() == second.height() && !first.equals(second),
+        "the headers of heights %d and %d do not conflict",
+        first.height(),
+        second.height());
+    verifier.verifyHeader(proof.first());
+    verifier.verifyHeader(proof.second());
+    return retireCommonKey(first, second);
+  }
+
+  private Instruction verifyStateEquivocation(Claim.StateEquivocation proof) {
+    verifier.verifyDebit(proof.first());
+    verifier.verifyConflict(proof.first().transfer(), proof.second());
+    return retireCommonKey(proof.first().inclusion().header(), proof.second().inclusion().header());
+  }
+
+  /**
+   * One key must have signed both, or the thief of an old key could retire each of its successors.
+   */
+  private static Instruction retireCommonKey(BlockHeader first, BlockHeader second) {
+    require(
+        first.zone() == second.zone() && first.generation() == second.generation(),
+        "the signers are generation %d of zone %d and generation %d of zone %d, expected one key",
+        first.generation(),
+        first.zone(),
+        second.generation(),
+        second.zone());
+    return new Instruction.RetireKey(first.zone(), first.generation());
+  }
+
+  private Instruction verifyOperatorOrder(Claim.Operator claim) {
+    OperatorOrder order = claim.order();
+    registry.requireNetwork(order.networkId());
+    requireZone(order.zone());
+    requireSignature(operatorKey, Domain.OPERATOR_ORDER, order, claim.signature());
+    return switch (order.action()) {
+      case OperatorOrder.RetireKey(int generation) ->
+          new Instruction.RetireKey(order.zone(), generation);
+      case OperatorOrder.RegisterKey register -> {
+        require(register.key().isValid(), "key %s is not a valid Ed25519 key", register.key());
+        yield new Instruction.RegisterKey(order.zone(), register);
+      }
+      case OperatorOrder.TopUpBond topUp ->
+          new Instruction.TopUpBond(
+              order.zone(), Domain.OPERATOR_ORDER.hash(order), topUp.amount());
+    };
+  }
+
+  private void requireZone(int zone) {
+    int zoneCount = registry.getZoneCount();
+    require(zone >= 0 && zone < zoneCount, "zone is %d, expected 0 to %d", zone, zoneCount - 1);
+  }
+
+  private static void requireChannel(String field, Address actual, Address expected) {
+    require(actual.equals(expected), "%s is of channel %s, expected %s", field, actual, expected);
+  }
+
+  private static void requireSignature(
+      PublicKey key, Domain domain, Record message, Signature signature) {
+    require(key.verify(domain, message, signature), "signature is not valid for key %s", key);
+  }
+
+  private static void require(boolean condition, String format, Object... arguments) {
+    if (!condition) {
+      throw new VerificationException(String.format(Locale.ROOT, format, arguments));
+    }
+  }
+}

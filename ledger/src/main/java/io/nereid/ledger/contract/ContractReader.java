@@ -1,0 +1,122 @@
+package io.nereid.ledger.contract;
+
+import io.nereid.ledger.contract.Instruction.Dispute;
+import io.nereid.protocol.api.AccountView;
+import io.nereid.protocol.api.CursorView;
+import io.nereid.protocol.api.DepositView;
+import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.api.WithdrawalView;
+import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers questions about a {@link Contract}. A zone out of range is a {@link MalformedException}.
+ */
+public final class ContractReader {
+  /** A healthy zone's books arrive every 5 blocks, plus their wait in a lane of 10 a block. */
+  private static final int SILENCE_BLOCKS = 15;
+
+  private final Contract contract;
+
+  public ContractReader(Contract contract) {
+    this.contract = contract;
+  }
+
+  public int getZoneCount() {
+    return contract.zones.size();
+  }
+
+  public long getPausedBlockCount() {
+    return contract.getHeight() - contract.getWindowClock();
+  }
+
+  public boolean isSilentOrSealed(int zone) {
+    ZoneAuthority authority = getZone(zone).authority;
+    long booksAge = contract.getHeight() - authority.getBooks().includedAt();
+    return authority.isSealed() || booksAge > SILENCE_BLOCKS + getZoneCount() / 10;
+  }
+
+  public AccountView getAccount(PublicKey key) {
+    return new AccountView(key, contract.accounts.getBalance(key), contract.getHeight());
+  }
+
+  /** Finds a deposit or a bond top-up. */
+  public @Nullable DepositView findDeposit(Hash id) {
+    return contract.accounts.findOrder(id);
+  }
+
+  public @Nullable WithdrawalView findWithdrawal(int zone, long linkSequence) {
+    ZoneState state = getZone(zone);
+    Withdrawals.Accepted accepted = state.withdrawals.find(linkSequence);
+    return accepted == null
+        ? null
+        : new WithdrawalView(
+            zone, linkSequence, accepted.includedAt(), state.payouts.getAmount(accepted.id()) == 0);
+  }
+
+  public boolean hasExit(Address channel) {
+    return getZone(channel.zone()).exits.contains(channel.key());
+  }
+
+  public @Nullable ExitView findExit(Address channel) {
+    Exits exits = getZone(channel.zone()).exits;
+    return hasExit(channel)
+        ? exits.getView(exits.getIndex(channel.key()), contract.getWindowClock())
+        : null;
+  }
+
+  public ExitView getQueuedExit(Dispute exit) {
+    return getZone(exit.zone()).exits.getQueuedView(exit);
+  }
+
+  /** Returns the balance that {@code exit}, which is not on the ledger yet, shows. */
+  public Int128 computeBalance(Dispute exit) {
+    return getZone(exit.zone()).exits.computeBalance(exit);
+  }
+
+  /** Returns whether {@code challenge}, whose exit is on the ledger, must land inside a window. */
+  public boolean hasDeadline(Dispute challenge) {
+    return getZone(challenge.zone()).exits.hasDeadline(challenge);
+  }
+
+  public ExitPage listExits(int zone, long fromIndex, int limit) {
+    Exits exits = getZone(zone).exits;
+    int start = (int) Math.min(fromIndex, exits.getCount());
+    int end = Math.min(start + Math.min(limit, ExitPage.MAX_EXITS), exits.getCount());
+    List<ExitView> views =
+        IntStream.range(start, end)
+            .mapToObj(index -> exits.getView(index, contract.getWindowClock()))
+            .toList();
+    return new ExitPage(views, exits.getCount(), contract.getHeight());
+  }
+
+  public CursorView getCursors(int zone) {
+    ZoneState state = getZone(zone);
+    List<CursorView.Link> links = new ArrayList<>();
+    for (ZoneState peer : contract.zones) {
+      Link link = state.links.get(peer.zone);
+      LinkTotals peerTotals = peer.links.get(zone).getTotals();
+      links.add(
+          new CursorView.Link(
+              link.getTotals(),
+              peerTotals.receivedCount(),
+              contract.hasFinalReceivedCursors(peer),
+              link.getNextReclaimSequence(peerTotals),
+              contract.pool.getDebt(zone, peer.zone)));
+    }
+    return new CursorView(zone, contract.getHeight(), state.withdrawals.getNextSequence(), links);
+  }
+
+  private ZoneState getZone(int zone) {
+    return contract.zones.get((int) Ranges.require("zone", zone, 0, getZoneCount() - 1));
+  }
+}

@@ -1,0 +1,145 @@
+package io.nereid.ledger.contract;
+
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.protocol.ledger.ZoneKey;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** All that the contract records about one zone, except its money in the {@link Pool}. */
+final class ZoneState {
+  record Snapshot(
+      ZoneAuthority.Snapshot authority,
+      List<Link.Snapshot> links,
+      ChannelRecords.Snapshot records,
+      Exits.Snapshot exits,
+      List<Withdrawals.Accepted> withdrawals,
+      List<PayoutQueue.Payout> payouts,
+      Int128 depositsTotal,
+      Int128 withdrawalsPaid,
+      Int128 exitPayoutsPaid) {
+    static Snapshot createInitial(List<ZoneKey> keys, int zoneCount) {
+      return new Snapshot(
+          ZoneAuthority.Snapshot.createInitial(keys),
+          Collections.nCopies(zoneCount, Link.Snapshot.INITIAL),
+          ChannelRecords.Snapshot.INITIAL,
+          Exits.Snapshot.INITIAL,
+          List.of(),
+          List.of(),
+          Int128.ZERO,
+          Int128.ZERO,
+          Int128.ZERO);
+    }
+  }
+
+  final int zone;
+  final ZoneAuthority authority;
+  final List<Link> links;
+  final Exits exits;
+  final Withdrawals withdrawals;
+  final PayoutQueue payouts;
+  private final ChannelRecords records;
+  private Int128 depositsTotal;
+  private Int128 withdrawalsPaid;
+  private Int128 exitPayoutsPaid;
+
+  ZoneState(int zone, Snapshot snapshot) {
+    this.zone = zone;
+    authority = new ZoneAuthority(zone, snapshot.authority);
+    links = snapshot.links.stream().map(Link::new).toList();
+    records = new ChannelRecords(snapshot.records);
+    payouts = new PayoutQueue(snapshot.payouts);
+    exits = new Exits(zone, records, payouts, snapshot.exits);
+    withdrawals = new Withdrawals(snapshot.withdrawals);
+    depositsTotal = snapshot.depositsTotal;
+    withdrawalsPaid = snapshot.withdrawalsPaid;
+    exitPayoutsPaid = snapshot.exitPayoutsPaid;
+  }
+
+  Snapshot takeSnapshot() {
+    return new Snapshot(
+        authority.takeSnapshot(),
+        links.stream().map(Link::takeSnapshot).toList(),
+        records.takeSnapshot(),
+        exits.takeSnapshot(),
+        withdrawals.takeSnapshot(),
+        payouts.takeSnapshot(),
+        depositsTotal,
+        withdrawalsPaid,
+        exitPayoutsPaid);
+  }
+
+  /** Records a deposit or a reclaim to the channel of {@code owner}. */
+  void recordDeposit(PublicKey owner, long amount) {
+    depositsTotal = depositsTotal.add(amount);
+    records.addDeposit(owner, amount);
+    exits.updatePayout(owner);
+  }
+
+  void recordDebit(Instruction.Debit debit) {
+    PublicKey owner = debit.sender().key();
+    records.addDebit(new ChannelRecords.KnownDebit(owner, debit.sequence(), debit.amount()));
+    exits.updatePayout(owner);
+  }
+
+  void acceptWithdrawal(Instruction.Debit debit, long height) {
+    PayoutQueue.Id id = new PayoutQueue.Id(debit.recipient().key(), debit.linkSequence());
+    withdrawals.add(new Withdrawals.Accepted(id, height));
+    payouts.setAmount(id, debit.amount());
+    recordDebit(debit);
+  }
+
+  void recordPayout(PayoutQueue.Payout payout, List<LedgerEvent> events) {
+    payouts.setAmount(payout.id(), 0);
+    if (payout.id().isExit()) {
+      exitPayoutsPaid = exitPayoutsPaid.add(payout.amount());
+      events.add(exits.recordPayout(payout.id().account(), payout.amount()));
+    } else {
+      withdrawalsPaid = withdrawalsPaid.add(payout.amount());
+    }
+  }
+
+  /**
+   * Seals the zone, and starts and ends windows, at the end of block {@code height}. The seal
+   * countdown never pauses, since the books that answer it have their own lane.
+   */
+  void advanceTime(long height, long windowClock, int window) {
+    long since = getUnacknowledgedSince();
+    if (since > 0 && height - since >= window) {
+      authority.seal(height);
+    }
+    long acknowledged = authority.isSealed() ? height : authority.getBooks().ledgerHeight();
+    exits.startWindows(acknowledged, windowClock + window);
+    exits.endWindows(windowClock);
+  }
+
+  ZoneAccount summarize(Pool pool) {
+    ZoneAuthority.SettledBooks books = authority.getBooks();
+    return new ZoneAccount(
+        authority.getKeys(),
+        pool.getSlice(zone),
+        pool.getBond(zone),
+        books.height(),
+        books.ledgerHeight(),
+        books.includedAt(),
+        getUnacknowledgedSince(),
+        authority.getSealedAt(),
+        depositsTotal,
+        withdrawalsPaid,
+        exitPayoutsPaid,
+        payouts.getTotal(),
+        exits.countOpen(),
+        IntStream.range(0, links.size())
+            .mapToObj(peer -> links.get(peer).getReclaimed(peer))
+            .filter(reclaimed -> reclaimed.count() > 0)
+            .toList());
+  }
+
+  private long getUnacknowledgedSince() {
+    return authority.getUnacknowledgedSince(
+        exits.findUnacknowledged(authority.getBooks().ledgerHeight()));
+  }
+}
