@@ -59,6 +59,14 @@ public final class Encoder {
     return this;
   }
 
+  /** Appends {@code value} after its 4-byte length. */
+  public <T> Encoder writeFramed(Codec<T> codec, T value) {
+    int start = writeInt(0).size;
+    codec.write(this, value);
+    INT.set(buffer, start - Integer.BYTES, size - start);
+    return this;
+  }
+
   public int size() {
     return size;
   }

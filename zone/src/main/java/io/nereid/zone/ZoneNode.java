@@ -1,0 +1,121 @@
+package io.nereid.zone;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.zone.api.ZoneApi;
+import io.nereid.zone.leader.Leader;
+import io.nereid.zone.leader.LinkUpdate;
+import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.leader.ZoneMetrics;
+import io.nereid.zone.replica.Replica;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A zone replica's process: it runs the newest key generation whose key it holds. */
+public final class ZoneNode {
+  private static final Logger LOG = LoggerFactory.getLogger(ZoneNode.class);
+  private static final Codec<Integer> GENERATION = Codec.of(Integer.class).withVersion(1);
+
+  private final ZoneContext context;
+  private final IntFunction<@Nullable SigningKey> keyOfGeneration;
+  private final AtomicFile generationFile;
+  private @Nullable Replica replica;
+
+  private ZoneNode(ZoneContext context, IntFunction<@Nullable SigningKey> keyOfGeneration) {
+    this.context = context;
+    this.keyOfGeneration = keyOfGeneration;
+    generationFile = new AtomicFile(context.env().disk(), "generation");
+  }
+
+  /**
+   * Starts the replica on the event loop's thread.
+   *
+   * @param keyOfGeneration returns null for a key that this node does not hold; it is asked again
+   *     at every ledger block, so a new key needs no restart
+   */
+  public static ZoneNode start(
+      Environment env,
+      Genesis genesis,
+      Topology topology,
+      IntFunction<@Nullable SigningKey> keyOfGeneration) {
+    ZoneContext context =
+        new ZoneContext(
+            env,
+            genesis,
+            topology,
+            new LedgerClient(env, genesis),
+            new WatchtowerClient(env, topology),
+            new ZoneMetrics(env.metrics()));
+    ZoneNode node = new ZoneNode(context, keyOfGeneration);
+    new ZoneApi(context, () -> node.replica).addRoutes();
+    env.network()
+        .subscribe(
+            LinkUpdate.TOPIC,
+            (sender, update) ->
+                node.findLeader().ifPresent(leader -> leader.onLinkUpdate(sender, update)));
+    int generation = node.readGeneration();
+    node.startGeneration(
+        generation, generation == 0 ? genesis.zones().get(context.getZone()).key() : null);
+    context.ledger().followHead(node::onLedgerHead);
+    return node;
+  }
+
+  /** Hands the leadership to another replica if this one leads, then runs {@code onDone}. */
+  public void prepareShutdown(Runnable onDone) {
+    if (replica == null) {
+      onDone.run();
+    } else {
+      replica.getLog().transferLeadership(onDone);
+    }
+  }
+
+  private Optional<Leader> findLeader() {
+    return Optional.ofNullable(replica).map(Replica::getLeader);
+  }
+
+  /** The file is a hint for starting without the ledger, which corrects a missing or old one. */
+  private int readGeneration() {
+    try {
+      return generationFile.read().map(GENERATION::decode).orElse(0);
+    } catch (CorruptDataException e) {
+      LOG.warn("Ignored the corrupt generation file: {}", e.getMessage());
+      return 0;
+    }
+  }
+
+  private void onLedgerHead(LedgerHead head) {
+    ZoneAccount account = head.getZone(context.getZone());
+    if (replica == null || replica.getGeneration() < account.getGeneration()) {
+      if (replica != null) {
+        replica.stop();
+        replica = null;
+      }
+      if (startGeneration(account.getGeneration(), account.keys().getLast().key())) {
+        generationFile.write(GENERATION.encode(account.getGeneration()));
+      }
+    }
+    findLeader().ifPresent(leader -> leader.onLedgerHead(head));
+  }
+
+  private boolean startGeneration(int generation, @Nullable PublicKey registeredKey) {
+    SigningKey key = keyOfGeneration.apply(generation);
+    if (key == null || (registeredKey != null && !registeredKey.equals(key.getPublicKey()))) {
+      LOG.warn("This replica does not hold the registered key of generation {}", generation);
+      return false;
+    }
+    replica = new Replica(context, generation, key);
+    return true;
+  }
+}

@@ -1,0 +1,69 @@
+package io.nereid.zone.api;
+
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpExchange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The streamed response to a batch of submissions. Outcomes of one loop task share one chunk. */
+final class BatchResponse {
+  /** A receipt with its two Merkle paths. */
+  private static final int TYPICAL_FRAME_BYTES = 1_400;
+
+  private static final Map<String, String> HEADERS =
+      Map.of("content-type", BatchFormat.CONTENT_TYPE);
+
+  private final EventLoop loop;
+  private final HttpExchange exchange;
+  private final List<BatchFormat.IndexedOutcome> ready = new ArrayList<>();
+  private int unsentCount;
+  private boolean streaming;
+
+  BatchResponse(EventLoop loop, HttpExchange exchange, int submissionCount) {
+    this.loop = loop;
+    this.exchange = exchange;
+    this.unsentCount = submissionCount;
+  }
+
+  Reply<Outcome> createReply(int index) {
+    return new Reply<>() {
+      @Override
+      public void succeed(Outcome outcome) {
+        if (ready.isEmpty()) {
+          loop.execute(BatchResponse.this::flush);
+        }
+        ready.add(new BatchFormat.IndexedOutcome(index, outcome));
+      }
+
+      @Override
+      public void fail(ApiError error) {
+        succeed(new Outcome.Failed(error));
+      }
+    };
+  }
+
+  private void flush() {
+    Encoder frames = new Encoder(ready.size() * TYPICAL_FRAME_BYTES);
+    ready.forEach(outcome -> frames.writeFramed(BatchFormat.OUTCOME, outcome));
+    unsentCount -= ready.size();
+    ready.clear();
+    if (!streaming && unsentCount == 0) {
+      exchange.respond(200, HEADERS, frames.toByteArray());
+      return;
+    }
+    if (!streaming) {
+      streaming = true;
+      exchange.startStream(200, HEADERS);
+    }
+    exchange.write(frames.toByteArray());
+    if (unsentCount == 0) {
+      exchange.end();
+    }
+  }
+}

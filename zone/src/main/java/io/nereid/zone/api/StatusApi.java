@@ -1,0 +1,131 @@
+package io.nereid.zone.api;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.leader.Leader;
+import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.replica.Replica;
+import io.nereid.zone.state.ChainHead;
+import io.nereid.zone.state.ZoneState;
+import io.nereid.zone.state.ZoneStateMachine;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The routes and gauges that describe a replica. They need no authorization. */
+final class StatusApi {
+  private final ZoneContext context;
+  private final Supplier<@Nullable Replica> currentReplica;
+
+  StatusApi(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+    this.context = context;
+    this.currentReplica = currentReplica;
+  }
+
+  void addRoutes() {
+    Router router = context.env().router();
+    router.addRoute(
+        "GET", "/v1/status", (exchange, _) -> Responses.sendJson(exchange, getStatus()));
+    router.addRoute(
+        "GET",
+        "/v1/ready",
+        (exchange, _) -> {
+          ReplicaStatus status = getStatus();
+          if (!status.caughtUp() || status.leaderUrl() == null) {
+            throw new ApiException(
+                ErrorCode.UNAVAILABLE, status.node() + " has not caught up with a leader");
+          }
+          Responses.sendJson(exchange, status);
+        });
+    router.addRoute(
+        "GET",
+        "/v1/ledger/head",
+        (exchange, _) -> {
+          LedgerHead head = context.ledger().getHead();
+          if (head == null) {
+            throw new ApiException(
+                ApiError.ofRetryable(
+                    ErrorCode.UNAVAILABLE, "this node has seen no ledger block yet", 500));
+          }
+          Responses.sendJson(exchange, head);
+        });
+    addGauge(
+        "nereid_zone_serving",
+        "1 if this replica leads and serves clients.",
+        status -> status.leader() ? 1 : 0);
+    addGauge(
+        "nereid_zone_caught_up",
+        "1 once this replica has caught up.",
+        status -> status.caughtUp() ? 1 : 0);
+    addGauge("nereid_zone_height", "The last applied block.", ReplicaStatus::height);
+    addGauge(
+        "nereid_zone_released_height",
+        "The last block known to be released.",
+        ReplicaStatus::releasedHeight);
+    addGauge(
+        "nereid_zone_ledger_height",
+        "The last consumed ledger block.",
+        ReplicaStatus::ledgerHeight);
+    addGauge("nereid_zone_channels", "Open channels.", ReplicaStatus::channelCount);
+    addGauge(
+        "nereid_zone_pending_transfers",
+        "Debits without a logged countersignature.",
+        ReplicaStatus::pendingTransfers);
+  }
+
+  private void addGauge(String name, String help, ToLongFunction<ReplicaStatus> value) {
+    context.env().metrics().registerGauge(name, help, () -> value.applyAsLong(getStatus()));
+  }
+
+  private ReplicaStatus getStatus() {
+    String node = context.env().network().getLocalNode().toString();
+    Replica replica = currentReplica.get();
+    ZoneStateMachine machine = replica == null ? null : replica.getMachine();
+    if (replica == null || machine == null) {
+      return new ReplicaStatus(
+          node,
+          context.getZone(),
+          replica == null ? 0 : replica.getGeneration(),
+          false,
+          null,
+          false,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          Int128.ZERO);
+    }
+    ZoneState state = machine.getState();
+    ChainHead head = state.getHead();
+    Leader leader = replica.getLeader();
+    NodeId logLeader = replica.getLog().getLeader();
+    return new ReplicaStatus(
+        node,
+        context.getZone(),
+        replica.getGeneration(),
+        leader != null,
+        logLeader == null ? null : context.topology().getNode(logLeader).url(),
+        replica.getLog().isCaughtUp(),
+        head.height(),
+        leader != null ? leader.getReleasedHeight() : machine.getReleasedHeight(),
+        head.epoch(),
+        head.ledgerHeight(),
+        head.time(),
+        state.getChannelCount(),
+        state.getDebitCount(),
+        IntStream.range(0, context.getZoneCount()).mapToLong(state::getPendingCount).sum(),
+        state.getBooks().titlesTotal());
+  }
+}

@@ -1,0 +1,253 @@
+package io.nereid.zone.api;
+
+import io.nereid.peer.api.ChannelHistory;
+import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+import io.nereid.zone.leader.Leader;
+import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.replica.Replica;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's HTTP routes. Only the leader answers for channels. Owned by the event loop. */
+public final class ZoneApi implements ChannelHistory {
+  /** A submission is about 1 KiB of JSON. */
+  private static final int MAX_SUBMISSION_BYTES = 16_384;
+
+  private final ZoneContext context;
+  private final Supplier<@Nullable Replica> currentReplica;
+
+  public ZoneApi(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+    this.context = context;
+    this.currentReplica = currentReplica;
+  }
+
+  public void addRoutes() {
+    Router router = context.env().router();
+    router.addRoute("POST", "/v1/transfers/batch", (exchange, _) -> submitBatch(exchange));
+    router.addRoute("POST", "/v1/transfers", (exchange, _) -> submit(exchange));
+    ChannelReads reads =
+        new ChannelReads(context.env(), context.genesis().computeNetworkId(), this);
+    router.addRoute(
+        "POST",
+        "/v1/channels/batch",
+        (exchange, _) -> reads.serveBatch(exchange, this::readChannels));
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}",
+        (exchange, path) -> {
+          Address channel = Address.parse(path.getFirst());
+          reads.<ChannelView>serve(
+              exchange,
+              channel,
+              1,
+              reply ->
+                  readChannels(
+                      List.of(channel),
+                      reply.continueWith(views -> reply.succeed(views.getFirst()))));
+        });
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}/title-proof",
+        (exchange, path) -> {
+          Address channel = Address.parse(path.getFirst());
+          reads.<TitleProof>serve(
+              exchange,
+              channel,
+              1,
+              reply ->
+                  withLeader(reply, leader -> leader.getReads().readTitleProof(channel, reply)));
+        });
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}/transfers/{id}",
+        (exchange, path) -> {
+          Address channel = Address.parse(path.getFirst());
+          Hash id = Hash.parse(path.getLast());
+          long sequence =
+              PageQuery.parsePositive(exchange.getRequest(), "sequence", 0, Long.MAX_VALUE / 2);
+          reads.<Outcome>serve(
+              exchange,
+              channel,
+              1,
+              reply ->
+                  withLeader(
+                      reply,
+                      leader -> leader.getReads().readOutcome(channel, sequence, id, reply)));
+        });
+    addStreamRoute(
+        reads,
+        "states",
+        (query, reply) ->
+            readStates(
+                query,
+                reply.continueWith(
+                    page ->
+                        reply.succeed(new ChainStream.Page(page.states(), page.headSequence())))));
+    addStreamRoute(
+        reads,
+        "credits",
+        (query, reply) ->
+            readCredits(
+                query,
+                reply.continueWith(
+                    page ->
+                        reply.succeed(new ChainStream.Page(page.credits(), page.headSequence())))));
+    new StatusApi(context, currentReplica).addRoutes();
+  }
+
+  @Override
+  public void requireServing(Address channel) {
+    if (channel.zone() != context.getZone()) {
+      throw new ApiException(
+          ErrorCode.WRONG_ZONE,
+          "channel "
+              + channel
+              + " is in zone "
+              + channel.zone()
+              + ", and this is zone "
+              + context.getZone());
+    }
+    requireLeader();
+  }
+
+  @Override
+  public void readStates(PageQuery query, Reply<StatePage> reply) {
+    withLeader(reply, leader -> leader.getReads().readStates(query, reply));
+  }
+
+  @Override
+  public void readCredits(PageQuery query, Reply<CreditPage> reply) {
+    withLeader(reply, leader -> leader.getReads().readCredits(query, reply));
+  }
+
+  @Override
+  public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
+    withLeader(reply, leader -> leader.getReads().readEvidence(channel, reply));
+  }
+
+  private void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
+    withLeader(reply, leader -> leader.getReads().readChannels(channels, reply));
+  }
+
+  private void addStreamRoute(
+      ChannelReads reads, String chain, BiConsumer<PageQuery, Reply<ChainStream.Page>> source) {
+    context
+        .env()
+        .router()
+        .addRoute(
+            "GET",
+            "/v1/channels/{address}/" + chain + "/stream",
+            (exchange, path) -> {
+              PageQuery start =
+                  PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
+              reads.authorize(
+                  exchange,
+                  start.channel(),
+                  token ->
+                      withLeader(
+                          new JsonReply<>(exchange),
+                          leader ->
+                              new ChainStream(
+                                      context.env().loop(),
+                                      exchange,
+                                      leader.getWatchers(),
+                                      start,
+                                      token,
+                                      source)
+                                  .start()));
+            });
+  }
+
+  private void submit(HttpExchange exchange) {
+    Leader leader = requireLeader();
+    leader.requireCapacity();
+    Bytes body = exchange.getRequest().body();
+    if (body.size() > MAX_SUBMISSION_BYTES) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "the body has " + body.size() + " bytes, and the limit is " + MAX_SUBMISSION_BYTES);
+    }
+    leader.submit(Json.decode(body.array(), Submission.class), new JsonReply<>(exchange));
+  }
+
+  private void submitBatch(HttpExchange exchange) {
+    Leader leader = requireLeader();
+    leader.requireCapacity();
+    List<Submission> submissions =
+        BatchFormat.SUBMISSIONS.decode(exchange.getRequest().body().array());
+    Ranges.require("submission count", submissions.size(), 1, BatchFormat.MAX_ITEMS);
+    BatchResponse response = new BatchResponse(context.env().loop(), exchange, submissions.size());
+    for (int index = 0; index < submissions.size(); index++) {
+      leader.submit(submissions.get(index), response.createReply(index));
+    }
+  }
+
+  /** Leadership may have ended since the request arrived. */
+  private void withLeader(Reply<?> reply, Consumer<Leader> action) {
+    Leader leader;
+    try {
+      leader = requireLeader();
+    } catch (ApiException e) {
+      reply.fail(e.getError());
+      return;
+    }
+    action.accept(leader);
+  }
+
+  private Leader requireLeader() {
+    LedgerHead head = context.ledger().getHead();
+    if (head != null && head.getZone(context.getZone()).isSealed()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "zone " + context.getZone() + " is sealed; its owners must exit");
+    }
+    Replica replica = currentReplica.get();
+    if (replica == null) {
+      throw new ApiException(
+          ApiError.ofRetryable(
+              ErrorCode.NOT_LEADER, "this replica does not hold the zone's current key", 200));
+    }
+    Leader leader = replica.getLeader();
+    if (leader == null) {
+      throw new ApiException(replica.createNotLeaderError());
+    }
+    return leader;
+  }
+
+  private record JsonReply<T>(HttpExchange exchange) implements Reply<T> {
+    @Override
+    public void succeed(T value) {
+      Responses.sendJson(exchange, Objects.requireNonNull(value));
+    }
+
+    @Override
+    public void fail(ApiError error) {
+      Responses.sendError(exchange, error);
+    }
+  }
+}

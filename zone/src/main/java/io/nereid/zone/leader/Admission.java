@@ -1,0 +1,208 @@
+package io.nereid.zone.leader;
+
+import io.nereid.crypto.Ed25519;
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.EventLoop;
+import io.nereid.zone.state.Channel;
+import io.nereid.zone.state.ZoneState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which submissions enter the log. Before verification it sheds overload and rejects what
+ * no state could make valid; after it, it orders pipelined transfers. Owned by the event loop.
+ */
+final class Admission {
+  static final ApiError OVERLOADED =
+      ApiError.ofRetryable(
+          ErrorCode.OVERLOADED, "the zone is overloaded; submit the same transfer again", 100);
+
+  /** A queue that takes longer than this to drain only adds latency. */
+  private static final long MAX_QUEUE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final int MAX_OPEN_REQUESTS = 32_768;
+  private static final int MAX_HELD_REQUESTS = 8_192;
+
+  /** How long a transfer waits for a predecessor that travels on another connection. */
+  private static final Duration HOLD_TIME = Duration.ofMillis(200);
+
+  private final ZoneContext context;
+  private final EventLoop loop;
+  private final ZoneState state;
+  private final OpenReplies replies;
+  private final Consumer<Request> onSequenceTaken;
+  private final Deque<Request> queue = new ArrayDeque<>();
+
+  /** The next states of the transfers that are proposed but not applied. */
+  private final Set<Hash> proposedStates = new HashSet<>();
+
+  /** By the prior state that they wait for, oldest first. */
+  private final Map<Hash, Held> held = new LinkedHashMap<>();
+
+  private record Held(Request request, long deadlineNanos) {}
+
+  Admission(
+      ZoneContext context,
+      EventLoop loop,
+      ZoneState state,
+      OpenReplies replies,
+      Consumer<Request> onSequenceTaken) {
+    this.context = context;
+    this.loop = loop;
+    this.state = state;
+    this.replies = replies;
+    this.onSequenceTaken = onSequenceTaken;
+    loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
+  }
+
+  /** Throws {@link #OVERLOADED} before a request is even parsed. */
+  void requireCapacity() {
+    if (replies.size() >= MAX_OPEN_REQUESTS
+        || (!queue.isEmpty()
+            && loop.nanoTime() - queue.getFirst().arrivalNanos > MAX_QUEUE_NANOS)) {
+      context.metrics().shedCount++;
+      throw new ApiException(OVERLOADED);
+    }
+  }
+
+  void enqueue(Submission submission, Reply<Outcome> reply) {
+    ApiError error = findError(submission);
+    if (error != null) {
+      reply.fail(error);
+    } else {
+      queue.add(new Request(replies, reply, submission, loop.nanoTime()));
+    }
+  }
+
+  int getQueueLength() {
+    return queue.size();
+  }
+
+  void takeRequests(Round round, int maxCount) {
+    for (int i = 0; i < maxCount && !queue.isEmpty(); i++) {
+      round.addRequest(queue.remove());
+    }
+  }
+
+  /** Returns those of {@code verified}, and of the held requests, that the next batch may hold. */
+  List<Request> admit(List<Request> verified, long batchTime, int maxCount) {
+    List<Request> admitted = new ArrayList<>(verified.size());
+    for (Request first : verified) {
+      Request request = first;
+      while (request != null && isAdmissible(request, batchTime)) {
+        admitted.add(request);
+        proposedStates.add(request.terms().nextStateHash());
+        Held successor = held.isEmpty() ? null : held.remove(request.terms().nextStateHash());
+        request = successor == null ? null : successor.request;
+        if (request != null && admitted.size() >= maxCount) {
+          queue.addFirst(request);
+          break;
+        }
+      }
+    }
+    return admitted;
+  }
+
+  void onApplied(Request request) {
+    proposedStates.remove(request.terms().nextStateHash());
+  }
+
+  /** Returns false after it has answered, diverted or held {@code request}. */
+  private boolean isAdmissible(Request request, long batchTime) {
+    Transfer terms = request.terms();
+    Channel channel = state.findChannel(terms.sender().key());
+    if (channel == null) {
+      request.failUnknownChannel();
+    } else if (terms.sequence() <= channel.sequence()) {
+      onSequenceTaken.accept(request);
+    } else if (terms.expiresAt() - batchTime > Transfer.MAX_LIFETIME_MILLIS) {
+      String message =
+          "expires_at is "
+              + terms.expiresAt()
+              + ", more than "
+              + Transfer.MAX_LIFETIME_MILLIS
+              + " ms after the zone's time "
+              + batchTime;
+      request.fail(new ApiError(ErrorCode.EXPIRY_TOO_FAR, message, false, 0, null, batchTime));
+    } else if (terms.priorStateHash().equals(channel.stateHash())
+        || proposedStates.contains(terms.priorStateHash())
+        || batchTime > terms.expiresAt()) {
+      return true;
+    } else if (held.size() >= MAX_HELD_REQUESTS
+        || held.putIfAbsent(
+                terms.priorStateHash(), new Held(request, loop.nanoTime() + HOLD_TIME.toNanos()))
+            != null) {
+      request.failUnknownPriorState();
+    }
+    return false;
+  }
+
+  private void expireHeld() {
+    Iterator<Held> oldest = held.values().iterator();
+    while (oldest.hasNext()) {
+      Held next = oldest.next();
+      if (next.deadlineNanos - loop.nanoTime() > 0) {
+        return;
+      }
+      oldest.remove();
+      next.request.failUnknownPriorState();
+    }
+  }
+
+  private @Nullable ApiError findError(Submission submission) {
+    Transfer terms = submission.terms();
+    Address recipient = terms.recipient();
+    if (!terms.networkId().equals(state.getNetworkId())) {
+      return ApiError.of(
+          ErrorCode.WRONG_NETWORK,
+          "network_id is " + terms.networkId() + ", expected " + state.getNetworkId());
+    }
+    if (terms.sender().zone() != state.getZone()) {
+      return ApiError.of(
+          ErrorCode.WRONG_ZONE,
+          "the sender is in zone "
+              + terms.sender().zone()
+              + ", and this is zone "
+              + state.getZone());
+    }
+    if (!recipient.isLedgerAccount() && recipient.zone() >= context.getZoneCount()) {
+      return ApiError.of(
+          ErrorCode.INVALID_RECIPIENT,
+          "the recipient's zone is "
+              + recipient.zone()
+              + ", expected 0 to "
+              + (context.getZoneCount() - 1));
+    }
+    if (!Ed25519.isWellFormedPublicKey(recipient.key().toBytes())) {
+      return ApiError.of(
+          ErrorCode.INVALID_RECIPIENT,
+          "the recipient's key " + recipient.key() + " can never sign");
+    }
+    if (!terms.isOpenedBy(submission.opening())) {
+      return ApiError.of(
+          ErrorCode.MALFORMED,
+          "next_state_hash "
+              + terms.nextStateHash()
+              + " is not the hash of the terms and the opening");
+    }
+    return null;
+  }
+}

@@ -1,0 +1,57 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.zone.state.ZoneState;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a leader submits its newest released books to the ledger. */
+final class BooksPublisher {
+  /** 48 zones then use 4.8% of the ledger's claims. */
+  private static final int LEDGER_BLOCKS_PER_CLAIM = 5;
+
+  private final ZoneContext context;
+  private final ZoneState state;
+  private Claim.@Nullable Settlement lastSubmitted;
+  private long lastSubmittedAt = -1;
+
+  BooksPublisher(ZoneContext context, ZoneState state) {
+    this.context = context;
+    this.state = state;
+  }
+
+  void onReleased(SignedHeader block, Books books) {
+    Claim.Settlement newest = new Claim.Settlement(block, books);
+    LedgerHead head = context.ledger().getHead();
+    if (head != null && head.getHeight() != lastSubmittedAt && isDue(head, newest)) {
+      context.ledger().submit(newest);
+      lastSubmitted = newest;
+      lastSubmittedAt = head.getHeight();
+    }
+  }
+
+  private boolean isDue(LedgerHead head, Claim.Settlement claim) {
+    ZoneAccount account = head.getZone(context.getZone());
+    Int128 outflow = state.getUnsettledOutflow();
+    return (head.getHeight() + context.getZone()) % LEDGER_BLOCKS_PER_CLAIM == 0
+        || head.getHeight() - account.booksIncludedAt() > LEDGER_BLOCKS_PER_CLAIM
+        || outflow.add(outflow).isGreaterThan(account.bond())
+        || owesWaitingZone(head, claim.books());
+  }
+
+  /** A zone whose payouts wait needs its debtors' books. */
+  private boolean owesWaitingZone(LedgerHead head, Books books) {
+    for (int peer = 0; peer < context.getZoneCount(); peer++) {
+      if (head.getZone(peer).payoutsWaiting().signum() > 0
+          && books.peers().get(peer).sentCount()
+              > (lastSubmitted == null ? 0 : lastSubmitted.books().peers().get(peer).sentCount())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,178 @@
+package io.nereid.zone.leader;
+
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.ScopedLoop;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.state.Batch;
+import io.nereid.zone.state.Block;
+import io.nereid.zone.state.ZoneSnapshot;
+import io.nereid.zone.state.ZoneState;
+import io.nereid.zone.state.ZoneStateMachine;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One term of leadership: it wires the stages of a payment together, and is dropped whole when the
+ * term ends. Owned by the event loop.
+ *
+ * <pre>
+ * Admission, Links, LedgerFollower -&gt; Sequencer -&gt; log -&gt; ZoneStateMachine
+ *     -&gt; ReleaseQueue -&gt; Links, OutcomeSender, BooksPublisher, ChannelWatchers
+ * </pre>
+ */
+public final class Leader {
+  /** A rebuild replays at most about this many entries after the watchtowers' snapshot. */
+  private static final long ENTRIES_PER_UPLOAD = 2_000_000;
+
+  private final ZoneContext context;
+  private final ScopedLoop loop;
+  private final ZoneStateMachine machine;
+  private final OpenReplies replies = new OpenReplies();
+  private final ChannelWatchers watchers = new ChannelWatchers();
+  private final LedgerFollower ledger;
+  private final BooksPublisher books;
+  private final ReleaseQueue releases;
+  private final OutcomeSender outcomes;
+  private final Links links;
+  private final Admission admission;
+  private final Sequencer sequencer;
+  private final ZoneReads reads;
+  private boolean uploading;
+
+  /**
+   * Starts to lead. {@code log} proposes a batch, and {@link #applyProposal} follows its commit.
+   */
+  public Leader(
+      ZoneContext context,
+      int generation,
+      SigningKey key,
+      ZoneStateMachine machine,
+      Consumer<Batch> log) {
+    this.context = context;
+    this.machine = machine;
+    ZoneState state = machine.getState();
+    loop = new ScopedLoop(context.env().loop());
+    ZoneClock clock = new ZoneClock(loop, state.getHead().time());
+    ledger = new LedgerFollower(context, loop, machine, this::wakeSequencer);
+    books = new BooksPublisher(context, state);
+    releases =
+        new ReleaseQueue(context, generation, key, machine.getReleasedHeight(), this::onReleased);
+    outcomes = new OutcomeSender(context, loop, releases, this::resolveTakenSequence);
+    links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes::onCredits);
+    admission = new Admission(context, loop, state, replies, this::resolveTakenSequence);
+    sequencer = new Sequencer(context, loop, clock, ledger, links, admission, releases, log);
+    reads = new ZoneReads(context, loop, machine, key, clock, sequencer, releases, links, replies);
+
+    List<Block> unreleased = machine.getUnreleasedBlocks();
+    unreleased.forEach(releases::append);
+    links.announce(unreleased.isEmpty() ? state.getBooks() : null);
+    LedgerHead head = context.ledger().getHead();
+    if (head != null) {
+      ledger.onHead(head);
+    }
+  }
+
+  /** Throws {@link ErrorCode#OVERLOADED} if no more submissions fit. */
+  public void requireCapacity() {
+    admission.requireCapacity();
+  }
+
+  public void submit(Submission submission, Reply<Outcome> reply) {
+    admission.enqueue(submission, reply);
+    sequencer.wake();
+  }
+
+  public ZoneReads getReads() {
+    return reads;
+  }
+
+  public ChannelWatchers getWatchers() {
+    return watchers;
+  }
+
+  public long getReleasedHeight() {
+    return releases.getReleasedHeight();
+  }
+
+  public void onLedgerHead(LedgerHead head) {
+    ledger.onHead(head);
+  }
+
+  public void onLinkUpdate(NodeId sender, LinkUpdate update) {
+    links.onUpdate(sender, update);
+  }
+
+  /** Commit, then sign: executes the oldest proposal, which the log has just committed. */
+  public void applyProposal() {
+    Sequencer.Proposal proposal = sequencer.takeCommitted();
+    long uploadCount = machine.getState().getEntryCount() / ENTRIES_PER_UPLOAD;
+    ZoneStateMachine.Result result = machine.execute(proposal.batch());
+    ProvenBlock lastBlock = null;
+    for (Block block : result.blocks()) {
+      lastBlock = releases.append(block);
+    }
+    for (int i = 0; i < proposal.requests().size(); i++) {
+      Request request = proposal.requests().get(i);
+      admission.onApplied(request);
+      outcomes.onDecision(request, result.decisions().get(i), lastBlock);
+    }
+    proposal.barriers().forEach(Runnable::run);
+    if (lastBlock != null) {
+      releases.runWhenReleased(() -> sequencer.onReleased(proposal));
+    }
+    if (machine.getState().getEntryCount() / ENTRIES_PER_UPLOAD > uploadCount) {
+      uploadSnapshot();
+    }
+    sequencer.wake();
+  }
+
+  /** Ends the term, and answers every open request with {@code error}. */
+  public void stop(ApiError error) {
+    loop.cancel();
+    releases.stop();
+    replies.failAll(error);
+    watchers.closeAll();
+  }
+
+  private void onReleased(ProvenBlock block, Books blockBooks) {
+    links.onReleased(block, blockBooks);
+    books.onReleased(block.getBlock().signedHeader(), blockBooks);
+    watchers.onReleased(block);
+    sequencer.wake();
+  }
+
+  private void uploadSnapshot() {
+    if (uploading) {
+      return;
+    }
+    uploading = true;
+    ZoneSnapshot snapshot = machine.takeSnapshot();
+    releases.runWhenReleased(
+        () ->
+            loop.compute(
+                snapshot::toChunks,
+                chunks ->
+                    context
+                        .watchtowers()
+                        .uploadSnapshot(
+                            context.getZone(),
+                            snapshot.getHeight(),
+                            chunks,
+                            () -> uploading = false)));
+  }
+
+  private void wakeSequencer() {
+    sequencer.wake();
+  }
+
+  private void resolveTakenSequence(Request request) {
+    reads.resolveTakenSequence(request);
+  }
+}

@@ -1,0 +1,131 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.state.Batch;
+import io.nereid.zone.state.ZoneStateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a leader the ledger's keys, the newest epoch, and the events that it has not consumed. */
+final class LedgerFollower {
+  /** Keeps a batch well below the log's command limit. One ledger block is always taken whole. */
+  private static final int MAX_EVENTS_PER_UPDATE = 2_000;
+
+  private final ZoneContext context;
+  private final ScopedLoop loop;
+  private final Runnable onInput;
+  private KeyRegistry registry;
+  private Int128 netDebitCap;
+  private @Nullable LedgerHead head;
+  private @Nullable SignedLedgerHeader newestHeader;
+  private Batch.@Nullable LedgerUpdate update;
+  private long proposedEpoch;
+  private long fetchedHeight;
+  private boolean fetching;
+
+  LedgerFollower(ZoneContext context, ScopedLoop loop, ZoneStateMachine machine, Runnable onInput) {
+    this.context = context;
+    this.loop = loop;
+    this.onInput = onInput;
+    registry = KeyRegistry.fromGenesis(context.genesis());
+    netDebitCap = machine.getNetDebitCap();
+    newestHeader = machine.getEpochHeader();
+    proposedEpoch = machine.getState().getHead().epoch();
+    fetchedHeight = machine.getState().getHead().ledgerHeight();
+  }
+
+  void onHead(LedgerHead newHead) {
+    head = newHead;
+    registry = newHead.toRegistry();
+    netDebitCap = newHead.getZone(context.getZone()).bond();
+    adoptHeader(newHead.signedHeader());
+    fetchBlocks();
+  }
+
+  /** Accepts a header that a peer passed on, so that a zone cut off from the ledger keeps up. */
+  void onPeerHeader(SignedLedgerHeader header) {
+    if (header.header().height() > getNewestEpoch()) {
+      header.verify(context.genesis());
+      adoptHeader(header);
+    }
+  }
+
+  KeyRegistry getRegistry() {
+    return registry;
+  }
+
+  Int128 getNetDebitCap() {
+    return netDebitCap;
+  }
+
+  boolean isSealed(int zone) {
+    return head != null && head.getZone(zone).isSealed();
+  }
+
+  @Nullable SignedLedgerHeader getNewestHeader() {
+    return newestHeader;
+  }
+
+  /** Returns the epoch that the zone is in after the next batch. */
+  long getNewestEpoch() {
+    return Math.max(proposedEpoch, newestHeader == null ? 0 : newestHeader.header().height());
+  }
+
+  boolean hasInput() {
+    return update != null || getNewestEpoch() > proposedEpoch;
+  }
+
+  @Nullable SignedLedgerHeader takeEpochHeader() {
+    if (getNewestEpoch() == proposedEpoch) {
+      return null;
+    }
+    proposedEpoch = getNewestEpoch();
+    return newestHeader;
+  }
+
+  Batch.@Nullable LedgerUpdate takeUpdate() {
+    Batch.LedgerUpdate taken = update;
+    update = null;
+    fetchBlocks();
+    return taken;
+  }
+
+  private void adoptHeader(SignedLedgerHeader header) {
+    if (newestHeader == null || header.header().height() > newestHeader.header().height()) {
+      newestHeader = header;
+      onInput.run();
+    }
+  }
+
+  private void fetchBlocks() {
+    if (!fetching && update == null && head != null && head.getHeight() > fetchedHeight) {
+      fetching = true;
+      context.ledger().fetchBlocks(fetchedHeight + 1, loop.bind(this::onBlocks));
+    }
+  }
+
+  private void onBlocks(List<LedgerBlock> blocks) {
+    fetching = false;
+    long fromHeight = fetchedHeight + 1;
+    List<LedgerEvent> events = new ArrayList<>();
+    for (LedgerBlock block : blocks) {
+      block.events().stream()
+          .filter(event -> event.zone() == context.getZone())
+          .forEach(events::add);
+      fetchedHeight = block.head().getHeight();
+      if (events.size() >= MAX_EVENTS_PER_UPDATE) {
+        break;
+      }
+    }
+    update = new Batch.LedgerUpdate(fromHeight, fetchedHeight, events);
+    adoptHeader(blocks.getLast().head().signedHeader());
+    onInput.run();
+  }
+}

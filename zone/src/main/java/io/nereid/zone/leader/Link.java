@@ -1,0 +1,241 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.protocol.merkle.MerkleTree;
+import io.nereid.runtime.ScopedLoop;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.state.ZoneState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's exchange with one peer zone. Owned by the event loop. */
+final class Link {
+  static final Duration TICK = Duration.ofMillis(100);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final long HEARTBEAT_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** After this silence the peer's leader may have changed or died. */
+  private static final long SILENT_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** Longer than an election, so that a failover delays payments without refusing any. */
+  private static final long DOWN_NANOS = Duration.ofMillis(2_500).toNanos();
+
+  /** Keeps connections to the peer's followers open, so that a failover needs no handshake. */
+  private static final long BROADCAST_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
+  interface CreditListener {
+    void onCredits(CreditSegment segment, MerkleTree tree);
+  }
+
+  private final ZoneContext context;
+  private final ScopedLoop loop;
+  private final ZoneState state;
+  private final LedgerFollower ledger;
+  private final int peer;
+  private final CreditListener creditListener;
+  private final SegmentInbox<DebitSegment> debits;
+  private final SegmentInbox<CreditSegment> credits;
+
+  /** Countersignatures that are not in the log yet; at most the link's pending transfers. */
+  private final Deque<CreditSegment> confirmations = new ArrayDeque<>();
+
+  private LinkTotals released = LinkTotals.ZERO;
+  private @Nullable NodeId peerLeader;
+  private long sentEpoch;
+  private long lastHeardNanos;
+  private long lastSentNanos;
+  private long lastBroadcastNanos;
+  private long lastPollNanos;
+
+  Link(
+      ZoneContext context,
+      ScopedLoop loop,
+      ZoneState state,
+      LedgerFollower ledger,
+      int peer,
+      Runnable onArrival,
+      CreditListener creditListener) {
+    this.context = context;
+    this.loop = loop;
+    this.state = state;
+    this.ledger = ledger;
+    this.peer = peer;
+    this.creditListener = creditListener;
+    debits =
+        new SegmentInbox<>(
+            loop,
+            state.getLink(peer).receivedCount() + 1,
+            (from, callback) -> {
+              context.metrics().pullCount++;
+              context.watchtowers().queryDebitSegments(peer, context.getZone(), from, callback);
+            },
+            DebitSegment::firstLinkSequence,
+            DebitSegment::getLastLinkSequence,
+            onArrival);
+    credits =
+        new SegmentInbox<>(
+            loop,
+            state.getConfirmedCount(peer) + 1,
+            (from, callback) -> {
+              context.metrics().pullCount++;
+              context.watchtowers().queryCreditSegments(peer, context.getZone(), from, callback);
+            },
+            CreditSegment::firstLinkSequence,
+            CreditSegment::getLastLinkSequence,
+            this::drainCredits);
+    lastHeardNanos = loop.nanoTime();
+    lastPollNanos = lastHeardNanos;
+  }
+
+  int getPeer() {
+    return peer;
+  }
+
+  boolean isDown() {
+    return loop.nanoTime() - lastHeardNanos > DOWN_NANOS || ledger.isSealed(peer);
+  }
+
+  void onUpdate(NodeId sender, LinkUpdate update) {
+    lastHeardNanos = loop.nanoTime();
+    if (!sender.equals(peerLeader)) {
+      peerLeader = sender;
+      send(null, null, true);
+    }
+    debits.receive(update.debits(), update.sentCount());
+    credits.receive(update.credits(), update.receivedCount());
+  }
+
+  /** Pushes a released block's segments; {@code totals} are the link's after that block. */
+  void onReleased(
+      LinkTotals totals,
+      @Nullable DebitSegment debitSegment,
+      @Nullable CreditSegment creditSegment) {
+    released = totals;
+    if (debitSegment != null || creditSegment != null) {
+      send(debitSegment, creditSegment, false);
+    }
+  }
+
+  void tick() {
+    long now = loop.nanoTime();
+    boolean silent = now - lastHeardNanos > SILENT_NANOS;
+    if (silent) {
+      peerLeader = null;
+    }
+    if (now - lastSentNanos >= HEARTBEAT_NANOS) {
+      send(null, null, true);
+    }
+    if (now - lastBroadcastNanos >= BROADCAST_NANOS) {
+      announce();
+    }
+    if (silent && now - lastPollNanos >= SILENT_NANOS) {
+      lastPollNanos = now;
+      debits.pull();
+      if (credits.getNextSequence() <= state.getLink(peer).sentCount()) {
+        credits.pull();
+      }
+    }
+  }
+
+  /** Tells all the peer's replicas who leads this zone. */
+  void announce() {
+    lastBroadcastNanos = loop.nanoTime();
+    sendTo(NodeId.listReplicas(peer), createUpdate(null, null, true));
+  }
+
+  /** Returns the next debits, unless they belong to an epoch that this zone cannot enter yet. */
+  @Nullable DebitSegment peekArrival() {
+    DebitSegment segment = debits.peek();
+    return segment != null && segment.block().header().epoch() <= ledger.getNewestEpoch()
+        ? segment
+        : null;
+  }
+
+  void advanceArrival() {
+    debits.advance();
+  }
+
+  boolean hasConfirmations() {
+    return !confirmations.isEmpty();
+  }
+
+  @Nullable CreditSegment pollConfirmation() {
+    return confirmations.poll();
+  }
+
+  void rejectArrival(DebitSegment segment) {
+    LOG.warn(
+        "Debits {} to {} from zone {} failed verification",
+        segment.firstLinkSequence(),
+        segment.getLastLinkSequence(),
+        peer);
+    debits.rewind(segment.firstLinkSequence());
+  }
+
+  void rejectConfirmation(CreditSegment segment) {
+    LOG.warn(
+        "Credits {} to {} of zone {} failed verification",
+        segment.firstLinkSequence(),
+        segment.getLastLinkSequence(),
+        peer);
+    confirmations.removeIf(queued -> queued.firstLinkSequence() >= segment.firstLinkSequence());
+    credits.rewind(segment.firstLinkSequence());
+  }
+
+  private void drainCredits() {
+    for (CreditSegment segment = credits.peek(); segment != null; segment = credits.peek()) {
+      MerkleTree tree;
+      try {
+        if (segment.getRecipientZone() != peer
+            || segment.getLastLinkSequence() > state.getLink(peer).sentCount()) {
+          throw new VerificationException("the credits do not answer this zone's debits");
+        }
+        tree = segment.rebuildTree();
+      } catch (VerificationException e) {
+        rejectConfirmation(segment);
+        return;
+      }
+      credits.advance();
+      confirmations.add(segment);
+      creditListener.onCredits(segment, tree);
+    }
+  }
+
+  private void send(
+      @Nullable DebitSegment debitSegment,
+      @Nullable CreditSegment creditSegment,
+      boolean heartbeat) {
+    sendTo(
+        peerLeader == null ? NodeId.listReplicas(peer) : List.of(peerLeader),
+        createUpdate(debitSegment, creditSegment, heartbeat));
+  }
+
+  private LinkUpdate createUpdate(
+      @Nullable DebitSegment debitSegment,
+      @Nullable CreditSegment creditSegment,
+      boolean heartbeat) {
+    SignedLedgerHeader header =
+        heartbeat || ledger.getNewestEpoch() > sentEpoch ? ledger.getNewestHeader() : null;
+    sentEpoch = ledger.getNewestEpoch();
+    return new LinkUpdate(
+        header, released.sentCount(), released.receivedCount(), debitSegment, creditSegment);
+  }
+
+  private void sendTo(List<NodeId> replicas, LinkUpdate update) {
+    lastSentNanos = loop.nanoTime();
+    byte[] payload = LinkUpdate.TOPIC.codec().encode(update);
+    replicas.forEach(
+        replica -> context.env().network().sendBytes(replica, LinkUpdate.TOPIC.id(), payload));
+  }
+}

@@ -1,0 +1,23 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.runtime.net.Topic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader tells a peer zone: a released block's segments, or a heartbeat without any.
+ *
+ * @param epochHeader the newest ledger header, which lets the peer enter the segments' epoch
+ * @param sentCount the debits to the peer that are released, so that it can detect a gap
+ * @param receivedCount likewise for the credits from the peer
+ */
+public record LinkUpdate(
+    @Nullable SignedLedgerHeader epochHeader,
+    long sentCount,
+    long receivedCount,
+    @Nullable DebitSegment debits,
+    @Nullable CreditSegment credits) {
+  public static final Topic<LinkUpdate> TOPIC = Topic.of(50, LinkUpdate.class);
+}

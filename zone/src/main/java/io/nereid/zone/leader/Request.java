@@ -1,0 +1,42 @@
+package io.nereid.zone.leader;
+
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.Transfer;
+
+/** A submission from its arrival until its outcome is sent. */
+final class Request extends OpenReplies.Tracked<Outcome> {
+  final Submission submission;
+  final long arrivalNanos;
+
+  Request(OpenReplies owner, Reply<Outcome> target, Submission submission, long arrivalNanos) {
+    super(owner, target);
+    this.submission = submission;
+    this.arrivalNanos = arrivalNanos;
+  }
+
+  Transfer terms() {
+    return submission.terms();
+  }
+
+  void failUnknownChannel() {
+    fail(
+        ApiError.of(
+            ErrorCode.UNKNOWN_CHANNEL,
+            "channel " + terms().sender() + " has received no deposit or payment"));
+  }
+
+  void failUnknownPriorState() {
+    fail(
+        ApiError.of(
+            ErrorCode.UNKNOWN_PRIOR_STATE,
+            "prior_state_hash "
+                + terms().priorStateHash()
+                + " is not state "
+                + (terms().sequence() - 1)
+                + " of the channel"));
+  }
+}

@@ -1,0 +1,36 @@
+package io.nereid.zone.leader;
+
+import io.nereid.runtime.metrics.Metrics;
+import java.util.function.LongConsumer;
+
+/** The counters that a replica raises while it leads. Owned by the event loop. */
+public final class ZoneMetrics {
+  final LongConsumer verificationTime;
+  final LongConsumer commitTime;
+  final LongConsumer releaseTime;
+  final LongConsumer paymentTime;
+  long finalCount;
+  long refusedCount;
+  long shedCount;
+  long batchCount;
+  long pullCount;
+
+  public ZoneMetrics(Metrics metrics) {
+    String stage = "nereid_zone_stage_seconds";
+    String stageHelp = "Time that a batch spends in one stage.";
+    verificationTime = metrics.registerTimer(stage, stageHelp, "stage", "verify");
+    commitTime = metrics.registerTimer(stage, stageHelp, "stage", "commit");
+    releaseTime = metrics.registerTimer(stage, stageHelp, "stage", "release");
+    paymentTime =
+        metrics.registerTimer(
+            "nereid_zone_payment_seconds", "Time from the arrival of a submission to its receipt.");
+    String outcomes = "nereid_zone_submissions_total";
+    String outcomesHelp = "Submissions answered, by outcome.";
+    metrics.registerCounter(outcomes, outcomesHelp, () -> finalCount, "outcome", "final");
+    metrics.registerCounter(outcomes, outcomesHelp, () -> refusedCount, "outcome", "refused");
+    metrics.registerCounter(outcomes, outcomesHelp, () -> shedCount, "outcome", "overloaded");
+    metrics.registerCounter("nereid_zone_batches_total", "Batches proposed.", () -> batchCount);
+    metrics.registerCounter(
+        "nereid_zone_link_pulls_total", "Segment queries to peers' watchtowers.", () -> pullCount);
+  }
+}

@@ -1,0 +1,274 @@
+package io.nereid.zone.leader;
+
+import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.state.Channel;
+import io.nereid.zone.state.ZoneState;
+import io.nereid.zone.state.ZoneStateMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Linearizable reads. A read takes its value when a later batch is applied, and is answered once
+ * that state is released and two watchtowers have confirmed the key generation. History comes from
+ * the watchtowers. Owned by the event loop.
+ */
+public final class ZoneReads {
+  private static final ApiError HISTORY_UNAVAILABLE =
+      ApiError.ofRetryable(ErrorCode.UNAVAILABLE, "the zone's watchtowers did not answer", 200);
+
+  /** How long a read waits for the countersignature of a pending debit over a link that is up. */
+  private static final long PENDING_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final Duration FIRST_PENDING_RETRY = Duration.ofMillis(10);
+  private static final int MAX_OPEN_LOOKUPS = 2_048;
+
+  private final ZoneContext context;
+  private final ScopedLoop loop;
+  private final ZoneStateMachine machine;
+  private final ZoneState state;
+  private final SigningKey key;
+  private final ZoneClock clock;
+  private final Sequencer sequencer;
+  private final ReleaseQueue releases;
+  private final Links links;
+  private final OpenReplies replies;
+  private final OpenReplies lookups = new OpenReplies();
+
+  ZoneReads(
+      ZoneContext context,
+      ScopedLoop loop,
+      ZoneStateMachine machine,
+      SigningKey key,
+      ZoneClock clock,
+      Sequencer sequencer,
+      ReleaseQueue releases,
+      Links links,
+      OpenReplies replies) {
+    this.context = context;
+    this.loop = loop;
+    this.machine = machine;
+    this.state = machine.getState();
+    this.key = key;
+    this.clock = clock;
+    this.sequencer = sequencer;
+    this.releases = releases;
+    this.links = links;
+    this.replies = replies;
+  }
+
+  public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
+    read(() -> channels.stream().map(this::createView).toList(), replies.track(reply)::succeed);
+  }
+
+  public void readStates(PageQuery query, Reply<StatePage> reply) {
+    readStates(
+        query, replies.track(reply), loop.nanoTime() + PENDING_TIMEOUT_NANOS, FIRST_PENDING_RETRY);
+  }
+
+  public void readCredits(PageQuery query, Reply<CreditPage> reply) {
+    Reply<CreditPage> tracked = replies.track(reply);
+    read(
+        () -> createView(query.channel()),
+        view -> {
+          if (query.from() > view.creditSequence()) {
+            tracked.succeed(new CreditPage(List.of(), view.creditSequence()));
+          } else {
+            context
+                .watchtowers()
+                .queryCredits(
+                    query.channel(),
+                    query.from(),
+                    query.limit(),
+                    query.reference(),
+                    view.blockHeight(),
+                    bindHistory(tracked, tracked::succeed));
+          }
+        });
+  }
+
+  public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
+    Reply<ChannelEvidence> tracked = replies.track(reply);
+    read(
+        () -> createView(channel),
+        view ->
+            readStates(
+                PageQuery.ofSingle(channel, Math.max(1, view.sequence())),
+                tracked.continueWith(
+                    states ->
+                        readCredits(
+                            PageQuery.ofSingle(channel, Math.max(1, view.creditSequence())),
+                            tracked.continueWith(
+                                credits ->
+                                    tracked.succeed(
+                                        new ChannelEvidence(
+                                            states.states().isEmpty()
+                                                ? null
+                                                : states.states().getFirst(),
+                                            credits.credits().isEmpty()
+                                                ? null
+                                                : credits.credits().getFirst())))))));
+  }
+
+  public void readTitleProof(Address channel, Reply<TitleProof> reply) {
+    Reply<TitleProof> tracked = replies.track(reply);
+    read(
+        () -> Optional.ofNullable(machine.proveTitle(channel, key)),
+        proof ->
+            proof.ifPresentOrElse(
+                tracked::succeed,
+                () ->
+                    tracked.fail(
+                        ApiError.ofRetryable(
+                            ErrorCode.NOT_FOUND,
+                            "channel " + channel + " is not in a checkpoint yet",
+                            context.genesis().blockIntervalMillis()))));
+  }
+
+  /** Reads the outcome of the transfer {@code transferId}, which names {@code sequence}. */
+  public void readOutcome(Address sender, long sequence, Hash transferId, Reply<Outcome> reply) {
+    Reply<Outcome> tracked = replies.track(reply);
+    readStates(
+        PageQuery.ofSingle(sender, sequence),
+        tracked.continueWith(
+            page -> {
+              if (!page.states().isEmpty()) {
+                tracked.succeed(Outcome.fromRecord(transferId, page.states().getFirst()));
+                return;
+              }
+              read(
+                  () -> Optional.ofNullable(state.findRefusal(transferId)),
+                  reason ->
+                      tracked.fail(
+                          reason
+                              .map(
+                                  value ->
+                                      ApiError.of(
+                                          ErrorCode.TRANSFER_REFUSED,
+                                          "transfer "
+                                              + transferId
+                                              + " was refused: "
+                                              + value.name().toLowerCase(Locale.ROOT)))
+                              .orElseGet(
+                                  () ->
+                                      ApiError.of(
+                                          ErrorCode.NOT_FOUND,
+                                          "the channel has no state "
+                                              + sequence
+                                              + "; submit the transfer to get its outcome"))));
+            }));
+  }
+
+  /** Answers a resubmission, or a transfer that lost its sequence to another. */
+  void resolveTakenSequence(Request request) {
+    if (lookups.size() >= MAX_OPEN_LOOKUPS) {
+      request.fail(Admission.OVERLOADED);
+    } else {
+      readOutcome(
+          request.terms().sender(),
+          request.terms().sequence(),
+          request.submission.transfer().id(),
+          lookups.track(request));
+    }
+  }
+
+  private void readStates(
+      PageQuery query, Reply<StatePage> reply, long deadlineNanos, Duration retryDelay) {
+    read(
+        () -> createView(query.channel()),
+        view -> {
+          if (query.from() > view.sequence()) {
+            reply.succeed(new StatePage(List.of(), view.sequence()));
+            return;
+          }
+          context
+              .watchtowers()
+              .queryStates(
+                  query.channel(),
+                  query.from(),
+                  query.limit(),
+                  query.reference(),
+                  view.blockHeight(),
+                  bindHistory(
+                      reply,
+                      page -> {
+                        if (deadlineNanos - loop.nanoTime() <= 0
+                            || page.states().stream().noneMatch(this::awaitsPeer)) {
+                          reply.succeed(page);
+                          return;
+                        }
+                        // The peer may have released its signature already. Later debits are left
+                        // out of the
+                        // retry, since a busy channel always has a pending one.
+                        PageQuery retry =
+                            new PageQuery(
+                                query.channel(),
+                                query.from(),
+                                page.states().size(),
+                                query.reference());
+                        loop.schedule(
+                            retryDelay,
+                            () ->
+                                readStates(
+                                    retry, reply, deadlineNanos, retryDelay.multipliedBy(2)));
+                      }));
+        });
+  }
+
+  private boolean awaitsPeer(StateRecord record) {
+    return record.status() == StateRecord.Status.PENDING
+        && !links.getLink(record.terms().recipient().zone()).isDown();
+  }
+
+  private <T> void read(Supplier<T> query, Consumer<T> callback) {
+    sequencer.addBarrier(
+        () -> {
+          T value = query.get();
+          releases.runWhenConfirmed(() -> callback.accept(value));
+        });
+  }
+
+  private <T> Consumer<@Nullable T> bindHistory(Reply<?> reply, Consumer<T> callback) {
+    return loop.bind(
+        result -> {
+          if (result == null) {
+            reply.fail(HISTORY_UNAVAILABLE);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private ChannelView createView(Address address) {
+    Channel channel = state.getChannel(address);
+    return new ChannelView(
+        address,
+        channel.sequence(),
+        channel.stateHash(),
+        channel.creditSequence(),
+        channel.creditHash(),
+        channel.totals(),
+        channel.computeTitle(),
+        channel.exiting(),
+        state.getHead().height(),
+        clock.getTime());
+  }
+}
