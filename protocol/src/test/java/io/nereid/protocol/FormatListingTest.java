@@ -1,60 +1,99 @@
 package io.nereid.protocol;
 
-import io.nereid.protocol.core.Address;
-import java.lang.reflect.AnnotatedParameterizedType;
-import java.lang.reflect.AnnotatedType;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
-import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CreditPage;
-import io.nereid.protocol.core.Genesis;
-import io.nereid.protocol.core.Hash;
-import java.io.IOException;
-import io.nereid.protocol.core.Int128;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.nereid.protocol.ledger.LedgerBlock;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.ReadAuthorization;
-import java.lang.reflect.RecordComponent;
-import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.api.StatePage;
-import java.util.stream.Stream;
-import io.nereid.protocol.api.Submission;
-import org.junit.jupiter.api.Test;
-import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.channel.Transfer;
-import java.util.TreeMap;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerBlock;
+import java.io.IOException;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.RecordComponent;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** Pins the layout of every signed, hashed or client-visible type in {@code docs/formats.txt}. */
 class FormatListingTest {
   private static final Map<Class<?>, String> PRIMITIVES =
-      Map.of(int.class, "u32", Integer.class, "u32", long.class, "u64", Long.class, "u64", boolean.class, "bool", String.class, "string",
-          Hash.class, "Hash", Int128.class, "Int128", Address.class, "Address", Signature.class, "Signature");
+      Map.of(
+          int.class,
+          "u32",
+          Integer.class,
+          "u32",
+          long.class,
+          "u64",
+          Long.class,
+          "u64",
+          boolean.class,
+          "bool",
+          String.class,
+          "string",
+          Hash.class,
+          "Hash",
+          Int128.class,
+          "Int128",
+          Address.class,
+          "Address",
+          Signature.class,
+          "Signature");
 
   private final Map<String, String> definitions = new TreeMap<>();
 
   @Test
   void matchesCheckedInListing() throws IOException {
-    Stream.of(Genesis.class, Transfer.class, SignedBlock.class, Submission.class, BatchFormat.IndexedOutcome.class, ChannelView.class,
-            ChannelEvidence.class, StatePage.class, CreditPage.class, TitleProof.class, ReadAuthorization.class, Claim.class, LedgerBlock.class)
+    Stream.of(
+            Genesis.class,
+            Transfer.class,
+            SignedBlock.class,
+            Submission.class,
+            BatchFormat.IndexedOutcome.class,
+            ChannelView.class,
+            ChannelEvidence.class,
+            StatePage.class,
+            CreditPage.class,
+            TitleProof.class,
+            ReadAuthorization.class,
+            Claim.class,
+            LedgerBlock.class,
+            ClaimResult.class,
+            Invoice.class,
+            AuditProof.class)
         .forEach(this::describeType);
-    PinnedFiles.assertMatches("docs/formats.txt",
-        "Fields of each type in encoding order. protocol.md defines the primitives. A test pins this file.\n\n" + String.join("\n", definitions.values()));
+    PinnedFiles.assertMatches(
+        "docs/formats.txt",
+        "Fields of each type in encoding order. protocol.md defines the primitives. A test pins this file.\n\n"
+            + String.join("\n", definitions.values()));
   }
 
   private String describeType(Class<?> type) {
     if (PRIMITIVES.containsKey(type)) {
       return PRIMITIVES.get(type);
     }
-    String name = type.getName().substring(type.getPackageName().length() + 1).replace('$', '.');
+    String name = TypeNames.getTypeName(type);
     if (type != PublicKey.class && type != SignedTransfer.class && !definitions.containsKey(name)) {
       definitions.put(name, name + describeBody(type));
     }
@@ -66,28 +105,39 @@ class FormatListingTest {
     if (type.isEnum()) {
       body.append(" = enum\n");
       for (Object constant : type.getEnumConstants()) {
-        body.append("  %d %s\n".formatted(((Enum<?>) constant).ordinal(), constant.toString().toLowerCase(Locale.ROOT)));
+        body.append(
+            "  %d %s\n"
+                .formatted(
+                    ((Enum<?>) constant).ordinal(), constant.toString().toLowerCase(Locale.ROOT)));
       }
     } else if (type.isRecord()) {
       body.append('\n');
       for (RecordComponent component : type.getRecordComponents()) {
-        String field = component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
+        String field = TypeNames.getFieldName(component);
         body.append("  %s: %s\n".formatted(field, describeComponent(component.getAnnotatedType())));
       }
     } else {
       JsonTypeInfo json = type.getAnnotation(JsonTypeInfo.class);
-      body.append(json == null ? " = union\n" : " = union, named in JSON by \"" + json.property() + "\"\n");
+      body.append(
+          json == null ? " = union\n" : " = union, named in JSON by \"" + json.property() + "\"\n");
       for (Class<?> member : type.getPermittedSubclasses()) {
         JsonTypeName jsonName = member.getAnnotation(JsonTypeName.class);
-        body.append("  %d %s%s\n".formatted(member.getAnnotation(Variant.class).value(), describeType(member), jsonName == null ? "" : " \"" + jsonName.value() + "\""));
+        body.append(
+            "  %d %s%s\n"
+                .formatted(
+                    member.getAnnotation(Variant.class).value(),
+                    describeType(member),
+                    jsonName == null ? "" : " \"" + jsonName.value() + "\""));
       }
     }
     return body.toString();
   }
 
   private String describeComponent(AnnotatedType type) {
-    String name = type instanceof AnnotatedParameterizedType list
-        ? "list of " + describeComponent(list.getAnnotatedActualTypeArguments()[0]) : describeType((Class<?>) type.getType());
+    String name =
+        type instanceof AnnotatedParameterizedType list
+            ? "list of " + describeComponent(list.getAnnotatedActualTypeArguments()[0])
+            : describeType((Class<?>) type.getType());
     return type.isAnnotationPresent(Nullable.class) ? "optional " + name : name;
   }
 }

@@ -1,27 +1,31 @@
 package io.nereid.protocol;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.nereid.protocol.core.Address;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.codec.Json;
-import java.util.Locale;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.api.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import java.nio.charset.StandardCharsets;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Int128;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class InputTest {
   private final Scenario scenario = new Scenario();
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       "amount":"1250" | "amount":"0"       | amount is 0
       "amount":"1250" | "amount":"-5"      | amount is -5
       "amount":"1250" | "amount":12.5      | transfer.terms.amount
@@ -37,15 +41,24 @@ class InputTest {
       "debit_total":" | "debit_total":"-   | debit_total is -1250
       """)
   void namesTheBadField(String original, String replacement, String expectedMessage) {
-    String json = new String(Json.encode(new Submission(scenario.transfer, scenario.opening)), StandardCharsets.UTF_8);
+    String json =
+        new String(
+            Json.encode(new Submission(scenario.transfer, scenario.opening)),
+            StandardCharsets.UTF_8);
     assertThat(json).contains(original);
-    assertThatThrownBy(() -> Json.decode(json.replace(original, replacement).getBytes(StandardCharsets.UTF_8), Submission.class))
-        .isInstanceOf(MalformedException.class).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(
+            () ->
+                Json.decode(
+                    json.replace(original, replacement).getBytes(StandardCharsets.UTF_8),
+                    Submission.class))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
   void readsAddressInEitherCase() {
-    assertThat(Address.parse(" " + scenario.bobAddress.toString().toUpperCase(Locale.ROOT) + "\n")).isEqualTo(scenario.bobAddress);
+    assertThat(Address.parse(" " + scenario.bobAddress.toString().toUpperCase(Locale.ROOT) + "\n"))
+        .isEqualTo(scenario.bobAddress);
   }
 
   @Test
@@ -60,9 +73,12 @@ class InputTest {
     for (int i = 0; i < 10_000; i++) {
       Int128 left = new Int128(random.nextInt(3) - 1, random.nextLong());
       Int128 right = new Int128(random.nextInt(3) - 1, random.nextLong());
-      assertThat(left.add(right).toBigInteger()).isEqualTo(left.toBigInteger().add(right.toBigInteger()));
-      assertThat(left.subtract(right).toBigInteger()).isEqualTo(left.toBigInteger().subtract(right.toBigInteger()));
-      assertThat(left.compareTo(right)).isEqualTo(left.toBigInteger().compareTo(right.toBigInteger()));
+      assertThat(left.add(right).toBigInteger())
+          .isEqualTo(left.toBigInteger().add(right.toBigInteger()));
+      assertThat(left.subtract(right).toBigInteger())
+          .isEqualTo(left.toBigInteger().subtract(right.toBigInteger()));
+      assertThat(left.compareTo(right))
+          .isEqualTo(left.toBigInteger().compareTo(right.toBigInteger()));
       assertThat(Int128.parse(left.toString())).isEqualTo(left);
     }
   }

@@ -1,11 +1,14 @@
 package io.nereid.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
+
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Compares generated text with a checked-in file. {@code -Dnereid.updatePinned=true} rewrites it. */
+/**
+ * Compares generated text with a checked-in file. {@code -Dnereid.updatePinned=true} rewrites it.
+ */
 final class PinnedFiles {
   private PinnedFiles() {}
 

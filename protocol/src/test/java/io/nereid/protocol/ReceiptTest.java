@@ -1,24 +1,25 @@
 package io.nereid.protocol;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.channel.CreditOpening;
+import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.channel.CreditOpening;
-import io.nereid.protocol.evidence.EvidenceVerifier;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.ledger.KeyRegistry;
-import java.util.List;
 import io.nereid.protocol.codec.MalformedException;
-import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
-import io.nereid.protocol.channel.StateOpening;
-import org.junit.jupiter.api.Test;
-import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.ZoneKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ReceiptTest {
   private static final Codec<Receipt> CODEC = Codec.of(Receipt.class);
@@ -28,7 +29,8 @@ class ReceiptTest {
   @Test
   void verifiesAfterBinaryAndJsonRoundTrips() {
     assertThat(CODEC.decode(CODEC.encode(scenario.receipt))).isEqualTo(scenario.receipt);
-    assertThat(Json.decode(Json.encode(scenario.receipt), Receipt.class)).isEqualTo(scenario.receipt);
+    assertThat(Json.decode(Json.encode(scenario.receipt), Receipt.class))
+        .isEqualTo(scenario.receipt);
     scenario.verifier.verifyReceipt(scenario.receipt);
     scenario.verifier.verifyStateRecord(scenario.stateRecord);
     scenario.verifier.verifyCreditRecord(scenario.creditRecord);
@@ -40,7 +42,8 @@ class ReceiptTest {
     for (int offset = 0; offset < bytes.length; offset++) {
       byte[] changed = bytes.clone();
       changed[offset] ^= 1;
-      assertThatThrownBy(() -> scenario.verifier.verifyReceipt(CODEC.decode(changed)), "offset %d", offset)
+      assertThatThrownBy(
+              () -> scenario.verifier.verifyReceipt(CODEC.decode(changed)), "offset %d", offset)
           .isInstanceOfAny(VerificationException.class, MalformedException.class);
     }
   }
@@ -49,16 +52,28 @@ class ReceiptTest {
   void disclosesNoTotalAndNoSalt() {
     String hex = new Bytes(CODEC.encode(scenario.receipt)).toString();
     CreditOpening creditOpening = scenario.creditRecord.credit().state().opening();
-    assertThat(hex).contains("%016x".formatted(1_250))
-        .doesNotContain("%x".formatted(987_654_321), "%x".formatted(987_654_321 - 1_250), "%x".formatted(123_456_789), "%x".formatted(123_456_789 + 1_250),
-            scenario.opening.salt().toString(), creditOpening.salt().toString());
-    assertThat(scenario.receipt.terms().isOpenedBy(new StateOpening(scenario.opening.totals(), Hash.ZERO))).isFalse();
+    assertThat(hex)
+        .contains("%016x".formatted(1_250))
+        .doesNotContain(
+            "%x".formatted(987_654_321),
+            "%x".formatted(987_654_321 - 1_250),
+            "%x".formatted(123_456_789),
+            "%x".formatted(123_456_789 + 1_250),
+            scenario.opening.salt().toString(),
+            creditOpening.salt().toString());
+    assertThat(
+            scenario
+                .receipt
+                .terms()
+                .isOpenedBy(new StateOpening(scenario.opening.totals(), Hash.ZERO)))
+        .isFalse();
   }
 
   @Test
   void rejectsCountersignatureOfSenderZone() {
     ProvenBlock forged = scenario.signBlock(0, scenario.creditBlock.getBlock().entries());
-    assertThatThrownBy(() -> scenario.verifier.verifyReceipt(forged.getCreditRecord(1).toReceipt())).hasMessageContaining("zone 0 signed for a channel of zone 1");
+    assertThatThrownBy(() -> scenario.verifier.verifyReceipt(forged.getCreditRecord(1).toReceipt()))
+        .hasMessageContaining("zone 0 signed for a channel of zone 1");
   }
 
   @Test
@@ -71,15 +86,25 @@ class ReceiptTest {
   void acceptsConflictOnlyWithAnotherTransfer() {
     Outcome conflict = new Outcome.Conflict(scenario.receipt.debit());
     conflict.verify(scenario.refusedTransfer, scenario.verifier);
-    assertThatThrownBy(() -> conflict.verify(scenario.transfer, scenario.verifier)).isInstanceOf(VerificationException.class);
-    assertThatThrownBy(() -> new Outcome.Final(scenario.receipt).verify(scenario.refusedTransfer, scenario.verifier)).isInstanceOf(VerificationException.class);
+    assertThatThrownBy(() -> conflict.verify(scenario.transfer, scenario.verifier))
+        .isInstanceOf(VerificationException.class);
+    assertThatThrownBy(
+            () ->
+                new Outcome.Final(scenario.receipt)
+                    .verify(scenario.refusedTransfer, scenario.verifier))
+        .isInstanceOf(VerificationException.class);
   }
 
   private boolean isValidWithCut(long cutHeight) {
     List<List<ZoneKey>> zones = new ArrayList<>(scenario.verifier.getRegistry().zones());
-    zones.set(0, List.of(zones.getFirst().getFirst(), new ZoneKey(Scenario.createKey(20).getPublicKey(), cutHeight, Hash.ZERO, false)));
+    zones.set(
+        0,
+        List.of(
+            zones.getFirst().getFirst(),
+            new ZoneKey(Scenario.createKey(20).getPublicKey(), cutHeight, Hash.ZERO, false)));
     try {
-      new EvidenceVerifier(new KeyRegistry(scenario.networkId, zones)).verifyReceipt(scenario.receipt);
+      new EvidenceVerifier(new KeyRegistry(scenario.networkId, zones))
+          .verifyReceipt(scenario.receipt);
       return true;
     } catch (VerificationException e) {
       return false;

@@ -1,20 +1,20 @@
 package io.nereid.protocol;
 
-import io.nereid.protocol.block.Books;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.api.Delegation;
-import io.nereid.protocol.ledger.DepositOrder;
-import io.nereid.protocol.core.Domain;
-import java.io.IOException;
-import io.nereid.protocol.codec.Json;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.protocol.evidence.Receipt;
-import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.DepositOrder;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Pins {@code test-vectors/protocol.json}, which every SDK must reproduce. */
@@ -22,9 +22,23 @@ class TestVectorsTest {
   @Test
   void matchesCheckedInVectors() throws IOException {
     Scenario scenario = new Scenario();
-    ReadAuthorization.Request request = new ReadAuthorization.Request(scenario.networkId, scenario.aliceAddress, Scenario.TIME);
-    Delegation delegation = Delegation.sign(new Delegation.Terms(scenario.networkId, scenario.aliceAddress, scenario.bob.getPublicKey(), Scenario.TIME), scenario.alice);
-    DepositOrder deposit = new DepositOrder(scenario.networkId, scenario.alice.getPublicKey(), scenario.aliceAddress, 10_000, Scenario.createHash(10));
+    ReadAuthorization.Request request =
+        new ReadAuthorization.Request(scenario.networkId, scenario.aliceAddress, Scenario.TIME);
+    Delegation delegation =
+        Delegation.sign(
+            new Delegation.Terms(
+                scenario.networkId,
+                scenario.aliceAddress,
+                scenario.bob.getPublicKey(),
+                Scenario.TIME),
+            scenario.alice);
+    DepositOrder deposit =
+        new DepositOrder(
+            scenario.networkId,
+            scenario.alice.getPublicKey(),
+            scenario.aliceAddress,
+            10_000,
+            Scenario.createHash(10));
     Map<String, Object> vectors = new LinkedHashMap<>();
     vectors.put("genesis", scenario.genesis);
     vectors.put("network_id", scenario.networkId);
@@ -38,12 +52,17 @@ class TestVectorsTest {
     vectors.put("state_record", scenario.stateRecord);
     vectors.put("credit_record", scenario.creditRecord);
     vectors.put("refused_transfer", scenario.refusedTransfer);
-    vectors.put("refused_outcome", new Outcome.Refused(RefusalReason.LINK_DOWN, scenario.debitBlock.getInclusion(0)));
+    vectors.put(
+        "refused_outcome",
+        new Outcome.Refused(RefusalReason.LINK_DOWN, scenario.debitBlock.getInclusion(0)));
     vectors.put("empty_books_hash", Books.createEmpty(2).computeHash());
     vectors.put("read_request", request);
-    vectors.put("owner_authorization", ReadAuthorization.sign(request, scenario.alice, null).toHeader());
+    vectors.put(
+        "owner_authorization", ReadAuthorization.sign(request, scenario.alice, null).toHeader());
     vectors.put("delegation", delegation);
-    vectors.put("delegate_authorization", ReadAuthorization.sign(request, scenario.bob, delegation).toHeader());
+    vectors.put(
+        "delegate_authorization",
+        ReadAuthorization.sign(request, scenario.bob, delegation).toHeader());
     vectors.put("deposit_claim", deposit.sign(scenario.alice));
     vectors.put("deposit_id", deposit.computeId());
     PinnedFiles.assertMatches("test-vectors/protocol.json", Json.toPrettyString(vectors) + "\n");

@@ -1,26 +1,26 @@
 package io.nereid.zone.state;
 
-import io.nereid.protocol.core.Address;
-import java.util.ArrayList;
-import java.util.Collections;
-import io.nereid.protocol.evidence.DebitSegment;
-import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.StateOpening;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHeader;
-import java.util.List;
-import io.nereid.protocol.evidence.ProvenBlock;
-import java.util.Random;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
-import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.channel.StateOpening;
-import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.channel.Totals;
-import io.nereid.protocol.channel.Transfer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 
 /** Drives one zone's state machine with scripted batches. */
 final class ZoneFixture {
@@ -28,8 +28,17 @@ final class ZoneFixture {
   private static final Random RANDOM = new Random(1);
   static final SigningKey ZONE_KEY = SigningKey.generate(RANDOM);
   static final Genesis GENESIS =
-      new Genesis(1, "test", new Genesis.Currency("EUR", 2), ZONE_KEY.getPublicKey(), ZONE_KEY.getPublicKey(), 2_000, 3_600, 100,
-          Collections.nCopies(2, new Genesis.Zone(ZONE_KEY.getPublicKey(), BOND)), List.of());
+      new Genesis(
+          1,
+          "test",
+          new Genesis.Currency("EUR", 2),
+          ZONE_KEY.getPublicKey(),
+          ZONE_KEY.getPublicKey(),
+          2_000,
+          3_600,
+          100,
+          Collections.nCopies(2, new Genesis.Zone(ZONE_KEY.getPublicKey(), BOND)),
+          List.of());
   static final Hash NETWORK_ID = GENESIS.computeNetworkId();
 
   /** The holder of a channel key. */
@@ -39,12 +48,30 @@ final class ZoneFixture {
 
     Submission sign(Address recipient, long amount) {
       Channel channel = machine.getState().getChannel(address);
-      return sign(recipient, amount, channel.sequence() + 1, channel.stateHash(), channel.totals().addDebit(amount));
+      return sign(
+          recipient,
+          amount,
+          channel.sequence() + 1,
+          channel.stateHash(),
+          channel.totals().addDebit(amount));
     }
 
     Submission sign(Address recipient, long amount, long sequence, Hash prior, Totals totals) {
       StateOpening opening = new StateOpening(totals, Hash.generate(random));
-      return new Submission(SignedTransfer.sign(Transfer.create(NETWORK_ID, address, recipient, amount, sequence, prior, time + 10_000, "", opening), key), opening);
+      return new Submission(
+          SignedTransfer.sign(
+              Transfer.create(
+                  NETWORK_ID,
+                  address,
+                  recipient,
+                  amount,
+                  sequence,
+                  prior,
+                  time + 10_000,
+                  "",
+                  opening),
+              key),
+          opening);
     }
   }
 
@@ -64,7 +91,8 @@ final class ZoneFixture {
   Owner createOwner(long deposit) {
     Owner owner = new Owner();
     if (deposit > 0) {
-      consumeLedgerBlock(new LedgerEvent.Credited(owner.address, Hash.generate(random), deposit, null));
+      consumeLedgerBlock(
+          new LedgerEvent.Credited(owner.address, Hash.generate(random), deposit, null));
     }
     return owner;
   }
@@ -72,16 +100,22 @@ final class ZoneFixture {
   void consumeLedgerBlock(LedgerEvent... events) {
     ChainHead head = machine.getState().getHead();
     long height = head.epoch() + 1;
-    LedgerHeader header = new LedgerHeader(NETWORK_ID, height, Hash.ZERO, time, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO);
-    execute(new SignedLedgerHeader(header, ZONE_KEY.sign(Domain.LEDGER_HEADER, header)),
-        new Batch.LedgerUpdate(head.ledgerHeight() + 1, height, List.of(events)), List.of(), List.of());
+    LedgerHeader header =
+        new LedgerHeader(NETWORK_ID, height, Hash.ZERO, time, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO);
+    execute(
+        new SignedLedgerHeader(header, ZONE_KEY.sign(Domain.LEDGER_HEADER, header)),
+        new Batch.LedgerUpdate(head.ledgerHeight() + 1, height, List.of(events)),
+        List.of(),
+        List.of());
   }
 
   /** Returns {@code debited}, a refusal's reason, or why the submission was skipped. */
   Object submit(Submission submission) {
     Decision decision = execute(null, null, List.of(), List.of(submission)).decisions().getFirst();
     if (decision instanceof Decision.Recorded(int index)) {
-      return blocks.getLast().getEntry(index) instanceof Entry.Refusal refusal ? refusal.reason() : "debited";
+      return blocks.getLast().getEntry(index) instanceof Entry.Refusal refusal
+          ? refusal.reason()
+          : "debited";
     }
     return decision;
   }
@@ -94,8 +128,24 @@ final class ZoneFixture {
     return machine.getState().getChannel(owner.address).computeTitle().toLongExact();
   }
 
-  private ZoneStateMachine.Result execute(SignedLedgerHeader header, Batch.LedgerUpdate update, List<DebitSegment> arrivals, List<Submission> submissions) {
-    ZoneStateMachine.Result result = machine.execute(new Batch(time, Hash.generate(random), Math.max(0, blocks.size() - 2), Int128.of(BOND), header, update, downLinks, arrivals, List.of(), submissions));
+  private ZoneStateMachine.Result execute(
+      SignedLedgerHeader header,
+      Batch.LedgerUpdate update,
+      List<DebitSegment> arrivals,
+      List<Submission> submissions) {
+    ZoneStateMachine.Result result =
+        machine.execute(
+            new Batch(
+                time,
+                Hash.generate(random),
+                Math.max(0, blocks.size() - 2),
+                Int128.of(BOND),
+                header,
+                update,
+                downLinks,
+                arrivals,
+                List.of(),
+                submissions));
     result.blocks().forEach(block -> blocks.add(block.sign(ZONE_KEY)));
     return result;
   }

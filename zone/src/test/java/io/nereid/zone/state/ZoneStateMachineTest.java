@@ -1,25 +1,26 @@
 package io.nereid.zone.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.nereid.protocol.core.Address;
+
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.evidence.DebitSegment;
-import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
-import java.util.stream.IntStream;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.zone.state.ZoneFixture.Owner;
 import java.util.List;
 import java.util.Map;
-import io.nereid.protocol.core.PublicKey;
-import io.nereid.protocol.block.RefusalReason;
-import io.nereid.protocol.api.Submission;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import io.nereid.protocol.evidence.TitleProof;
-import io.nereid.protocol.channel.Totals;
-import io.nereid.zone.state.ZoneFixture.Owner;
 
 class ZoneStateMachineTest {
   private final ZoneFixture home = new ZoneFixture(0);
@@ -27,7 +28,8 @@ class ZoneStateMachineTest {
   private final Owner alice = home.createOwner(10_000);
   private final Owner bob = home.createOwner(0);
   private final Owner carol = away.createOwner(10_000);
-  private final EvidenceVerifier verifier = new EvidenceVerifier(KeyRegistry.fromGenesis(ZoneFixture.GENESIS));
+  private final EvidenceVerifier verifier =
+      new EvidenceVerifier(KeyRegistry.fromGenesis(ZoneFixture.GENESIS));
 
   @Test
   void paysWithinZoneInOneBlock() {
@@ -44,7 +46,14 @@ class ZoneStateMachineTest {
     assertThat(home.submit(first)).isEqualTo("debited");
     assertThat(home.submit(second)).isEqualTo(Decision.Skipped.SEQUENCE_TAKEN);
     assertThat(home.submit(first)).isEqualTo(Decision.Skipped.SEQUENCE_TAKEN);
-    assertThat(home.submit(alice.sign(bob.address, 1, 2, second.terms().nextStateHash(), second.opening().totals().addDebit(1))))
+    assertThat(
+            home.submit(
+                alice.sign(
+                    bob.address,
+                    1,
+                    2,
+                    second.terms().nextStateHash(),
+                    second.opening().totals().addDebit(1))))
         .isEqualTo(Decision.Skipped.UNKNOWN_PRIOR_STATE);
     assertThat(home.getTitle(alice)).isEqualTo(9_999);
   }
@@ -53,17 +62,24 @@ class ZoneStateMachineTest {
   void refusesWithoutChangingTheChain() {
     Channel before = home.machine.getState().getChannel(alice.address);
     Totals totals = before.totals();
-    Map<Submission, RefusalReason> cases = Map.of(
-        alice.sign(bob.address, 10_001), RefusalReason.INSUFFICIENT_FUNDS,
-        alice.sign(bob.address, 5, 1, before.stateHash(), totals.addDebit(4)), RefusalReason.INVALID_TOTALS,
-        alice.sign(bob.address, 5, 1, before.stateHash(), totals.addDebit(5).addCredit(1)), RefusalReason.INVALID_TOTALS,
-        alice.sign(bob.address, 5, 1, before.stateHash(), totals.addDebit(5).addDeposit(1)), RefusalReason.INVALID_TOTALS,
-        alice.sign(carol.address, ZoneFixture.BOND + 1), RefusalReason.NET_DEBIT_CAP,
-        alice.sign(Address.ofLedgerAccount(alice.address.key()), 99), RefusalReason.BELOW_MINIMUM_WITHDRAWAL);
-    cases.forEach((submission, reason) -> {
-      assertThat(home.submit(submission)).isEqualTo(reason);
-      verifier.verifyRefusal(submission.transfer(), reason, home.blocks.getLast().getInclusion(0));
-    });
+    Map<Submission, RefusalReason> cases =
+        Map.of(
+            alice.sign(bob.address, 10_001), RefusalReason.INSUFFICIENT_FUNDS,
+            alice.sign(bob.address, 5, 1, before.stateHash(), totals.addDebit(4)),
+                RefusalReason.INVALID_TOTALS,
+            alice.sign(bob.address, 5, 1, before.stateHash(), totals.addDebit(5).addCredit(1)),
+                RefusalReason.INVALID_TOTALS,
+            alice.sign(bob.address, 5, 1, before.stateHash(), totals.addDebit(5).addDeposit(1)),
+                RefusalReason.INVALID_TOTALS,
+            alice.sign(carol.address, ZoneFixture.BOND + 1), RefusalReason.NET_DEBIT_CAP,
+            alice.sign(Address.ofLedgerAccount(alice.address.key()), 99),
+                RefusalReason.BELOW_MINIMUM_WITHDRAWAL);
+    cases.forEach(
+        (submission, reason) -> {
+          assertThat(home.submit(submission)).isEqualTo(reason);
+          verifier.verifyRefusal(
+              submission.transfer(), reason, home.blocks.getLast().getInclusion(0));
+        });
     assertThat(home.machine.getState().getChannel(alice.address)).isEqualTo(before);
     assertThat(home.submit(bob.sign(alice.address, 1))).isEqualTo(Decision.Skipped.UNKNOWN_CHANNEL);
   }
@@ -116,17 +132,20 @@ class ZoneStateMachineTest {
     payAway(700);
     home.consumeLedgerBlock(new LedgerEvent.BooksSettled(0, height));
     assertThat(home.machine.getState().getUnsettledOutflow()).isEqualTo(Int128.of(700));
-    assertThat(home.submit(alice.sign(carol.address, ZoneFixture.BOND - 699))).isEqualTo(RefusalReason.NET_DEBIT_CAP);
+    assertThat(home.submit(alice.sign(carol.address, ZoneFixture.BOND - 699)))
+        .isEqualTo(RefusalReason.NET_DEBIT_CAP);
     payAway(ZoneFixture.BOND - 700);
   }
 
   @Test
   void stopsDebitsButNotCreditsAfterAnExit() {
     home.submit(alice.sign(bob.address, 500));
-    home.consumeLedgerBlock(new LedgerEvent.ExitUpdated(bob.address, Int128.ZERO, Int128.of(500), 0, 0));
+    home.consumeLedgerBlock(
+        new LedgerEvent.ExitUpdated(bob.address, Int128.ZERO, Int128.of(500), 0, 0));
     assertThat(home.submit(bob.sign(alice.address, 1))).isEqualTo(RefusalReason.CHANNEL_EXITING);
     home.submit(alice.sign(bob.address, 40));
-    home.consumeLedgerBlock(new LedgerEvent.ExitPaid(bob.address, Int128.of(500), Int128.of(500), Int128.ZERO));
+    home.consumeLedgerBlock(
+        new LedgerEvent.ExitPaid(bob.address, Int128.of(500), Int128.of(500), Int128.ZERO));
     assertThat(home.getTitle(bob)).isEqualTo(40);
     assertThat(home.machine.getState().getBooks().titlesTotal()).isEqualTo(Int128.of(9_500));
   }
@@ -146,9 +165,16 @@ class ZoneStateMachineTest {
 
   @Test
   void restoresAndReplaysTheSameState() {
-    LedgerEvent[] deposits = IntStream.range(0, 3_000)
-        .mapToObj(i -> new LedgerEvent.Credited(new Address(0, new PublicKey(Hash.generate(home.random))), Hash.generate(home.random), i + 1, null))
-        .toArray(LedgerEvent[]::new);
+    LedgerEvent[] deposits =
+        IntStream.range(0, 3_000)
+            .mapToObj(
+                i ->
+                    new LedgerEvent.Credited(
+                        new Address(0, new PublicKey(Hash.generate(home.random))),
+                        Hash.generate(home.random),
+                        i + 1,
+                        null))
+            .toArray(LedgerEvent[]::new);
     home.consumeLedgerBlock(deposits);
     home.submit(alice.sign(bob.address, 20_000));
     ZoneSnapshot snapshot = home.machine.takeSnapshot();
@@ -157,9 +183,13 @@ class ZoneStateMachineTest {
     home.submit(alice.sign(bob.address, 7));
     assertThat(toBytes(snapshot)).as("later writes must not reach a snapshot").isEqualTo(chunks);
 
-    ZoneStateMachine rebuilt = new ZoneStateMachine(ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()), 99);
+    ZoneStateMachine rebuilt =
+        new ZoneStateMachine(
+            ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()), 99);
     assertThat(toBytes(rebuilt.takeSnapshot())).isEqualTo(chunks);
-    home.blocks.subList((int) snapshot.getHeight(), home.blocks.size()).forEach(block -> rebuilt.replay(block.getBlock()));
+    home.blocks
+        .subList((int) snapshot.getHeight(), home.blocks.size())
+        .forEach(block -> rebuilt.replay(block.getBlock()));
     rebuilt.markReleased(Long.MAX_VALUE);
     home.machine.markReleased(Long.MAX_VALUE);
     assertThat(toBytes(rebuilt.takeSnapshot())).isEqualTo(toBytes(home.machine.takeSnapshot()));

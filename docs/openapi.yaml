@@ -1,0 +1,502 @@
+openapi: 3.1.0
+info:
+  title: Nereid
+  version: '1'
+  description: |
+    A route's tags name the nodes that serve it. The client file lists every node's URL. protocol.md specifies
+    the signatures and the binary encoding.
+
+    Only a zone's leader answers for channels. Another replica answers `not_leader`, with `leader_url` if it
+    knows the leader. Bodies are limited to 1 MiB. An authorized read, except a stream, returns the byte 01 and the
+    binary encoding if `Accept` is `application/vnd.nereid.batch`.
+
+    Every error has a stable `code`. If `outcome_known` is false, a copy of the request may have taken effect or
+    still may: send the same request again, after `retry_after_millis`.
+
+    | Code | HTTP | Outcome known | Meaning |
+    | --- | --- | --- | --- |
+    | `malformed` | 400 | yes | A field is missing or out of range; the message names it |
+    | `request_too_large` | 413 | yes | The body is over the limit |
+    | `wrong_network` | 400 | yes | `network_id` is another network's |
+    | `wrong_zone` | 400 | no | The channel belongs to another zone |
+    | `bad_signature` | 400 | yes | The signature is invalid |
+    | `invalid_recipient` | 400 | yes | The recipient's zone does not exist, or its key can never sign |
+    | `expiry_too_far` | 400 | no | `expires_at` is more than 30 s after `zone_time` |
+    | `unknown_channel` | 404 | no | The sender's channel has received nothing yet |
+    | `unknown_prior_state` | 409 | no | Send the preceding transfer, then this one again |
+    | `unauthorized` | 401 | yes | The token is absent, expired or not for this channel |
+    | `not_found` | 404 | no | No such route or object, so far |
+    | `not_leader` | 503 | no | Ask `leader_url` or another replica |
+    | `overloaded` | 429 | no | The node shed the request |
+    | `unavailable` | 503 | no | The node cannot answer now |
+    | `transfer_refused` | 409 | yes | The zone refused this transfer; resubmit it for the evidence |
+    | `claim_rejected` | 422 | yes | The contract rejects the claim in its current state |
+paths:
+  /v1/transfers:
+    post:
+      operationId: submitTransfer
+      tags: [zone]
+      description: >-
+        Submit a transfer and wait up to 2 s for it to become final. Resubmitting is safe and returns the same
+        outcome.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/Submission' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/Outcome' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/transfers/batch:
+    post:
+      operationId: submitBatch
+      tags: [zone]
+      description: >-
+        Submit up to 1,024 transfers. The body is the byte 01 and a list of Submission. The response streams
+        one frame per submission as its outcome becomes known: a u32 length, the byte 01, and a
+        BatchFormat.IndexedOutcome.
+      requestBody:
+        required: true
+        content:
+          application/vnd.nereid.batch: {}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/vnd.nereid.batch: {}
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}:
+    get:
+      operationId: getChannel
+      tags: [zone]
+      description: >-
+        Read the heads of a channel's chains and its balance.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/ChannelView' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/batch:
+    post:
+      operationId: getChannels
+      tags: [zone]
+      description: >-
+        Read up to 1,024 channels. The body is the byte 01 and a list of ReadAuthorization; the response is
+        the byte 01 and a list of ChannelView.
+      requestBody:
+        required: true
+        content:
+          application/vnd.nereid.batch: {}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/vnd.nereid.batch: {}
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/transfers/{id}:
+    get:
+      operationId: getOutcome
+      tags: [zone]
+      description: >-
+        Read the outcome of a transfer that has a state at its sequence. Otherwise the error is
+        transfer_refused, or not_found with an unknown outcome.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/sequence'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/Outcome' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/states:
+    get:
+      operationId: listStates
+      tags: [zone, watchtower]
+      description: >-
+        Page through the state chain.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/reference'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/StatePage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/credits:
+    get:
+      operationId: listCredits
+      tags: [zone, watchtower]
+      description: >-
+        Page through the credit chain.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/reference'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/CreditPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/states/stream:
+    get:
+      operationId: streamStates
+      tags: [zone]
+      description: >-
+        Stream the state chain, one StateRecord per line. Blank lines are keep-alives. The stream ends at a
+        leader change or when the token expires; resume it from the next sequence.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - $ref: '#/components/parameters/from'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/x-ndjson: { schema: { $ref: 'schemas.json#/StateRecord' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/credits/stream:
+    get:
+      operationId: streamCredits
+      tags: [zone]
+      description: >-
+        Stream the credit chain in the same way.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - $ref: '#/components/parameters/from'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/x-ndjson: { schema: { $ref: 'schemas.json#/CreditRecord' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/evidence:
+    get:
+      operationId: getEvidence
+      tags: [zone, watchtower]
+      description: >-
+        Read the latest element of each chain, which is all that an exit needs.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/ChannelEvidence' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/title-proof:
+    get:
+      operationId: getTitleProof
+      tags: [zone]
+      description: >-
+        Prove that the channel's title is inside the newest checkpoint's sum.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/TitleProof' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/audit:
+    get:
+      operationId: getAudit
+      tags: [watchtower]
+      description: >-
+        Read a proof of solvency, by default for the newest complete cut.
+      parameters:
+        - $ref: '#/components/parameters/epoch'
+        - $ref: '#/components/parameters/after'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/AuditProof' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/ledger/head:
+    get:
+      operationId: getLedgerHead
+      tags: [zone, watchtower, ledger]
+      description: >-
+        Read the newest ledger header that the node has seen, with the zones' keys.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/LedgerHead' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/claims:
+    post:
+      operationId: submitClaim
+      tags: [ledger]
+      description: >-
+        Queue a claim. The queue is not durable: resubmit until the result is done.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/Claim' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/ClaimResult' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/claims/batch:
+    post:
+      operationId: submitClaims
+      tags: [ledger]
+      description: >-
+        Queue up to 256 claims. The body is the byte 01 and a list of Claim; the response is the byte 01 and a
+        list of ClaimResult.
+      requestBody:
+        required: true
+        content:
+          application/vnd.nereid.batch: {}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/vnd.nereid.batch: {}
+        default: { $ref: '#/components/responses/Error' }
+  /v1/ledger/blocks:
+    get:
+      operationId: listLedgerBlocks
+      tags: [ledger]
+      description: >-
+        Page through ledger blocks by height.
+      parameters:
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/LedgerBlockPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/genesis:
+    get:
+      operationId: getGenesis
+      tags: [ledger]
+      description: >-
+        Read the genesis.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/Genesis' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/accounts/{key}:
+    get:
+      operationId: getAccount
+      tags: [ledger]
+      description: >-
+        Read a ledger account's balance.
+      parameters:
+        - $ref: '#/components/parameters/key'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/AccountView' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/deposits/{id}:
+    get:
+      operationId: getDeposit
+      tags: [ledger]
+      description: >-
+        Read a deposit; not_found until a block includes it.
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/DepositView' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/withdrawals/{zone}/{link_sequence}:
+    get:
+      operationId: getWithdrawal
+      tags: [ledger]
+      description: >-
+        Read a withdrawal; not_found until a block accepts it.
+      parameters:
+        - $ref: '#/components/parameters/zone'
+        - $ref: '#/components/parameters/link_sequence'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/WithdrawalView' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/exits/{address}:
+    get:
+      operationId: getExit
+      tags: [ledger]
+      description: >-
+        Read a channel's exit.
+      parameters:
+        - $ref: '#/components/parameters/address'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/ExitView' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/zones/{zone}/exits:
+    get:
+      operationId: listExits
+      tags: [ledger]
+      description: >-
+        Page through a zone's exits in filing order. Here `from` counts from 0.
+      parameters:
+        - $ref: '#/components/parameters/zone'
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/ExitPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/zones/{zone}/cursors:
+    get:
+      operationId: getCursors
+      tags: [ledger]
+      description: >-
+        Read a zone's link cursors.
+      parameters:
+        - $ref: '#/components/parameters/zone'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/CursorView' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [zone, watchtower, ledger]
+      description: >-
+        Read the node's state. A replica answers with ReplicaStatus and the ledger with LedgerStatus.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { type: object } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/health:
+    get:
+      operationId: getHealth
+      tags: [zone, watchtower, ledger]
+      description: >-
+        Succeeds while the process serves requests.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { type: object } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/ready:
+    get:
+      operationId: getReadiness
+      tags: [zone, watchtower, ledger]
+      description: >-
+        Succeeds once the node has caught up.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { type: object } }
+        default: { $ref: '#/components/responses/Error' }
+components:
+  securitySchemes:
+    readToken:
+      type: apiKey
+      in: header
+      name: Authorization
+      description: '`Nereid TOKEN`, as protocol.md specifies.'
+  responses:
+    Error:
+      description: An error
+      content:
+        application/json: { schema: { $ref: 'schemas.json#/ApiError' } }
+  parameters:
+    address:
+      name: address
+      in: path
+      required: true
+      description: "A channel address"
+      schema: { type: string }
+    id:
+      name: id
+      in: path
+      required: true
+      description: "A transfer or deposit id"
+      schema: { type: string }
+    key:
+      name: key
+      in: path
+      required: true
+      description: "A public key"
+      schema: { type: string }
+    zone:
+      name: zone
+      in: path
+      required: true
+      description: "A zone number"
+      schema: { type: integer }
+    link_sequence:
+      name: link_sequence
+      in: path
+      required: true
+      description: "The position on the zone's link to the ledger"
+      schema: { type: integer }
+    from:
+      name: from
+      in: query
+      description: "The first sequence; default 1"
+      schema: { type: integer }
+    limit:
+      name: limit
+      in: query
+      description: "1 to 1,000; default 100. A page may be shorter"
+      schema: { type: integer }
+    reference:
+      name: reference
+      in: query
+      description: "Only elements with this payment reference"
+      schema: { type: string }
+    sequence:
+      name: sequence
+      in: query
+      required: true
+      description: "The transfer's sequence"
+      schema: { type: integer }
+    epoch:
+      name: epoch
+      in: query
+      description: "A past epoch"
+      schema: { type: integer }
+    after:
+      name: after
+      in: query
+      description: "`now` waits for the first cut after the request"
+      schema: { type: string }
