@@ -1,6 +1,7 @@
 package io.nereid.zone;
 
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.PublicKey;

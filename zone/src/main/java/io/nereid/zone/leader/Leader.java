@@ -63,7 +63,13 @@ public final class Leader {
     ledger = new LedgerFollower(context, loop, machine, this::wakeSequencer);
     books = new BooksPublisher(context, state);
     releases =
-        new ReleaseQueue(context, generation, key, machine.getReleasedHeight(), this::onReleased);
+        new ReleaseQueue(
+            context,
+            generation,
+            key,
+            machine.getReleasedHeight(),
+            this::onReleased,
+            this::confirmLeadership);
     outcomes = new OutcomeSender(context, loop, releases, this::resolveTakenSequence);
     links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes::onCredits);
     admission = new Admission(context, loop, state, replies, this::resolveTakenSequence);
@@ -166,6 +172,10 @@ public final class Leader {
                             snapshot.getHeight(),
                             chunks,
                             () -> uploading = false)));
+  }
+
+  private void confirmLeadership(Runnable callback) {
+    sequencer.confirmLeadership(callback);
   }
 
   private void wakeSequencer() {

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
@@ -8,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Store, then release: signs committed blocks, hands them to the watchtowers, and holds back each
@@ -33,7 +35,12 @@ final class ReleaseQueue {
   private long releasedHeight;
 
   ReleaseQueue(
-      ZoneContext context, int generation, SigningKey key, long releasedHeight, Listener listener) {
+      ZoneContext context,
+      int generation,
+      SigningKey key,
+      long releasedHeight,
+      Listener listener,
+      Consumer<Runnable> leadershipBarrier) {
     this.context = context;
     this.key = key;
     this.listener = listener;
@@ -41,7 +48,8 @@ final class ReleaseQueue {
     releaser =
         context
             .watchtowers()
-            .startReleasing(context.getZone(), generation, releasedHeight, this::onReleased);
+            .startReleasing(
+                context.getZone(), generation, releasedHeight, this::onReleased, leadershipBarrier);
   }
 
   long getReleasedHeight() {

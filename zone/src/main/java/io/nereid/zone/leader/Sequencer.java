@@ -71,6 +71,29 @@ final class Sequencer {
     wake();
   }
 
+  /**
+   * Runs {@code callback} when an empty batch commits, or never if the log is stalled. It does not
+   * wait for room, because a recovering watchtower needs it before any block can be released.
+   */
+  void confirmLeadership(Runnable callback) {
+    if (uncommitted.size() <= MAX_UNCOMMITTED_BATCHES) {
+      append(
+          new Batch(
+              clock.getTime(),
+              Hash.generate(loop.getRandom()),
+              releases.getReleasedHeight(),
+              ledger.getNetDebitCap(),
+              null,
+              null,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of()),
+          List.of(),
+          List.of(callback));
+    }
+  }
+
   /** Schedules a round if there is input and room for it. */
   void wake() {
     if (scheduled
@@ -144,11 +167,15 @@ final class Sequencer {
               round.arrivals,
               round.confirmations,
               requests.stream().map(request -> request.submission).toList());
-      uncommitted.add(new Proposal(batch, requests, roundBarriers, loop.nanoTime()));
-      context.metrics().batchCount++;
-      log.accept(batch);
+      append(batch, requests, roundBarriers);
     }
     verifying = false;
     wake();
+  }
+
+  private void append(Batch batch, List<Request> requests, List<Runnable> batchBarriers) {
+    uncommitted.add(new Proposal(batch, requests, batchBarriers, loop.nanoTime()));
+    context.metrics().batchCount++;
+    log.accept(batch);
   }
 }

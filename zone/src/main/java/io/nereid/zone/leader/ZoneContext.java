@@ -1,6 +1,7 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;

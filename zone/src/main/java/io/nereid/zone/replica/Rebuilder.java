@@ -12,7 +12,6 @@ import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,12 +46,22 @@ final class Rebuilder {
     LOG.info("Rebuilding generation {} up to height {}", generation, cut.cutHeight());
     context
         .watchtowers()
-        .downloadSnapshot(context.getZone(), cut.cutHeight(), loop.bind(this::onSnapshot));
+        .downloadSnapshot(
+            context.getZone(),
+            cut.cutHeight(),
+            loop.bind(
+                download -> {
+                  if (download == null) {
+                    loop.schedule(RETRY_DELAY, this::start);
+                  } else {
+                    onSnapshot(download.chunks());
+                  }
+                }));
   }
 
-  private void onSnapshot(@Nullable List<byte[]> chunks) {
+  private void onSnapshot(List<byte[]> chunks) {
     ZoneSnapshot snapshot =
-        chunks == null || chunks.isEmpty()
+        chunks.isEmpty()
             ? ZoneSnapshot.createInitial(context.genesis(), context.getZone())
             : ZoneSnapshot.fromChunks(chunks.iterator());
     ZoneStateMachine machine =
