@@ -12,10 +12,14 @@ final class Subcommands {
   static Map<String, Supplier<Object>> listFactories() {
     Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
     // Development.
+    factories.put("dev", () -> new DevCommand());
 
     // Wallets and merchants.
 
     // Operations.
+    factories.put("init", () -> new InitCommand());
+    factories.put("node", () -> new NodeCommand());
+    factories.put("status", () -> new StatusCommand());
 
     // Verification.
 

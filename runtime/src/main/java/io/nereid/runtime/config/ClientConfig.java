@@ -29,4 +29,8 @@ public record ClientConfig(Genesis genesis, Topology topology, String caCertific
 
   /** The field of {@code cluster.json} that names the client file. */
   private record ClusterReference(@Nullable String client) {}
+
+  public ClientConfig withTopology(Topology replacement) {
+    return new ClientConfig(genesis, replacement, caCertificate);
+  }
 }

@@ -30,4 +30,8 @@ public record Topology(List<Node> nodes, List<List<NodeId>> zoneWatchtowers) {
         .boxed()
         .toList();
   }
+
+  public List<NodeId> listNames() {
+    return nodes.stream().map(Node::name).toList();
+  }
 }

@@ -1,5 +1,6 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.net.NodeId;
 import io.netty.channel.Channel;
 import java.security.cert.X509Certificate;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * paused peer loses no message, and a healed partition does not wait for TCP's backoff.
  */
 final class Peer implements PeerConnection.Listener {
-  private record Message(int topicId, byte[] payload, long queueTime) {}
+  private record Message(int topicId, Bytes payload, long queueTime) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final long MESSAGE_LIFETIME_NANOS = Duration.ofSeconds(2).toNanos();
@@ -59,7 +60,7 @@ final class Peer implements PeerConnection.Listener {
       return;
     }
     long now = loop.nanoTime();
-    waitingMessages.add(new Message(topicId, payload, now));
+    waitingMessages.add(new Message(topicId, new Bytes(payload), now));
     waitingBytes += payload.length + MESSAGE_OVERHEAD_BYTES;
     dropExcessMessages(now);
     dialIfNeeded(now);
@@ -142,7 +143,7 @@ final class Peer implements PeerConnection.Listener {
     List<Message> messages = List.copyOf(waitingMessages);
     waitingMessages.clear();
     waitingBytes = 0;
-    messages.forEach(message -> send(message.topicId, message.payload));
+    messages.forEach(message -> send(message.topicId, message.payload.array()));
   }
 
   private @Nullable PeerConnection getActiveConnection() {
@@ -158,7 +159,7 @@ final class Peer implements PeerConnection.Listener {
     while (!waitingMessages.isEmpty()
         && (waitingBytes > PeerConnection.MAX_QUEUED_BYTES
             || now - waitingMessages.element().queueTime > MESSAGE_LIFETIME_NANOS)) {
-      int size = waitingMessages.remove().payload.length;
+      int size = waitingMessages.remove().payload.size();
       waitingBytes -= size + MESSAGE_OVERHEAD_BYTES;
       network.recordSend(false, size);
     }

@@ -1,0 +1,148 @@
+package io.nereid.cli;
+
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.net.NodeId;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code nereid dev}. */
+@Command(
+    name = "dev",
+    description = "Runs a local cluster until interrupted, or resumes the one in --data-dir.")
+@SuppressWarnings("NullAway.Init")
+final class DevCommand implements Callable<Integer> {
+  /** Where commands look for a cluster by default. */
+  static final String DEFAULT_DIRECTORY = ".nereid/dev";
+
+  private static final int DEFAULT_CHALLENGE_WINDOW = 60;
+  private static final Duration WATCH_PERIOD = Duration.ofMillis(500);
+
+  @Spec CommandSpec command;
+  @Mixin Output output;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      defaultValue = "2",
+      description = "Default: ${DEFAULT-VALUE}.")
+  int zoneCount;
+
+  @Option(
+      names = "--watchtowers",
+      paramLabel = "N",
+      defaultValue = "3",
+      description = "Default: ${DEFAULT-VALUE}.")
+  int watchtowerCount;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      defaultValue = DEFAULT_DIRECTORY,
+      description = "Default: ${DEFAULT-VALUE}.")
+  Path directory;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first of two ports per node. Default: a free range.")
+  int basePort;
+
+  @Option(
+      names = "--block-interval",
+      paramLabel = "DURATION",
+      defaultValue = "2s",
+      description = "Between ledger blocks. Default: ${DEFAULT-VALUE}.")
+  Duration blockInterval;
+
+  @Option(
+      names = "--challenge-window",
+      paramLabel = "BLOCKS",
+      description = "Default: 60, or two minutes of blocks if that is more.")
+  @Nullable Integer challengeWindow;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterOptions options =
+        ClusterOptions.ofZones(zoneCount)
+            .withWatchtowers(watchtowerCount)
+            .withBasePort(basePort)
+            .withBlockInterval(blockInterval);
+    long twoMinutesOfBlocks = Duration.ofMinutes(2).dividedBy(blockInterval);
+    options =
+        options.withChallengeWindow(
+            Objects.requireNonNullElse(
+                challengeWindow,
+                Math.clamp(twoMinutesOfBlocks, DEFAULT_CHALLENGE_WINDOW, Integer.MAX_VALUE)));
+    Deployment deployment = new Deployment(directory);
+    if (deployment.exists()) {
+      checkOptionsMatch(deployment.readNetwork());
+    }
+    output.printProgress(
+        (deployment.exists() ? "Resuming" : "Creating") + " the cluster in " + directory + "...");
+    try (LocalCluster cluster = LocalCluster.start(directory, options)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+      output.printResult(
+          cluster.getManifest(),
+          StatusCommand.formatTable(cluster.fetchStatuses(cluster.listNodes()))
+              + "\nReady: "
+              + cluster.getManifestFile()
+              + ". Press Ctrl-C to stop.");
+      reportExits(cluster);
+    }
+    return 0;
+  }
+
+  /** The genesis and the ports are fixed at creation, so a differing option cannot take effect. */
+  private void checkOptionsMatch(ClientConfig network) {
+    Genesis genesis = network.genesis();
+    List<NodeId> names = network.topology().listNames();
+    checkOption("--zones", genesis.zones().size());
+    checkOption(
+        "--watchtowers",
+        (int) names.stream().filter(name -> name.role() == NodeId.Role.WATCHTOWER).count());
+    checkOption(
+        "--base-port", URI.create(network.topology().getNode(NodeId.LEDGER).url()).getPort());
+    checkOption("--block-interval", Duration.ofMillis(genesis.blockIntervalMillis()));
+    checkOption("--challenge-window", genesis.challengeWindow());
+  }
+
+  private void checkOption(String name, Object stored) {
+    Object given = command.commandLine().getParseResult().matchedOptionValue(name, stored);
+    if (!stored.equals(given)) {
+      throw new CommandException(
+          "%s is %s, but the cluster in %s has %s; omit the option or use another --data-dir"
+              .formatted(name, given, directory, stored));
+    }
+  }
+
+  private void reportExits(LocalCluster cluster) throws InterruptedException {
+    Set<NodeId> reported = new HashSet<>();
+    while (true) {
+      Thread.sleep(WATCH_PERIOD);
+      for (NodeId node : cluster.listNodes()) {
+        if (!cluster.isRunning(node)
+            && Files.exists(cluster.getManifestFile())
+            && reported.add(node)) {
+          output.printProgress(node + " has exited; its log is " + cluster.getNode(node).log());
+        }
+      }
+    }
+  }
+}

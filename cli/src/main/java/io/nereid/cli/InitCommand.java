@@ -1,0 +1,162 @@
+package io.nereid.cli;
+
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.deploy.NetworkSpec;
+import io.nereid.cluster.deploy.Placement;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code nereid init}, and the changes to its output. */
+@Command(
+    name = "init",
+    description = "Turns a topology file into a genesis, keys, certificates and node directories.",
+    subcommands = {InitCommand.Renew.class, InitCommand.Reissue.class})
+@SuppressWarnings("NullAway.Init")
+final class InitCommand implements Callable<Integer> {
+  private record Result(Hash networkId, String genesis, String client, Topology topology) {}
+
+  @Mixin Output output;
+
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      defaultValue = "topology.json",
+      description = "See docs/deployment.md. Default: ${DEFAULT-VALUE}.")
+  Path topologyFile;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      defaultValue = "deployment",
+      description = "A new or empty directory. Default: ${DEFAULT-VALUE}.")
+  Path outputDirectory;
+
+  @Override
+  public Integer call() throws IOException {
+    NetworkSpec spec = NetworkSpec.read(topologyFile);
+    if (Files.exists(outputDirectory)) {
+      try (Stream<Path> entries = Files.list(outputDirectory)) {
+        if (entries.findAny().isPresent()) {
+          throw new CommandException("--output " + outputDirectory + " is not empty");
+        }
+      }
+    }
+    Deployment deployment =
+        Deployment.create(outputDirectory, spec, Placement.Isolation.SEPARATE_HOSTS);
+    ClientConfig network = deployment.readNetwork();
+    Hash networkId = network.genesis().computeNetworkId();
+    StringBuilder text =
+        new StringBuilder("Created network " + networkId + ". Copy to each host:\n");
+    for (Topology.Node node : network.topology().nodes()) {
+      text.append(
+          "  %s -> %s%n".formatted(deployment.getNodeDirectory(node.name()).path(), node.host()));
+    }
+    text.append(
+        "Give %s to clients. Keep %s off every node."
+            .formatted(deployment.getClientFile(), outputDirectory.resolve("operator")));
+    output.printResult(
+        new Result(
+            networkId,
+            deployment.getGenesisFile().toString(),
+            deployment.getClientFile().toString(),
+            network.topology()),
+        text.toString());
+    return 0;
+  }
+
+  /** {@code nereid init renew}. */
+  @Command(
+      name = "renew",
+      description = "Issues new TLS keys and certificates. The old ones stay valid.")
+  static final class Renew implements Callable<Integer> {
+    @Mixin Output output;
+
+    @Option(
+        names = "--deployment",
+        paramLabel = "DIR",
+        defaultValue = "deployment",
+        description = "The output of 'nereid init'.")
+    Path directory;
+
+    @Option(names = "--validity", defaultValue = "365d", description = "Default: ${DEFAULT-VALUE}.")
+    Duration validity;
+
+    @Parameters(paramLabel = "NODE", description = "Default: every node.")
+    List<String> names = List.of();
+
+    @Override
+    public Integer call() {
+      Ranges.require("--validity in hours", validity.toHours(), 1, 24 * 3650);
+      Deployment deployment = new Deployment(directory);
+      List<NodeId> nodes =
+          names.isEmpty()
+              ? deployment.readNetwork().topology().listNames()
+              : names.stream().map(NodeId::parse).distinct().toList();
+      List<Deployment.IssuedCertificate> issued = deployment.renewCertificates(nodes, validity);
+      output.printResult(
+          Map.of("certificates", issued),
+          "Renewed %d certificates until %s. Copy tls.key and tls.crt to each node, and restart one node at a time."
+              .formatted(issued.size(), issued.getFirst().expiresAt()));
+      return 0;
+    }
+  }
+
+  /** {@code nereid init reissue}. */
+  @Command(
+      name = "reissue",
+      description = "Moves a node to a host, and revokes its old certificates.")
+  static final class Reissue implements Callable<Integer> {
+    @Mixin Output output;
+
+    @Option(
+        names = "--deployment",
+        paramLabel = "DIR",
+        defaultValue = "deployment",
+        description = "The output of 'nereid init'.")
+    Path directory;
+
+    @Parameters(paramLabel = "NODE", description = "For example zone-3-1 or watchtower-0.")
+    String name;
+
+    @Option(names = "--host", required = true, description = "The new host, or the current one.")
+    String host;
+
+    @Option(names = "--peer-port", description = "Default: the host's first unassigned port.")
+    @Nullable Integer peerPort;
+
+    @Option(names = "--http-port", description = "Default: the host's next unassigned port.")
+    @Nullable Integer httpPort;
+
+    @Override
+    public Integer call() {
+      Deployment deployment = new Deployment(directory);
+      NodeId node = NodeId.parse(name);
+      Deployment.IssuedCertificate issued =
+          deployment.reissueNode(
+              node,
+              new NetworkSpec.Machine(host, peerPort, httpPort, null),
+              Placement.Isolation.SEPARATE_HOSTS);
+      output.printResult(
+          issued,
+          "Reissued %s. First copy revoked.json and client.json to every other node, then start %s on %s."
+              .formatted(node, deployment.getNodeDirectory(node).path(), host));
+      return 0;
+    }
+  }
+}

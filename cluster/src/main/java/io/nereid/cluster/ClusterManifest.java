@@ -1,0 +1,26 @@
+package io.nereid.cluster;
+
+import io.nereid.runtime.net.NodeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The content of {@code cluster.json}. Every path is absolute. */
+public record ClusterManifest(
+    String genesis, String client, String treasuryKey, String operatorKey, List<Node> nodes) {
+  public static final String FILE_NAME = "cluster.json";
+
+  /** One process; {@code command} is the argument list that starts it again. */
+  public record Node(
+      NodeId name,
+      NodeId.Role role,
+      @Nullable Integer zone,
+      int pid,
+      String url,
+      String dataDir,
+      String log,
+      List<String> command) {
+    Node withPid(long newPid) {
+      return new Node(name, role, zone, Math.toIntExact(newPid), url, dataDir, log, command);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.nereid.cluster;
+
+import io.nereid.cluster.deploy.NetworkSpec;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The parameters of a {@link LocalCluster}. A resumed cluster keeps its genesis and ports, and uses
+ * only {@code jvmOptions} and {@code peerRouter}.
+ *
+ * @param basePort the first of two consecutive ports per node; 0 picks free ones
+ * @param jvmOptions the options that follow a node's own, and so override them
+ */
+public record ClusterOptions(
+    int zoneCount,
+    int watchtowerCount,
+    Duration blockInterval,
+    int challengeWindow,
+    long bond,
+    int basePort,
+    Function<NodeId, List<String>> jvmOptions,
+    PeerRouter peerRouter) {
+  /** The initial balance of the treasury's ledger account, in minor units. */
+  public static final long TREASURY_BALANCE = 1_000_000_000_000_000_000L;
+
+  /** Covers the funding of a whole benchmark from one zone, between two books claims. */
+  private static final long DEFAULT_BOND = 1_000_000_000_000_000L;
+
+  private static final String HOST = "127.0.0.1";
+
+  /** Gives each node its own view of the topology, for example through TCP proxies. */
+  public interface PeerRouter {
+    /**
+     * Returns the loopback port that {@code source} dials for {@code destination}. A connection
+     * carries both directions, and either node may have dialled it.
+     */
+    int getPeerPort(NodeId source, Topology.Node destination);
+  }
+
+  public ClusterOptions {
+    Ranges.require("zone count", zoneCount, 1, Genesis.MAX_ZONES);
+    Ranges.require("watchtower count", watchtowerCount, 3, 3L * Genesis.MAX_ZONES);
+    Ranges.require("block interval in ms", blockInterval.toMillis(), 1, Integer.MAX_VALUE);
+    Ranges.require("base port", basePort, 0, 65_536 - countPorts(zoneCount, watchtowerCount));
+  }
+
+  /** Returns the production defaults, with three watchtowers. */
+  public static ClusterOptions ofZones(int zoneCount) {
+    return new ClusterOptions(
+        zoneCount,
+        3,
+        Duration.ofMillis(Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS),
+        Genesis.DEFAULT_CHALLENGE_WINDOW,
+        DEFAULT_BOND,
+        0,
+        _ -> List.of(),
+        (_, destination) -> destination.peerPort());
+  }
+
+  public ClusterOptions withWatchtowers(int count) {
+    return new ClusterOptions(
+        zoneCount, count, blockInterval, challengeWindow, bond, basePort, jvmOptions, peerRouter);
+  }
+
+  public ClusterOptions withBlockInterval(Duration interval) {
+    return new ClusterOptions(
+        zoneCount,
+        watchtowerCount,
+        interval,
+        challengeWindow,
+        bond,
+        basePort,
+        jvmOptions,
+        peerRouter);
+  }
+
+  public ClusterOptions withChallengeWindow(int blocks) {
+    return new ClusterOptions(
+        zoneCount, watchtowerCount, blockInterval, blocks, bond, basePort, jvmOptions, peerRouter);
+  }
+
+  public ClusterOptions withBond(long amount) {
+    return new ClusterOptions(
+        zoneCount,
+        watchtowerCount,
+        blockInterval,
+        challengeWindow,
+        amount,
+        basePort,
+        jvmOptions,
+        peerRouter);
+  }
+
+  public ClusterOptions withBasePort(int port) {
+    return new ClusterOptions(
+        zoneCount,
+        watchtowerCount,
+        blockInterval,
+        challengeWindow,
+        bond,
+        port,
+        jvmOptions,
+        peerRouter);
+  }
+
+  public ClusterOptions withJvmOptions(Function<NodeId, List<String>> options) {
+    return new ClusterOptions(
+        zoneCount,
+        watchtowerCount,
+        blockInterval,
+        challengeWindow,
+        bond,
+        basePort,
+        options,
+        peerRouter);
+  }
+
+  public ClusterOptions withPeerRouter(PeerRouter router) {
+    return new ClusterOptions(
+        zoneCount,
+        watchtowerCount,
+        blockInterval,
+        challengeWindow,
+        bond,
+        basePort,
+        jvmOptions,
+        router);
+  }
+
+  NetworkSpec createSpec() {
+    int firstPort =
+        basePort != 0 ? basePort : FreePorts.findRange(countPorts(zoneCount, watchtowerCount));
+    Iterator<NetworkSpec.Machine> machines =
+        Stream.iterate(firstPort, port -> port + 2)
+            .map(port -> new NetworkSpec.Machine(HOST, port + 1, port, null))
+            .iterator();
+    IntFunction<List<NetworkSpec.Machine>> takeMachines =
+        count -> IntStream.range(0, count).mapToObj(_ -> machines.next()).toList();
+    return new NetworkSpec(
+        "local",
+        new Genesis.Currency("USD", 2),
+        TREASURY_BALANCE,
+        bond,
+        Math.toIntExact(blockInterval.toMillis()),
+        challengeWindow,
+        null,
+        null,
+        machines.next(),
+        takeMachines.apply(watchtowerCount),
+        IntStream.range(0, zoneCount)
+            .mapToObj(
+                _ -> new NetworkSpec.Zone(takeMachines.apply(NodeId.REPLICAS_PER_ZONE), null, null))
+            .toList());
+  }
+
+  private static int countPorts(int zoneCount, int watchtowerCount) {
+    return 2 * (1 + watchtowerCount + NodeId.REPLICAS_PER_ZONE * zoneCount);
+  }
+}

@@ -1,0 +1,78 @@
+package io.nereid.cluster;
+
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.deploy.NodeDirectory;
+import io.nereid.cluster.node.NodeMain;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Prepares the files and the command line of each node of a local cluster. */
+final class LaunchPlan {
+  private LaunchPlan() {}
+
+  static List<ClusterManifest.Node> prepareNodes(Deployment deployment, ClusterOptions options)
+      throws IOException {
+    Path root = deployment.path();
+    Path classPathFile = writeClassPath(root);
+    Path logDirectory = Files.createDirectories(root.resolve("logs"));
+    ClientConfig network = deployment.readNetwork();
+    List<ClusterManifest.Node> entries = new ArrayList<>();
+    for (Topology.Node node : network.topology().nodes()) {
+      NodeId name = node.name();
+      NodeDirectory config = deployment.getNodeDirectory(name);
+      config.writeNetwork(
+          network.withTopology(createView(network.topology(), name, options.peerRouter())));
+      String dataDirectory = root.resolve("data").resolve(name.toString()).toString();
+      List<String> command = new ArrayList<>();
+      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      command.add("@" + config.getJvmOptionsFile());
+      command.addAll(options.jvmOptions().apply(name));
+      command.addAll(
+          List.of(
+              "@" + classPathFile,
+              NodeMain.class.getName(),
+              config.path().toString(),
+              dataDirectory));
+      Integer zone = name.role() == NodeId.Role.ZONE ? name.zone() : null;
+      String log = logDirectory.resolve(name + ".log").toString();
+      entries.add(
+          new ClusterManifest.Node(
+              name, name.role(), zone, 0, node.url(), dataDirectory, log, command));
+    }
+    return entries;
+  }
+
+  private static Topology createView(
+      Topology topology, NodeId source, ClusterOptions.PeerRouter router) {
+    return new Topology(
+        topology.nodes().stream()
+            .map(
+                node ->
+                    node.name().equals(source)
+                        ? node
+                        : new Topology.Node(
+                            node.name(), node.host(), router.getPeerPort(source, node), node.url()))
+            .toList(),
+        topology.zoneWatchtowers());
+  }
+
+  /** Writes this JVM's class path as an argument file, which keeps each command short. */
+  private static Path writeClassPath(Path root) throws IOException {
+    String classPath =
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+            .filter(element -> !element.isEmpty())
+            .map(element -> Path.of(element).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator));
+    String quoted = '"' + classPath.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    return Files.writeString(root.resolve("classpath.options"), "-cp " + quoted + "\n");
+  }
+}

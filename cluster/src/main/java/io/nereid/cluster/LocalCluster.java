@@ -1,0 +1,290 @@
+package io.nereid.cluster;
+
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.deploy.Placement;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.DirectoryLock;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A network of real processes on this machine. Calls block, and are thread-safe. */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+
+  /** What only the launcher of a cluster holds. */
+  private record Ownership(DirectoryLock lock, OrphanReaper reaper) {}
+
+  private final Deployment deployment;
+  private final ClientConfig network;
+  private final StatusClient statusClient;
+  private final Map<NodeId, NodeHandle> nodes = new LinkedHashMap<>();
+  private final @Nullable Ownership ownership;
+  private boolean isClosed;
+
+  private LocalCluster(
+      Deployment deployment, List<ClusterManifest.Node> entries, @Nullable Ownership ownership) {
+    this.deployment = deployment;
+    this.network = deployment.readNetwork();
+    this.statusClient = new StatusClient(network);
+    this.ownership = ownership;
+    entries.forEach(entry -> nodes.put(entry.name(), new NodeHandle(entry)));
+  }
+
+  /**
+   * Creates a cluster in {@code directory}, or resumes the one there, and waits until every node is
+   * ready and every zone has a leader. Its processes never outlive this JVM.
+   */
+  public static LocalCluster start(Path directory, ClusterOptions options) {
+    try {
+      LocalCluster cluster =
+          prepare(new Deployment(directory.toAbsolutePath().normalize()), options);
+      try {
+        cluster.nodes.values().forEach(cluster::launch);
+        cluster.waitUntilReady();
+        cluster.writeManifest();
+        return cluster;
+      } catch (RuntimeException e) {
+        cluster.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static LocalCluster prepare(Deployment deployment, ClusterOptions options)
+      throws IOException {
+    DirectoryLock lock = DirectoryLock.acquire(deployment.path());
+    try {
+      Files.deleteIfExists(deployment.path().resolve(ClusterManifest.FILE_NAME));
+      if (!deployment.exists()) {
+        Deployment.create(deployment.path(), options.createSpec(), Placement.Isolation.SHARED_HOST);
+      }
+      return new LocalCluster(
+          deployment,
+          LaunchPlan.prepareNodes(deployment, options),
+          new Ownership(lock, new OrphanReaper()));
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  /** Controls the running cluster of a {@code cluster.json}. Closing the result stops no node. */
+  public static LocalCluster attach(Path manifestFile) {
+    ClusterManifest manifest = JsonFiles.read(manifestFile, ClusterManifest.class);
+    Path root = Path.of(manifest.client()).resolveSibling("");
+    return new LocalCluster(new Deployment(root), manifest.nodes(), null);
+  }
+
+  public ClientConfig getClientConfig() {
+    return network;
+  }
+
+  public Deployment getDeployment() {
+    return deployment;
+  }
+
+  public Path getManifestFile() {
+    return deployment.path().resolve(ClusterManifest.FILE_NAME);
+  }
+
+  public SigningKey getTreasuryKey() {
+    return KeyFiles.read(deployment.getTreasuryKeyFile());
+  }
+
+  public SigningKey getOperatorKey() {
+    return KeyFiles.read(deployment.getOperatorKeyFile());
+  }
+
+  /** Returns the key of generation 0. */
+  public SigningKey getZoneKey(int zone) {
+    return KeyFiles.read(
+        deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).getSigningKeyFile(0));
+  }
+
+  public List<NodeId> listNodes() {
+    return List.copyOf(nodes.keySet());
+  }
+
+  public ClusterManifest getManifest() {
+    return new ClusterManifest(
+        deployment.getGenesisFile().toString(),
+        deployment.getClientFile().toString(),
+        deployment.getTreasuryKeyFile().toString(),
+        deployment.getOperatorKeyFile().toString(),
+        nodes.values().stream().map(NodeHandle::getEntry).toList());
+  }
+
+  /** Returns the pid, URL, log file and command of {@code node}. */
+  public ClusterManifest.Node getNode(NodeId node) {
+    return getHandle(node).getEntry();
+  }
+
+  public Path getDataDirectory(NodeId node) {
+    return Path.of(getNode(node).dataDir());
+  }
+
+  public boolean isRunning(NodeId node) {
+    return getHandle(node).isRunning();
+  }
+
+  /** Starts a stopped node, without waiting until it is ready. */
+  public void start(NodeId node) {
+    launch(getHandle(node));
+    writeManifest();
+  }
+
+  /** Sends SIGKILL and waits until the process has ended. */
+  public void kill(NodeId node) {
+    terminate(List.of(getHandle(node)), Duration.ZERO);
+  }
+
+  /** Sends SIGKILL to every node at once. */
+  public void killAll() {
+    terminate(nodes.values(), Duration.ZERO);
+  }
+
+  /** Sends SIGTERM, so that a leader hands over, and waits until the process has ended. */
+  public void stop(NodeId node) {
+    terminate(List.of(getHandle(node)), STOP_TIMEOUT);
+  }
+
+  /** Kills {@code node} if it is running, and starts it. */
+  public void restart(NodeId node) {
+    kill(node);
+    start(node);
+  }
+
+  public void pause(NodeId node) {
+    getHandle(node).sendSignal("STOP");
+  }
+
+  public void resume(NodeId node) {
+    getHandle(node).sendSignal("CONT");
+  }
+
+  /** Returns the operating system's CPU time for {@code node}, summed over its restarts. */
+  public Duration getCpuTime(NodeId node) {
+    return getHandle(node).sampleCpuTime();
+  }
+
+  public Duration getTotalCpuTime() {
+    return nodes.keySet().stream().map(this::getCpuTime).reduce(Duration.ZERO, Duration::plus);
+  }
+
+  public List<StatusClient.NodeStatus> fetchStatuses(List<NodeId> selected) {
+    return statusClient.fetchStatuses(selected);
+  }
+
+  public Optional<NodeId> findLeader(int zone) {
+    return statusClient.findLeader(zone);
+  }
+
+  public NodeId waitForLeader(int zone) {
+    long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
+    Optional<NodeId> leader;
+    while ((leader = findLeader(zone)).isEmpty()) {
+      waitBeforeRetry(deadline, List.of("zone " + zone + ": no leader"));
+    }
+    return leader.get();
+  }
+
+  /**
+   * Waits until every node is ready and every zone has a leader. Fails if a node is not running.
+   */
+  public void waitUntilReady() {
+    long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
+    List<String> problems;
+    while (!(problems = StatusClient.listProblems(fetchStatuses(listNodes()))).isEmpty()) {
+      requireAllRunning();
+      waitBeforeRetry(deadline, problems);
+    }
+    requireAllRunning();
+  }
+
+  /** Stops every node if this object started the cluster. The data stays, for a later start. */
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    statusClient.close();
+    if (ownership != null) {
+      try (DirectoryLock _ = ownership.lock;
+          OrphanReaper _ = ownership.reaper) {
+        terminate(nodes.values(), CLOSE_TIMEOUT);
+        Files.deleteIfExists(getManifestFile());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private synchronized void launch(NodeHandle node) {
+    if (isClosed) {
+      throw new ClusterException("the cluster in " + deployment.path() + " is closed");
+    }
+    Process process = node.start();
+    if (ownership != null) {
+      ownership.reaper.track(process);
+    }
+  }
+
+  private static void terminate(Collection<NodeHandle> targets, Duration gracePeriod) {
+    long graceDeadline = System.nanoTime() + gracePeriod.toNanos();
+    targets.forEach(node -> node.terminate(gracePeriod.isZero()));
+    targets.forEach(node -> node.waitForExit(graceDeadline));
+    targets.forEach(node -> node.terminate(true));
+    targets.forEach(node -> node.waitForExit(graceDeadline + KILL_TIMEOUT.toNanos()));
+  }
+
+  private void requireAllRunning() {
+    nodes.forEach(
+        (name, node) -> {
+          if (!node.isRunning()) {
+            throw new ClusterException(
+                name + " is not running. Its log ends with:\n" + node.readLogTail());
+          }
+        });
+  }
+
+  private void waitBeforeRetry(long deadline, List<String> problems) {
+    if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
+      throw new ClusterException(
+          "the cluster in " + deployment.path() + " is not ready: " + String.join("; ", problems));
+    }
+    LockSupport.parkNanos(POLL_PERIOD.toNanos());
+  }
+
+  private synchronized void writeManifest() {
+    JsonFiles.write(getManifestFile(), getManifest());
+  }
+
+  private NodeHandle getHandle(NodeId node) {
+    NodeHandle handle = nodes.get(node);
+    if (handle == null) {
+      throw new IllegalArgumentException("the cluster has no node " + node);
+    }
+    return handle;
+  }
+}

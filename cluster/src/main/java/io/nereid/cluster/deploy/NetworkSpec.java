@@ -1,0 +1,104 @@
+package io.nereid.cluster.deploy;
+
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.net.NodeId;
+import io.netty.util.NetUtil;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+
+/**
+ * The topology file that {@code nereid init} reads. Amounts are in minor units.
+ *
+ * @param bond each zone's bond and net debit cap, unless the zone has its own
+ * @param treasuryBalance the initial balance of the treasury's ledger account
+ * @param httpsOnLoopback whether nodes on loopback serve HTTPS, as all other nodes do
+ */
+public record NetworkSpec(
+    String name,
+    Genesis.Currency currency,
+    long treasuryBalance,
+    long bond,
+    @Nullable Integer blockIntervalMillis,
+    @Nullable Integer challengeWindow,
+    @Nullable Long minimumWithdrawal,
+    @Nullable Boolean httpsOnLoopback,
+    Machine ledger,
+    List<Machine> watchtowers,
+    List<Zone> zones) {
+  private static final long DEFAULT_MINIMUM_WITHDRAWAL = 100;
+
+  /** Where one node runs. Omitted ports are assigned; {@code region} applies to watchtowers. */
+  public record Machine(
+      String host,
+      @Nullable Integer peerPort,
+      @Nullable Integer httpPort,
+      @Nullable String region) {
+    public Machine {
+      host = host.strip().toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
+      if (!host.matches("[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?") && !isIpv6Address(host)) {
+        throw new MalformedException(
+            "host is '" + host + "', expected a DNS name or an IP address");
+      }
+      Ranges.require("peer_port", Objects.requireNonNullElse(peerPort, 1), 1, 65_535);
+      Ranges.require("http_port", Objects.requireNonNullElse(httpPort, 1), 1, 65_535);
+    }
+
+    private static boolean isIpv6Address(String host) {
+      return host.matches("[0-9a-f:]+") && NetUtil.isValidIpV6Address(host);
+    }
+  }
+
+  /** A zone's replicas. With a {@code region}, it gets only watchtowers of that region. */
+  public record Zone(List<Machine> replicas, @Nullable String region, @Nullable Long bond) {
+    public Zone {
+      Ranges.require(
+          "replica count", replicas.size(), NodeId.REPLICAS_PER_ZONE, NodeId.REPLICAS_PER_ZONE);
+    }
+  }
+
+  /**
+   * Reads {@code file}, and rejects unknown fields: a misspelt one would silently get its default.
+   */
+  public static NetworkSpec read(Path file) {
+    JsonFiles.read(file, NetworkSpec.class);
+    try {
+      return Json.MAPPER
+          .readerFor(NetworkSpec.class)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(file);
+    } catch (UnrecognizedPropertyException e) {
+      throw new MalformedException(file + ": unknown field '" + e.getPropertyName() + "'");
+    }
+  }
+
+  Genesis createGenesis(
+      PublicKey ledgerKey, PublicKey operatorKey, PublicKey treasuryKey, List<PublicKey> zoneKeys) {
+    return new Genesis(
+        Genesis.VERSION,
+        name,
+        currency,
+        ledgerKey,
+        operatorKey,
+        Objects.requireNonNullElse(blockIntervalMillis, Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS),
+        Objects.requireNonNullElse(challengeWindow, Genesis.DEFAULT_CHALLENGE_WINDOW),
+        Objects.requireNonNullElse(minimumWithdrawal, DEFAULT_MINIMUM_WITHDRAWAL),
+        IntStream.range(0, zones.size())
+            .mapToObj(
+                zone ->
+                    new Genesis.Zone(
+                        zoneKeys.get(zone), Objects.requireNonNullElse(zones.get(zone).bond, bond)))
+            .toList(),
+        List.of(new Genesis.Account(treasuryKey, treasuryBalance)));
+  }
+}

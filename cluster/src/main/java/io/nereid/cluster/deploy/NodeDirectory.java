@@ -1,0 +1,119 @@
+package io.nereid.cluster.deploy;
+
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.config.SecretFiles;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.tls.Pem;
+import io.nereid.runtime.tls.TlsCredentials;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The configuration of one node. It holds that node's secrets and no others. */
+public record NodeDirectory(Path path) {
+  private static final int VERSION = 1;
+
+  /**
+   * The content of {@code node.json}.
+   *
+   * @param bindAddress by default the node's host if that is loopback, else every interface
+   * @param workerCount threads for signature checks; by default one per core, at most 8
+   */
+  public record Settings(
+      int version, NodeId name, @Nullable String bindAddress, @Nullable Integer workerCount) {
+    public Settings {
+      Ranges.require("version", version, VERSION, VERSION);
+      Ranges.require("worker_count", Objects.requireNonNullElse(workerCount, 1), 1, 1024);
+    }
+  }
+
+  /** The content of {@code revoked.json}: certificate serial numbers, in hexadecimal. */
+  private record Revocations(List<String> serials) {}
+
+  public Settings readSettings() {
+    return JsonFiles.read(path.resolve("node.json"), Settings.class);
+  }
+
+  public ClientConfig readNetwork() {
+    return JsonFiles.read(getNetworkFile(), ClientConfig.class);
+  }
+
+  public Set<BigInteger> readRevokedSerials() {
+    return JsonFiles.read(getRevocationFile(), Revocations.class).serials.stream()
+        .map(serial -> new BigInteger(serial, 16))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns the modification times of the two files that a running node reloads. */
+  public List<FileTime> readModificationTimes() throws IOException {
+    return List.of(
+        Files.getLastModifiedTime(getNetworkFile()),
+        Files.getLastModifiedTime(getRevocationFile()));
+  }
+
+  public TlsCredentials readCredentials(ClientConfig network) throws IOException {
+    return new TlsCredentials(
+        Pem.parseCertificate(network.caCertificate()),
+        Pem.parseCertificate(Files.readString(path.resolve("tls.crt"))),
+        Pem.parsePrivateKey(
+            new String(SecretFiles.read(path.resolve("tls.key")), StandardCharsets.UTF_8)));
+  }
+
+  /** Returns the key file of the ledger or of a replica. A watchtower has none. */
+  public Path getSigningKeyFile(int generation) {
+    return path.resolve("signing-" + generation + ".key");
+  }
+
+  public @Nullable SigningKey findSigningKey(int generation) {
+    Path file = getSigningKeyFile(generation);
+    return Files.exists(file) ? KeyFiles.read(file) : null;
+  }
+
+  public Path getJvmOptionsFile() {
+    return path.resolve("jvm.options");
+  }
+
+  public void writeNetwork(ClientConfig network) {
+    JsonFiles.write(getNetworkFile(), network);
+  }
+
+  void create(NodeId name) {
+    SecretFiles.createDirectories(path);
+    JsonFiles.write(path.resolve("node.json"), new Settings(VERSION, name, null, null));
+    writeText(getJvmOptionsFile(), String.join("\n", JvmOptions.listOptions(name.role())) + "\n");
+  }
+
+  void writeCredentials(TlsCredentials credentials) {
+    SecretFiles.write(
+        path.resolve("tls.key"), Pem.encode(credentials.key()).getBytes(StandardCharsets.UTF_8));
+    writeText(path.resolve("tls.crt"), Pem.encode(credentials.certificate()));
+  }
+
+  void writeRevokedSerials(List<String> serials) {
+    JsonFiles.write(getRevocationFile(), new Revocations(serials));
+  }
+
+  private Path getNetworkFile() {
+    return path.resolve(ClientConfig.FILE_NAME);
+  }
+
+  private Path getRevocationFile() {
+    return path.resolve("revoked.json");
+  }
+
+  private static void writeText(Path file, String text) {
+    SecretFiles.writePublic(file, text.getBytes(StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,53 @@
+package io.nereid.cluster.node;
+
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.metrics.Metrics;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+
+/** The metrics that every node has, whatever its role. */
+final class ProcessMetrics {
+  private static final Duration LAG_PROBE_PERIOD = Duration.ofMillis(500);
+
+  private ProcessMetrics() {}
+
+  static void register(
+      Metrics metrics, EventLoop loop, X509Certificate certificate, Path dataDirectory) {
+    Runtime runtime = Runtime.getRuntime();
+    long startSeconds = loop.currentTimeMillis() / 1000;
+    metrics.registerGauge(
+        "process_start_time_seconds", "Unix time of the node's start.", () -> startSeconds);
+    metrics.registerCounter(
+        "nereid_process_cpu_milliseconds_total",
+        "User and system CPU time.",
+        () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis());
+    metrics.registerGauge(
+        "nereid_heap_used_bytes",
+        "Heap in use, garbage included.",
+        () -> runtime.totalMemory() - runtime.freeMemory());
+    metrics.registerGauge("nereid_heap_max_bytes", "The heap limit.", runtime::maxMemory);
+    metrics.registerGauge(
+        "nereid_disk_available_bytes",
+        "Free space for the data directory.",
+        dataDirectory.toFile()::getUsableSpace);
+    metrics.registerGauge(
+        "nereid_certificate_expiry_time_seconds",
+        "Unix time at which the node's certificate expires.",
+        () -> certificate.getNotAfter().toInstant().getEpochSecond());
+    LongConsumer lag =
+        metrics.registerTimer("nereid_event_loop_lag_seconds", "How late a timer runs.");
+    loop.execute(() -> probeLag(loop, lag));
+  }
+
+  private static void probeLag(EventLoop loop, LongConsumer lag) {
+    long dueTime = loop.nanoTime() + LAG_PROBE_PERIOD.toNanos();
+    loop.schedule(
+        LAG_PROBE_PERIOD,
+        () -> {
+          lag.accept(loop.nanoTime() - dueTime);
+          probeLag(loop, lag);
+        });
+  }
+}

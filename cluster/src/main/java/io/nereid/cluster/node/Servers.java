@@ -1,0 +1,42 @@
+package io.nereid.cluster.node;
+
+import io.nereid.cluster.ClusterException;
+import io.nereid.cluster.deploy.NodeDirectory;
+import io.nereid.crypto.Ed25519;
+import io.nereid.ledger.LedgerNode;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.config.Topology;
+import io.nereid.zone.ZoneNode;
+
+/** Starts the server of a node's role. */
+final class Servers {
+  /** A running server. */
+  interface Server {
+    /** Hands over any leadership, then runs {@code onDone}. */
+    void stop(Runnable onDone);
+  }
+
+  private Servers() {}
+
+  /** Runs on the event loop. */
+  static Server start(Environment environment, ClientConfig network, NodeDirectory config) {
+    Ed25519.startBatchWarmUp();
+    Genesis genesis = network.genesis();
+    Topology topology = network.topology();
+    return switch (environment.network().getLocalNode().role()) {
+      case LEDGER -> {
+        LedgerNode.start(
+            environment, genesis, topology, KeyFiles.read(config.getSigningKeyFile(0)));
+        yield Runnable::run;
+      }
+      case WATCHTOWER -> {
+        throw new ClusterException("this build has no watchtower server");
+      }
+      case ZONE ->
+          ZoneNode.start(environment, genesis, topology, config::findSigningKey)::prepareShutdown;
+    };
+  }
+}

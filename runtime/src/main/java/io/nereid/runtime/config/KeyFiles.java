@@ -1,0 +1,31 @@
+package io.nereid.runtime.config;
+
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+import java.nio.file.Path;
+
+/** Files that hold one unencrypted {@link SigningKey}, readable by their owner only. */
+public final class KeyFiles {
+  private static final int VERSION = 1;
+
+  private record Content(int version, PublicKey publicKey, Hash seed) {}
+
+  private KeyFiles() {}
+
+  public static void write(Path file, SigningKey key) {
+    JsonFiles.writeSecret(file, new Content(VERSION, key.getPublicKey(), key.getSeed()));
+  }
+
+  public static SigningKey read(Path file) {
+    Content content = JsonFiles.readSecret(file, Content.class);
+    Ranges.require(file + ": version", content.version, VERSION, VERSION);
+    SigningKey key = new SigningKey(content.seed);
+    if (!key.getPublicKey().equals(content.publicKey)) {
+      throw new MalformedException(file + ": seed does not match public_key " + content.publicKey);
+    }
+    return key;
+  }
+}
