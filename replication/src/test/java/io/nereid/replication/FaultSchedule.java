@@ -46,9 +46,13 @@ final class FaultSchedule {
     schedule.network.setConditions(NetworkConditions.RELIABLE);
     for (Host host : group.hosts) {
       host.getDrive().setLatency(Duration.ofMillis(1));
-      host.injectDiskFault(Integer.MAX_VALUE, Host::crash);
+      host.injectDiskFault(Integer.MAX_VALUE, Host::crash); // Replaces a pending fault.
     }
-    schedule.heal();
+    if (group.hosts.stream().allMatch(group::isCaughtUp)) {
+      schedule.network.isolate(group.hosts.get(schedule.random.nextInt(group.hosts.size())));
+      group.waitForCommands(10);
+      schedule.heal();
+    }
     group.waitForProgress(10);
     for (Host host : group.hosts) {
       assertThat(host.listIoFailures()).isEmpty();

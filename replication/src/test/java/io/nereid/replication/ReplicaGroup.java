@@ -1,5 +1,6 @@
 package io.nereid.replication;
 
+import io.nereid.simulator.SentMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.runtime.Environment;
@@ -81,6 +82,22 @@ final class ReplicaGroup {
   Host waitForLeader() {
     simulation.runUntil(() -> hosts.stream().filter(this::isLeading).count() == 1, TIMEOUT);
     return hosts.stream().filter(this::isLeading).findFirst().orElseThrow();
+  }
+
+  /** Runs until some replica has applied {@code count} more commands. */
+  void waitForCommands(int count) {
+    int expectedCount = history.size() + count;
+    simulation.runUntil(() -> history.size() >= expectedCount, TIMEOUT);
+  }
+
+  /** Stops the load, and runs until every replica has applied every proposal. */
+  void stopLoad() {
+    loadEnabled = false;
+    simulation.runFor(Duration.ofMillis(300));
+  }
+
+  static Message decode(SentMessage sent) {
+    return sent.decode(PeerSessions.TOPIC).orElseThrow().message();
   }
 
   /** Runs until every replica has caught up and applied {@code count} more commands. */

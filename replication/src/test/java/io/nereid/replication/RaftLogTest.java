@@ -1,0 +1,200 @@
+package io.nereid.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.NetworkConditions;
+import io.nereid.simulator.Topologies;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RaftLogTest extends RunningGroupFixture {
+  private static final Duration STALLED = Duration.ofDays(1);
+
+  @BeforeEach
+  void startDefaultGroup() {
+    startGroup(1, SnapshotPolicy.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false,false,1", "false,true,false,1", "true,true,false,0", "false,true,true,0"})
+  void appliesOnlyWhatTwoReplicasHaveSynced(
+      boolean leaderStalled, boolean followerStalled, boolean otherStalled, int expectedCount) {
+    group.stopLoad();
+    int initialCount = group.getCommandCount();
+    Map.of(leader, leaderStalled, follower, followerStalled, otherFollower, otherStalled)
+        .forEach(
+            (host, stalled) ->
+                host.getDrive().setLatency(stalled ? STALLED : Duration.ofMillis(1)));
+    propose(16);
+    runMillis(2000);
+    assertThat(group.getCommandCount() - initialCount).isEqualTo(expectedCount);
+    assertThat(group.isLeading(leader)).isTrue();
+  }
+
+  @Test
+  void sendsOneMessageAndOneAckForEachEntryAndFollower() {
+    List<Message> messages = recordMessages(Message.class);
+    group.waitForCommands(100);
+    assertThat(messages.size()).isBetween(396, 404);
+  }
+
+  @Test
+  void splitsLargeCommandsIntoSeparateMessages() {
+    group.stopLoad();
+    network.isolate(follower);
+    for (int i = 0; i < 6; i++) {
+      propose(4 << 20);
+    }
+    group.waitForCommands(6);
+    List<Message.Append> appends = recordMessages(Message.Append.class);
+    network.heal();
+    group.waitForProgress(0);
+    assertThat(appends.stream().map(append -> append.entries().size())).containsOnly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, (4 << 20) + 1})
+  void rejectsACommandOfInvalidSize(int byteCount) {
+    assertThatThrownBy(() -> group.getReplica(leader).log.propose(new byte[byteCount]))
+        .hasMessage("command has " + byteCount + " bytes, expected 1 to 4194304");
+  }
+
+  @Test
+  void findsAFollowersLastEntryWithOneRejection() {
+    follower.crash();
+    group.waitForCommands(1000);
+    List<Message.Reject> rejections = recordMessages(Message.Reject.class);
+    follower.start();
+    group.waitForProgress(10);
+    assertThat(rejections).hasSize(1);
+  }
+
+  @Test
+  void electsANewLeaderSoonAfterAFailure() {
+    List<Long> failoverMillis = new ArrayList<>();
+    for (int seed = 0; seed < 200; seed++) {
+      startGroup(seed, SnapshotPolicy.DEFAULT);
+      network.isolate(leader);
+      Duration start = simulation.getElapsedTime();
+      simulation.runUntil(
+          () -> group.isLeading(follower) || group.isLeading(otherFollower), ReplicaGroup.TIMEOUT);
+      failoverMillis.add(simulation.getElapsedTime().minus(start).toMillis());
+      runMillis(100);
+      assertThat(group.isLeading(leader)).isFalse();
+    }
+    Collections.sort(failoverMillis);
+    System.out.println("FAILOVER " + failoverMillis);
+    assertThat(failoverMillis.get(189)).as("95th percentile").isLessThan(600);
+  }
+
+  @Test
+  void keepsTheLeaderWhenAFollowerOrTheWholeMachinePauses() {
+    long term = getMetric(leader, "term");
+    for (List<Host> paused : List.of(List.of(follower), group.hosts)) {
+      paused.forEach(Host::pause);
+      runMillis(3000);
+      for (Host host : paused) {
+        host.resume();
+        runMillis(30);
+      }
+      group.waitForProgress(100);
+    }
+    assertThat(group.isLeading(leader)).isTrue();
+    assertThat(getMetric(leader, "term")).isEqualTo(term);
+  }
+
+  @Test
+  void electsALeaderDespiteSlowDisksAndLinks() {
+    Duration delay = Duration.ofMillis(40);
+    network.setConditions(NetworkConditions.RELIABLE.withDelay(delay, delay));
+    group.hosts.forEach(host -> host.getDrive().setLatency(Duration.ofMillis(450)));
+    leader.crash();
+    group.waitForCommands(10);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void transfersLeadershipToTheReachableFollower() {
+    network.isolate(follower);
+    runMillis(100);
+    List<NodeId> leaders = requestTransfer();
+    runMillis(20);
+    assertThat(leaders).containsExactly(otherFollower.getNodeId());
+    assertThat(group.isLeading(otherFollower)).isTrue();
+  }
+
+  @Test
+  void resumesProposalsAfterATransferTimesOut() {
+    network.dropMessages(sent -> ReplicaGroup.decode(sent) instanceof Message.TimeoutNow);
+    List<NodeId> leaders = requestTransfer();
+    group.waitForProgress(10);
+    assertThat(leaders).containsExactly(leader.getNodeId());
+  }
+
+  private List<NodeId> requestTransfer() {
+    List<NodeId> leaders = new ArrayList<>();
+    ReplicatedLog log = group.getReplica(leader).log;
+    leader.getLoop().execute(() -> log.transferLeadership(() -> leaders.add(log.getLeader())));
+    return leaders;
+  }
+
+  @Test
+  void stopsTheNodeWhenTheStateMachineThrows() {
+    group.getReplica(follower).onApply =
+        () -> {
+          throw new IllegalStateException("invalid command");
+        };
+    assertThatThrownBy(() -> runMillis(100)).hasRootCauseMessage("invalid command");
+  }
+
+  @Test
+  void stopsTheNodeWhenItsDiskIsFull() {
+    group.commandBytes = 10_000;
+    leader.getDrive().setFull(true);
+    group.waitForCommands(100);
+    assertThat(leader.isRunning()).isFalse();
+    assertThat(leader.listIoFailures()).hasSize(1);
+  }
+
+  @Test
+  void startsANewGenerationThatIgnoresTheOldOne() {
+    ReplicaGroup.Replica oldLeader = group.getReplica(leader);
+    oldLeader.onApply = oldLeader.log::stop;
+    group.waitForCommands(1);
+    int finalCount = oldLeader.count;
+    leader.getLoop().execute(() -> group.startReplica(leader.getEnvironment(), 1));
+    group.waitForCommands(100);
+    assertThat(oldLeader.count).isEqualTo(finalCount);
+    assertThat(group.getReplica(leader).count).isZero();
+
+    group.listOthers(leader).forEach(host -> group.getReplica(host).log.stop());
+    group.clearHistory();
+    for (Host host : group.listOthers(leader)) {
+      host.getLoop().execute(() -> group.startReplica(host.getEnvironment(), 1));
+    }
+    runMillis(1);
+    group.waitForProgress(10);
+  }
+
+  @Test
+  void ignoresAReplicaOfAnotherZone() {
+    List<Message.ProbeReply> replies = recordMessages(Message.ProbeReply.class);
+    var probe = new PeerSessions.Packet(0, 0, new Message.Probe(1));
+    simulation.addNode(
+        Topologies.createNode(NodeId.ofReplica(1, 0)),
+        env -> env.network().send(leader.getNodeId(), PeerSessions.TOPIC, probe));
+    runMillis(100);
+    assertThat(replies).isEmpty();
+  }
+}

@@ -1,0 +1,108 @@
+package io.nereid.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.runtime.net.Network;
+import io.nereid.simulator.SentMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StartupGuardTest extends RunningGroupFixture {
+  @BeforeEach
+  void startDefaultGroup() {
+    startGroup(1, SnapshotPolicy.DEFAULT);
+  }
+
+  @Test
+  void waitsForBothPeers() {
+    otherFollower.crash();
+    follower.restart();
+    runMillis(5000);
+    assertThat(group.isCaughtUp(follower)).isFalse();
+    otherFollower.start();
+    group.waitForProgress(10);
+  }
+
+  @Test
+  void doesNotElectALogThatLacksAForgottenCommit() {
+    network.isolate(otherFollower);
+    group.waitForCommands(10);
+    replaceDisk(follower);
+    network.heal();
+    network.dropMessages(sent -> ReplicaGroup.decode(sent) instanceof Message.Append);
+    runMillis(10);
+    network.isolate(leader);
+    runMillis(5000);
+    assertThat(group.hosts).noneMatch(group::isLeading);
+    network.heal();
+    group.waitForProgress(10);
+  }
+
+  @Test
+  void discardsAnAcknowledgementThatTheLeaderHasCounted() {
+    group.stopLoad();
+    network.isolate(otherFollower);
+    leader.getDrive().setLatency(Duration.ofMillis(150));
+    int initialCount = group.getCommandCount();
+    propose(16);
+    runMillis(3);
+    replaceDisk(follower);
+    runMillis(1000);
+    assertThat(group.getCommandCount()).isEqualTo(initialCount);
+  }
+
+  @Test
+  void discardsAnAcknowledgementInFlightEvenAfterADelayedProbe() {
+    List<SentMessage> delayed = new ArrayList<>();
+    network.addMessageObserver(
+        sent -> {
+          if (sent.source().equals(follower.getNodeId())) {
+            delayed.add(sent);
+          }
+        });
+    follower.restart();
+    group.waitForProgress(10);
+    group.stopLoad();
+    network.isolate(otherFollower);
+    network.dropMessages(sent -> ReplicaGroup.decode(sent) instanceof Message.Ack);
+    int initialCount = group.getCommandCount();
+    propose(16);
+    runMillis(10);
+    List<SentMessage> oldMessages = List.copyOf(delayed);
+
+    replaceDisk(follower);
+    runMillis(10);
+    network.dropMessages(_ -> false);
+    Network followerNetwork = follower.getEnvironment().network();
+    for (SentMessage sent : oldMessages) {
+      followerNetwork.sendBytes(sent.destination(), sent.topicId(), sent.payload().array());
+    }
+    runMillis(1000);
+    assertThat(group.getCommandCount()).isEqualTo(initialCount);
+  }
+
+  @Test
+  void doesNotVoteAgainInATermThatAPeerHasReached() {
+    group.stopLoad();
+    int term = (int) getMetric(leader, "term");
+    network.dropMessages(sent -> ReplicaGroup.decode(sent) instanceof Message.Append);
+    List<Message.ProbeReply> replies = recordMessages(Message.ProbeReply.class);
+    replaceDisk(follower);
+    runMillis(10);
+    List<Message.Vote> votes = recordMessages(Message.Vote.class);
+    var request =
+        new Message.RequestVote(Message.VoteKind.TRANSFER, term, new LogPosition(term, 1000));
+    for (Message.ProbeReply reply : replies) {
+      var packet = new PeerSessions.Packet(0, reply.token(), request);
+      otherFollower
+          .getEnvironment()
+          .network()
+          .send(follower.getNodeId(), PeerSessions.TOPIC, packet);
+    }
+    runMillis(10);
+    assertThat(votes).containsOnly(new Message.Vote(false, term, false));
+  }
+}
