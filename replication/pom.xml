@@ -27,5 +27,11 @@
       <artifactId>nereid-simulator</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- The benchmark issues its own certificates. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -76,6 +76,7 @@ final class MicroRaftCore {
   private record Output(NodeId peer, RaftMessage message) {}
 
   private final EventLoop loop;
+  private final NodeId localNode;
   private final LogStore store;
   private final Listener listener;
   private final RaftNodeImpl node;
@@ -87,8 +88,12 @@ final class MicroRaftCore {
   private long tickCount = LEADER_TIMEOUT_TICKS;
   private boolean stopped;
 
+  /** A tick in which a peer with a lower index may be the candidate, so that votes do not split. */
+  private long deferredTick;
+
   MicroRaftCore(EventLoop loop, NodeId localNode, LogStore store, Listener listener) {
     this.loop = loop;
+    this.localNode = localNode;
     this.store = store;
     this.listener = listener;
     MicroRaftStorage storage = new MicroRaftStorage(store, this::countDurableEntries);
@@ -132,10 +137,12 @@ final class MicroRaftCore {
 
   /** Handles an election message, or an {@code Ack} for this leader. */
   void receive(NodeId peer, Message message) {
-    if (message instanceof Message.Vote vote
-        && vote.preVote()
-        && vote.term() > store.getTerm() + 1) {
-      observeTerm(vote.term()); // MicroRaft ignores this term, and can livelock without it.
+    if (message instanceof Message.Vote vote && vote.preVote()) {
+      if (vote.term() > store.getTerm() + 1) {
+        observeTerm(vote.term()); // MicroRaft ignores this term, and can livelock without it.
+      } else if (deferredTick == tickCount) {
+        return;
+      }
     }
     node.handle(MODEL.toRaftMessage(peer, message));
     runTasks();
@@ -215,10 +222,13 @@ final class MicroRaftCore {
     return response;
   }
 
-  /** Restarts the leader timeout after a vote, as Raft specifies and MicroRaft omits. */
   private void sendElectionMessage(NodeId peer, Message message) {
-    if (message instanceof Message.Vote vote && vote.granted() && !vote.preVote()) {
-      node.leaderHeartbeatReceived();
+    if (message instanceof Message.Vote vote && vote.granted()) {
+      if (!vote.preVote()) {
+        node.leaderHeartbeatReceived(); // Raft restarts the timeout here; MicroRaft does not.
+      } else if (peer.index() < localNode.index()) {
+        deferredTick = tickCount;
+      }
     } else if (message instanceof Message.RequestVote request
         && request.kind() == Message.VoteKind.PRE_VOTE
         && !node.isLeaderHeartbeatTimeoutElapsed()) {

@@ -94,7 +94,6 @@ class RaftLogTest extends RunningGroupFixture {
       assertThat(group.isLeading(leader)).isFalse();
     }
     Collections.sort(failoverMillis);
-    System.out.println("FAILOVER " + failoverMillis);
     assertThat(failoverMillis.get(189)).as("95th percentile").isLessThan(600);
   }
 

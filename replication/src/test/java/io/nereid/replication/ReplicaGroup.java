@@ -1,6 +1,5 @@
 package io.nereid.replication;
 
-import io.nereid.simulator.SentMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.runtime.Environment;
@@ -8,6 +7,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.Topologies;
 import java.nio.ByteBuffer;
