@@ -2,10 +2,8 @@ package io.nereid.crypto;
 
 import static io.nereid.crypto.FieldKernels.LANES;
 import static io.nereid.crypto.Scalars.DIGIT_COUNT;
-import static io.nereid.crypto.Scalars.ORDER;
 
 import io.nereid.crypto.PointVector.Addend;
-import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -31,7 +29,11 @@ final class BatchVerifier {
   private static final int MAX_ROW_COUNT = 16;
 
   private static final int COEFFICIENT_LENGTH = 16;
-  private static final PointTable BASE_TABLE = createBaseTable();
+
+  /** The sum of z S: 5 limbs times 10. Each limb takes at most 5 * MAX_ROW_COUNT products. */
+  private static final int BASE_SCALAR_LIMB_COUNT = 15;
+
+  private static final PointTable NEGATED_BASE_TABLE = createBaseTable();
 
   /** The points and scalars of one signature per lane. Unused lanes have all-zero digits. */
   private static final class Row {
@@ -46,10 +48,10 @@ final class BatchVerifier {
     final int index;
     final byte[] publicKey;
     final byte[] signature;
-    final BigInteger challenge;
+    final long[] challenge;
     boolean isOnCurve;
 
-    Item(int index, byte[] publicKey, byte[] signature, BigInteger challenge) {
+    Item(int index, byte[] publicKey, byte[] signature, long[] challenge) {
       this.index = index;
       this.publicKey = publicKey;
       this.signature = signature;
@@ -72,7 +74,7 @@ final class BatchVerifier {
     List<Item> items = new ArrayList<>(messages.length);
     for (int i = 0; i < messages.length; i++) {
       if (Encodings.isWellFormed(publicKeys[i], signatures[i])) {
-        BigInteger challenge =
+        long[] challenge =
             Scalars.computeChallenge(sha512, publicKeys[i], messages[i], signatures[i]);
         items.add(new Item(i, publicKeys[i], signatures[i], challenge));
       }
@@ -106,9 +108,8 @@ final class BatchVerifier {
   }
 
   private void loadRows(List<Item> chunk) {
-    BigInteger[] baseScalars = new BigInteger[LANES];
-    Arrays.fill(baseScalars, BigInteger.ZERO);
-    BigInteger[] coefficients = drawCoefficients(chunk.size());
+    long[][] baseScalars = new long[LANES][BASE_SCALAR_LIMB_COUNT];
+    long[][] coefficients = drawCoefficients(chunk.size());
     for (int start = 0; start < chunk.size(); start += LANES) {
       if (rows.size() == start / LANES) {
         rows.add(new Row());
@@ -121,17 +122,17 @@ final class BatchVerifier {
       for (int lane = 0; lane < rowItems.size(); lane++) {
         Item item = rowItems.get(lane);
         if (item.isOnCurve) {
-          BigInteger coefficient = coefficients[start + lane];
-          BigInteger keyScalar = coefficient.multiply(item.challenge).mod(ORDER);
-          Scalars.recodeRadix16(keyScalar, row.keyDigits, lane * DIGIT_COUNT);
+          long[] coefficient = coefficients[start + lane];
+          long[] keyScalar = new long[coefficient.length + item.challenge.length];
+          Scalars.multiplyAndAdd(keyScalar, coefficient, item.challenge);
+          Scalars.recodeRadix16(Scalars.reduce(keyScalar), row.keyDigits, lane * DIGIT_COUNT);
           Scalars.recodeRadix16(coefficient, row.commitmentDigits, lane * DIGIT_COUNT);
-          baseScalars[lane] =
-              baseScalars[lane].subtract(coefficient.multiply(Scalars.decodeS(item.signature)));
+          Scalars.multiplyAndAdd(baseScalars[lane], coefficient, Scalars.decodeS(item.signature));
         }
       }
     }
     for (int lane = 0; lane < LANES; lane++) {
-      Scalars.recodeRadix256(baseScalars[lane].mod(ORDER), baseDigits, lane * DIGIT_COUNT);
+      Scalars.recodeRadix256(Scalars.reduce(baseScalars[lane]), baseDigits, lane * DIGIT_COUNT);
     }
   }
 
@@ -151,16 +152,16 @@ final class BatchVerifier {
     row.commitmentTable.fill(point, addend, nextAddend);
   }
 
-  private BigInteger[] drawCoefficients(int count) {
-    BigInteger[] coefficients = new BigInteger[count];
-    Arrays.fill(coefficients, BigInteger.ONE);
+  private long[][] drawCoefficients(int count) {
+    long[][] coefficients = new long[count][];
+    Arrays.fill(coefficients, new long[] {1});
     if (count > LANES) {
       byte[] bytes = new byte[(count - LANES) * COEFFICIENT_LENGTH];
       random.nextBytes(bytes);
       for (int i = LANES; i < count; i++) {
         int offset = (i - LANES) * COEFFICIENT_LENGTH;
-        bytes[offset] &= 0x3f;
-        coefficients[i] = new BigInteger(1, bytes, offset, COEFFICIENT_LENGTH);
+        bytes[offset + COEFFICIENT_LENGTH - 1] &= 0x3f;
+        coefficients[i] = Scalars.decode(bytes, offset, COEFFICIENT_LENGTH);
       }
     }
     return coefficients;
@@ -186,7 +187,7 @@ final class BatchVerifier {
       }
     }
     if (position % 2 == 0) {
-      addMultiple(BASE_TABLE, baseDigits, position);
+      addMultiple(NEGATED_BASE_TABLE, baseDigits, position);
     }
   }
 
@@ -198,7 +199,7 @@ final class BatchVerifier {
   private static PointTable createBaseTable() {
     PointDecoder decoder = new PointDecoder();
     for (int lane = 0; lane < LANES; lane++) {
-      decoder.setEncoding(lane, PointDecoder.BASE_POINT);
+      decoder.setEncoding(lane, PointDecoder.NEGATED_BASE_POINT);
     }
     PointDecoder.decode(decoder);
     PointVector base = new PointVector();

@@ -2,10 +2,8 @@ package io.nereid.crypto;
 
 import static io.nereid.crypto.FieldKernels.LANES;
 import static io.nereid.crypto.Scalars.DIGIT_COUNT;
-import static io.nereid.crypto.Scalars.ORDER;
 
 import io.nereid.crypto.PointVector.Addend;
-import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedKeyVerifier {
   private static final int DIGITS_PER_LANE = DIGIT_COUNT / LANES;
-  private static final PointTable BASE_TABLE =
-      Objects.requireNonNull(createTable(PointDecoder.BASE_POINT, 128));
+  private static final PointTable NEGATED_BASE_TABLE =
+      Objects.requireNonNull(createTable(PointDecoder.NEGATED_BASE_POINT, 128));
 
   private final MessageDigest sha512 = Scalars.createSha512();
   private final PointDecoder decoder = new PointDecoder();
@@ -35,9 +33,9 @@ final class CachedKeyVerifier {
 
   /** Decodes R and checks the cofactored equation. {@link Encodings} accepted both inputs. */
   boolean checkEquation(PointTable keyTable, byte[] publicKey, byte[] message, byte[] signature) {
-    BigInteger challenge = Scalars.computeChallenge(sha512, publicKey, message, signature);
-    Scalars.recodeRadix16(challenge.mod(ORDER), keyDigits, 0);
-    Scalars.recodeRadix256(ORDER.subtract(Scalars.decodeS(signature)), baseDigits, 0);
+    long[] challenge = Scalars.computeChallenge(sha512, publicKey, message, signature);
+    Scalars.recodeRadix16(Scalars.reduce(challenge), keyDigits, 0);
+    Scalars.recodeRadix256(Scalars.decodeS(signature), baseDigits, 0);
     computePartialSums(keyTable);
     sumLanes();
     decoder.setEncoding(0, signature);
@@ -55,7 +53,7 @@ final class CachedKeyVerifier {
       keyTable.select(addend, keyDigits, position, DIGITS_PER_LANE);
       point.add(addend);
       if (position % 2 == 0) {
-        BASE_TABLE.select(addend, baseDigits, position, DIGITS_PER_LANE);
+        NEGATED_BASE_TABLE.select(addend, baseDigits, position, DIGITS_PER_LANE);
         point.add(addend);
       }
       point.doubleRepeatedly(position > 0 ? 4 : 0);

@@ -1,18 +1,25 @@
 package io.nereid.crypto;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 
-/** The parts of the validity rule that need no curve arithmetic. */
+/** Little-endian encodings, and the parts of the validity rule that need no curve arithmetic. */
 final class Encodings {
   /** The length of an encoded point or scalar, in bytes. */
   static final int ELEMENT_LENGTH = 32;
 
   private static final int LAST_INDEX = ELEMENT_LENGTH - 1;
 
+  private static final VarHandle LITTLE_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final byte[] FIELD_PRIME =
       parseHex("edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f");
-  private static final byte[] GROUP_ORDER =
+  static final byte[] GROUP_ORDER =
       parseHex("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010");
 
   /** The y coordinates of the eight points of order 1, 2, 4 and 8. */
@@ -42,6 +49,22 @@ final class Encodings {
       }
     }
     return true;
+  }
+
+  /** Encodes {@code value}, which is in [0, 2^256), as 32 bytes. */
+  static byte[] encode(BigInteger value) {
+    byte[] bigEndian = value.toByteArray();
+    byte[] encoding = new byte[ELEMENT_LENGTH];
+    for (int i = 0; i < Math.min(bigEndian.length, ELEMENT_LENGTH); i++) {
+      encoding[i] = bigEndian[bigEndian.length - 1 - i];
+    }
+    return encoding;
+  }
+
+  /** Returns at least 57 bits, from {@code bitIndex} on, of an integer of {@code length} bytes. */
+  static long readBits(byte[] bytes, int offset, int length, int bitIndex) {
+    int byteIndex = Math.min(bitIndex >> 3, length - Long.BYTES);
+    return (long) LITTLE_ENDIAN_LONG.get(bytes, offset + byteIndex) >>> (bitIndex - 8 * byteIndex);
   }
 
   /** Returns whether {@code signature} has 64 bytes and encodes R and S canonically. */

@@ -5,16 +5,11 @@ import static io.nereid.crypto.FieldKernels.LENGTH;
 import static io.nereid.crypto.FieldKernels.LIMBS;
 import static io.nereid.crypto.FieldKernels.getExponent;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
-import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /** Constants and single-lane operations on the elements of {@link FieldKernels}. */
 final class Field {
-  private static final VarHandle LITTLE_ENDIAN_LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final double[] SCALES = createScales(1);
   private static final double[] INVERSE_SCALES = createScales(-1);
 
@@ -43,7 +38,7 @@ final class Field {
   /** Returns an element of magnitude 1 that is {@code value} in every lane. */
   static double[] createConstant(BigInteger value) {
     double[] element = create();
-    byte[] encoding = Scalars.encode(value.mod(PRIME));
+    byte[] encoding = Encodings.encode(value.mod(PRIME));
     for (int lane = 0; lane < LANES; lane++) {
       decodeLane(element, lane, encoding);
     }
@@ -54,11 +49,9 @@ final class Field {
   static void decodeLane(double[] element, int lane, byte[] encoding) {
     long carry = 0;
     for (int limb = 0; limb < LIMBS; limb++) {
-      int exponent = getExponent(limb);
       int width = getWidth(limb);
-      int byteOffset = Math.min(exponent / 8, Encodings.ELEMENT_LENGTH - Long.BYTES);
-      long word = (long) LITTLE_ENDIAN_LONG.get(encoding, byteOffset);
-      long value = ((word >>> (exponent - 8 * byteOffset)) & getMask(limb)) + carry;
+      long bits = Encodings.readBits(encoding, 0, Encodings.ELEMENT_LENGTH, getExponent(limb));
+      long value = (bits & getMask(limb)) + carry;
       carry = (value + (1L << (width - 1))) >> width;
       element[limb * LANES + lane] = (double) (value - (carry << width)) * SCALES[limb];
     }

@@ -6,8 +6,9 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A direct-mapped cache from public keys to their precomputed tables. A key is admitted on its
- * second consecutive miss in a slot, so keys that appear once evict nothing. Thread-safe.
+ * A direct-mapped cache from public keys to their precomputed tables. A key is admitted after two
+ * consecutive misses in its slot with no hit between them, so neither keys that appear once nor two
+ * keys that alternate cause evictions. Thread-safe.
  */
 final class KeyTableCache {
   @SuppressWarnings("ArrayRecordComponent") // Private, and never compared.
@@ -22,8 +23,15 @@ final class KeyTableCache {
   }
 
   @Nullable PointTable get(byte[] publicKey) {
-    Entry entry = entries.get(getSlot(publicKey));
-    return entry != null && Arrays.equals(entry.publicKey(), publicKey) ? entry.table() : null;
+    int slot = getSlot(publicKey);
+    Entry entry = entries.get(slot);
+    if (entry == null || !Arrays.equals(entry.publicKey(), publicKey)) {
+      return null;
+    }
+    if (lastMissHashes.get(slot) != 0) {
+      lastMissHashes.set(slot, 0);
+    }
+    return entry.table();
   }
 
   /** Records a miss, and returns whether {@code publicKey} should now be admitted. */

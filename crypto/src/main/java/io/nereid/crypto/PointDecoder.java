@@ -9,9 +9,10 @@ import java.math.BigInteger;
 
 /** Decompresses one point in each lane. {@link Encodings} checks canonicity. Not thread-safe. */
 final class PointDecoder {
-  /** The base point B has y = 4/5 and an even x. */
-  static final byte[] BASE_POINT =
-      Scalars.encode(BigInteger.valueOf(5).modInverse(Field.PRIME).shiftLeft(2).mod(Field.PRIME));
+  /** The base point B has y = 4/5 and an even x, so -B has the sign bit set. */
+  static final byte[] NEGATED_BASE_POINT =
+      Encodings.encode(
+          BigInteger.valueOf(5).modInverse(Field.PRIME).shiftLeft(2).mod(Field.PRIME).setBit(255));
 
   /**
    * An addition chain for the exponent (p - 5) / 8 = 2^252 - 3. Each step squares the previous

@@ -2,17 +2,26 @@ package io.nereid.crypto;
 
 import static io.nereid.crypto.Encodings.ELEMENT_LENGTH;
 
-import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 
-/** Integers modulo the group order L, and their signed-digit forms. */
+/**
+ * Public integers modulo the group order L = 2^252 + c, as little-endian arrays of 28-bit limbs,
+ * and their signed-digit forms.
+ */
 final class Scalars {
-  static final BigInteger ORDER =
-      BigInteger.ONE.shiftLeft(252).add(new BigInteger("14def9dea2f79cd65812631a5cf5d3ed", 16));
-
   /** The number of radix-16 digits in a scalar. */
   static final int DIGIT_COUNT = 2 * ELEMENT_LENGTH;
+
+  private static final int LIMB_BITS = 28;
+  private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
+
+  /** The number of limbs below 2^252. */
+  private static final int LOW_LIMB_COUNT = 9;
+
+  /** The 125 bits of c. */
+  private static final long[] ORDER_OFFSET = decode(Encodings.GROUP_ORDER, 0, 16);
 
   private Scalars() {}
 
@@ -25,7 +34,7 @@ final class Scalars {
   }
 
   /** Returns SHA-512(R || A || M), not yet reduced. */
-  static BigInteger computeChallenge(
+  static long[] computeChallenge(
       MessageDigest sha512, byte[] publicKey, byte[] message, byte[] signature) {
     sha512.update(signature, 0, ELEMENT_LENGTH);
     sha512.update(publicKey);
@@ -34,51 +43,104 @@ final class Scalars {
   }
 
   /** Returns the S of {@code signature}. */
-  static BigInteger decodeS(byte[] signature) {
+  static long[] decodeS(byte[] signature) {
     return decode(signature, ELEMENT_LENGTH, ELEMENT_LENGTH);
   }
 
-  /** Decodes an unsigned little-endian integer. */
-  static BigInteger decode(byte[] bytes, int offset, int length) {
-    byte[] bigEndian = new byte[length];
-    for (int i = 0; i < length; i++) {
-      bigEndian[i] = bytes[offset + length - 1 - i];
+  /** Decodes an unsigned little-endian integer of at least 8 bytes. */
+  static long[] decode(byte[] bytes, int offset, int length) {
+    long[] limbs = new long[Math.ceilDiv(8 * length, LIMB_BITS)];
+    for (int i = 0; i < limbs.length; i++) {
+      limbs[i] = Encodings.readBits(bytes, offset, length, i * LIMB_BITS) & LIMB_MASK;
     }
-    return new BigInteger(1, bigEndian);
-  }
-
-  /** Encodes {@code value}, which is in [0, 2^256), as 32 little-endian bytes. */
-  static byte[] encode(BigInteger value) {
-    byte[] bigEndian = value.toByteArray();
-    byte[] encoding = new byte[ELEMENT_LENGTH];
-    for (int i = 0; i < Math.min(bigEndian.length, ELEMENT_LENGTH); i++) {
-      encoding[i] = bigEndian[bigEndian.length - 1 - i];
-    }
-    return encoding;
+    return limbs;
   }
 
   /**
-   * Writes 64 radix-16 digits in [-8, 7], least significant first, for a {@code value} below 2^254.
-   * A value below 2^126 has at most 32 nonzero digits.
+   * Adds {@code a * b} to {@code sum}, which has at least {@code a.length + b.length} limbs. No
+   * carry is propagated, so a limb of {@code sum} can take 127 products of limbs.
    */
-  static void recodeRadix16(BigInteger value, byte[] digits, int offset) {
-    byte[] encoding = encode(value);
-    int carry = 0;
-    for (int i = 0; i < DIGIT_COUNT; i++) {
-      int digit = ((encoding[i >> 1] >> (4 * (i & 1))) & 0xf) + carry;
-      carry = (digit + 8) >> 4;
-      digits[offset + i] = (byte) (digit - (carry << 4));
+  static void multiplyAndAdd(long[] sum, long[] a, long[] b) {
+    for (int i = 0; i < a.length; i++) {
+      for (int j = 0; j < b.length; j++) {
+        sum[i + j] += a[i] * b[j];
+      }
     }
   }
 
-  /** Like {@link #recodeRadix16}, with digits in [-128, 127] at the even indexes only. */
-  static void recodeRadix256(BigInteger value, byte[] digits, int offset) {
-    byte[] encoding = encode(value);
-    int carry = 0;
-    for (int i = 0; i < ELEMENT_LENGTH; i++) {
-      int digit = (encoding[i] & 0xff) + carry;
-      carry = (digit + 128) >> 8;
-      digits[offset + 2 * i] = (byte) digit;
+  /**
+   * Returns an integer in [0, 2^254) that is congruent to {@code value}, which is overwritten and
+   * has at least 10 limbs. Any representative will do, because the cofactored equation only depends
+   * on scalars modulo L.
+   */
+  static long[] reduce(long[] value) {
+    long[] result = value;
+    int highLimbCount;
+    do {
+      // Substitute 2^252 = -c, which shortens the value by four limbs.
+      propagateCarries(result);
+      highLimbCount = result.length - LOW_LIMB_COUNT;
+      long[] folded = new long[Math.max(LOW_LIMB_COUNT + 1, highLimbCount + ORDER_OFFSET.length)];
+      System.arraycopy(result, 0, folded, 0, LOW_LIMB_COUNT);
+      for (int i = 0; i < highLimbCount; i++) {
+        subtractOrderOffset(folded, i, result[LOW_LIMB_COUNT + i]);
+      }
+      result = folded;
+    } while (highLimbCount > 4);
+    // The last substitution changed the low limbs by less than 2^238, so adding L gives a
+    // positive value.
+    subtractOrderOffset(result, 0, -1);
+    result[LOW_LIMB_COUNT]++;
+    propagateCarries(result);
+    return result;
+  }
+
+  /**
+   * Writes 64 radix-16 digits in [-8, 7], least significant first, for a {@code value} below 2^254
+   * whose carries are propagated. A value below 2^126 has at most 32 nonzero digits.
+   */
+  static void recodeRadix16(long[] value, byte[] digits, int offset) {
+    long[] limbs = Arrays.copyOf(value, LOW_LIMB_COUNT + 1);
+    long carry = 0;
+    int index = offset;
+    for (int i = 0; i < LOW_LIMB_COUNT; i++) {
+      // Adding 8 to every digit and subtracting it again makes the digits signed.
+      long biased = limbs[i] + 0x8888888 + carry;
+      for (int shift = 0; shift < LIMB_BITS; shift += 4) {
+        digits[index++] = (byte) (((biased >> shift) & 0xf) - 8);
+      }
+      carry = biased >> LIMB_BITS;
     }
+    digits[index] = (byte) (limbs[LOW_LIMB_COUNT] + carry);
+  }
+
+  /** Like {@link #recodeRadix16}, but only the even indexes count, with digits in [-128, 127]. */
+  static void recodeRadix256(long[] value, byte[] digits, int offset) {
+    recodeRadix16(value, digits, offset);
+    int carry = 0;
+    for (int i = offset; i < offset + DIGIT_COUNT; i += 2) {
+      int digit = digits[i] + 16 * digits[i + 1] + carry;
+      digits[i] = (byte) digit;
+      carry = (digit - digits[i]) >> 8;
+    }
+  }
+
+  private static void subtractOrderOffset(long[] limbs, int offset, long factor) {
+    limbs[offset] -= factor * ORDER_OFFSET[0];
+    limbs[offset + 1] -= factor * ORDER_OFFSET[1];
+    limbs[offset + 2] -= factor * ORDER_OFFSET[2];
+    limbs[offset + 3] -= factor * ORDER_OFFSET[3];
+    limbs[offset + 4] -= factor * ORDER_OFFSET[4];
+  }
+
+  /** Leaves every limb in [0, 2^28), except the last, which holds the sign. */
+  private static void propagateCarries(long[] limbs) {
+    long carry = 0;
+    for (int i = 0; i < limbs.length - 1; i++) {
+      long value = limbs[i] + carry;
+      limbs[i] = value & LIMB_MASK;
+      carry = value >> LIMB_BITS;
+    }
+    limbs[limbs.length - 1] += carry;
   }
 }

@@ -26,7 +26,7 @@ final class EdgeCases {
   private static final ReferencePoint COMMITMENT = BASE.multiply(NONCE);
 
   /** No curve point has y = 2. */
-  static final byte[] OFF_CURVE = Scalars.encode(BigInteger.TWO);
+  static final byte[] OFF_CURVE = Encodings.encode(BigInteger.TWO);
 
   static final List<SignatureCase> ALL = new EdgeCases().createAll();
 
@@ -106,7 +106,7 @@ final class EdgeCases {
   }
 
   private void addNonCanonicalCases(String name, BigInteger value) {
-    byte[] encoding = Scalars.encode(value);
+    byte[] encoding = Encodings.encode(value);
     addCase("non-canonical A, " + name, encoding, ZERO, COMMITMENT.encode(), NONCE, false);
     addCase("non-canonical R, " + name, KEY.encode(), SECRET, encoding, ZERO, false);
   }

@@ -63,7 +63,7 @@ class FieldTest {
     for (int i = 0; i < ITERATION_COUNT; i++) {
       BigInteger value =
           i < 256 ? BigInteger.TWO.pow(i).subtract(BigInteger.ONE) : new BigInteger(256, random);
-      Field.decodeLane(element, 0, Scalars.encode(value));
+      Field.decodeLane(element, 0, Encodings.encode(value));
       assertLaneEquals(element, 0, value.clearBit(255));
     }
   }

@@ -57,7 +57,7 @@ record ReferencePoint(BigInteger x, BigInteger y) {
   }
 
   byte[] encode() {
-    return Scalars.encode(x.testBit(0) ? y.setBit(255) : y);
+    return Encodings.encode(x.testBit(0) ? y.setBit(255) : y);
   }
 
   private static BigInteger divide(BigInteger numerator, BigInteger denominator) {

@@ -3,6 +3,7 @@ package io.nereid.crypto;
 import static io.nereid.crypto.ReferencePoint.L;
 
 import java.math.BigInteger;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,10 +21,16 @@ record SignatureCase(
       BigInteger nonce,
       byte[] message,
       boolean expected) {
-    BigInteger challenge =
-        Scalars.computeChallenge(Scalars.createSha512(), publicKey, message, commitment);
+    MessageDigest sha512 = Scalars.createSha512();
+    sha512.update(commitment);
+    sha512.update(publicKey);
+    BigInteger challenge = decodeLittleEndian(sha512.digest(message));
     return new SignatureCase(name, publicKey, message, Arrays.copyOf(commitment, 64), expected)
         .replaceS(name, nonce.add(challenge.multiply(secretScalar)).mod(L), expected);
+  }
+
+  static BigInteger decodeLittleEndian(byte[] bytes) {
+    return new BigInteger(1, org.bouncycastle.util.Arrays.reverse(bytes));
   }
 
   static boolean[] verifyBatch(Verifier verifier, List<SignatureCase> cases) {
@@ -35,13 +42,13 @@ record SignatureCase(
 
   SignatureCase replaceS(String newName, BigInteger s, boolean newExpected) {
     byte[] newSignature = signature.clone();
-    System.arraycopy(Scalars.encode(s), 0, newSignature, 32, 32);
+    System.arraycopy(Encodings.encode(s), 0, newSignature, 32, 32);
     return new SignatureCase(newName, publicKey, message, newSignature, newExpected);
   }
 
   /** Returns an invalid copy with {@code addend} added to S, without reduction. */
   SignatureCase addToS(String newName, BigInteger addend) {
-    return replaceS(newName, Scalars.decodeS(signature).add(addend), false);
+    return replaceS(newName, decodeLittleEndian(signature).shiftRight(256).add(addend), false);
   }
 
   /** Returns this case as an element of test-vectors/ed25519.json. */
