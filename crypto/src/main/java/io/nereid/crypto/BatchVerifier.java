@@ -33,7 +33,7 @@ final class BatchVerifier {
   /** The sum of z S: 5 limbs times 10. Each limb takes at most 5 * MAX_ROW_COUNT products. */
   private static final int BASE_SCALAR_LIMB_COUNT = 15;
 
-  private static final PointTable NEGATED_BASE_TABLE = createBaseTable();
+  private static final PointTable NEGATED_BASE_TABLE = PointTable.precomputeNegatedBase(1);
 
   /** The points and scalars of one signature per lane. Unused lanes have all-zero digits. */
   private static final class Row {
@@ -123,9 +123,8 @@ final class BatchVerifier {
         Item item = rowItems.get(lane);
         if (item.isOnCurve) {
           long[] coefficient = coefficients[start + lane];
-          long[] keyScalar = new long[coefficient.length + item.challenge.length];
-          Scalars.multiplyAndAdd(keyScalar, coefficient, item.challenge);
-          Scalars.recodeRadix16(Scalars.reduce(keyScalar), row.keyDigits, lane * DIGIT_COUNT);
+          long[] keyScalar = Scalars.multiply(coefficient, item.challenge);
+          Scalars.recodeRadix16(keyScalar, row.keyDigits, lane * DIGIT_COUNT);
           Scalars.recodeRadix16(coefficient, row.commitmentDigits, lane * DIGIT_COUNT);
           Scalars.multiplyAndAdd(baseScalars[lane], coefficient, Scalars.decodeS(item.signature));
         }
@@ -194,19 +193,6 @@ final class BatchVerifier {
   private void addMultiple(PointTable table, byte[] digits, int position) {
     table.select(addend, digits, position, DIGIT_COUNT);
     point.add(addend);
-  }
-
-  private static PointTable createBaseTable() {
-    PointDecoder decoder = new PointDecoder();
-    for (int lane = 0; lane < LANES; lane++) {
-      decoder.setEncoding(lane, PointDecoder.NEGATED_BASE_POINT);
-    }
-    PointDecoder.decode(decoder);
-    PointVector base = new PointVector();
-    decoder.copyTo(base);
-    PointTable table = new PointTable(128);
-    table.fill(base, new Addend(), new Addend());
-    return table;
   }
 
   /** The default generator takes a process-wide lock; instances of this one are independent. */

@@ -5,7 +5,6 @@ import static io.nereid.crypto.Scalars.DIGIT_COUNT;
 
 import io.nereid.crypto.PointVector.Addend;
 import java.security.MessageDigest;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedKeyVerifier {
   private static final int DIGITS_PER_LANE = DIGIT_COUNT / LANES;
-  private static final PointTable NEGATED_BASE_TABLE =
-      Objects.requireNonNull(createTable(PointDecoder.NEGATED_BASE_POINT, 128));
+  private static final PointTable NEGATED_BASE_TABLE = PointTable.precomputeNegatedBase(LANES);
 
   private final MessageDigest sha512 = Scalars.createSha512();
   private final PointDecoder decoder = new PointDecoder();
@@ -28,7 +26,7 @@ final class CachedKeyVerifier {
 
   /** Returns the table of a well-formed {@code publicKey}, or null if it is not on the curve. */
   static @Nullable PointTable createKeyTable(byte[] publicKey) {
-    return createTable(publicKey, 8);
+    return PointTable.precompute(publicKey, 8, LANES);
   }
 
   /** Decodes R and checks the cofactored equation. {@link Encodings} accepted both inputs. */
@@ -73,25 +71,5 @@ final class CachedKeyVerifier {
   private void addOtherPoint() {
     otherPoint.convertTo(addend);
     point.add(addend);
-  }
-
-  /** Lane i of the table holds the multiples of [16^(i * DIGITS_PER_LANE)]P. */
-  private static @Nullable PointTable createTable(byte[] encodedPoint, int maxDigit) {
-    PointDecoder decoder = new PointDecoder();
-    decoder.setEncoding(0, encodedPoint);
-    PointDecoder.decode(decoder);
-    if (!decoder.isOnCurve(0)) {
-      return null;
-    }
-    PointVector current = new PointVector();
-    PointVector shiftedPoints = new PointVector();
-    decoder.copyTo(current);
-    for (int lane = 0; lane < LANES; lane++) {
-      current.doubleRepeatedly(lane > 0 ? 4 * DIGITS_PER_LANE : 0);
-      shiftedPoints.copyLane(lane, current, 0);
-    }
-    PointTable table = new PointTable(maxDigit);
-    table.fill(shiftedPoints, new Addend(), new Addend());
-    return table;
   }
 }

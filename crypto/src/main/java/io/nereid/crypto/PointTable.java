@@ -4,6 +4,8 @@ import static io.nereid.crypto.FieldKernels.LANES;
 import static io.nereid.crypto.FieldKernels.LIMBS;
 
 import io.nereid.crypto.PointVector.Addend;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The multiples 0P to nP of each lane's point P. Entries are contiguous, because each lane reads a
@@ -26,6 +28,37 @@ final class PointTable {
       entries[offset + LIMBS] = 1;
       entries[offset + 2 * LIMBS] = 2;
     }
+  }
+
+  /**
+   * Returns the table for multiplying a point P by scalars that are split into {@code partCount}
+   * parts: the point of lane i is [2^(256 (i mod partCount) / partCount)]P. Returns null if {@code
+   * encodedPoint} is not on the curve.
+   */
+  static @Nullable PointTable precompute(byte[] encodedPoint, int maxDigit, int partCount) {
+    PointDecoder decoder = new PointDecoder();
+    decoder.setEncoding(0, encodedPoint);
+    PointDecoder.decode(decoder);
+    if (!decoder.isOnCurve(0)) {
+      return null;
+    }
+    PointVector current = new PointVector();
+    PointVector shiftedPoints = new PointVector();
+    decoder.copyTo(current);
+    for (int part = 0; part < partCount; part++) {
+      current.doubleRepeatedly(part > 0 ? 256 / partCount : 0);
+      for (int lane = part; lane < LANES; lane += partCount) {
+        shiftedPoints.copyLane(lane, current, 0);
+      }
+    }
+    PointTable table = new PointTable(maxDigit);
+    table.fill(shiftedPoints, new Addend(), new Addend());
+    return table;
+  }
+
+  /** Returns the table of -B for radix-256 digits. */
+  static PointTable precomputeNegatedBase(int partCount) {
+    return Objects.requireNonNull(precompute(PointDecoder.NEGATED_BASE_POINT, 128, partCount));
   }
 
   /** Stores the multiples of {@code point}. Overwrites all three arguments. */

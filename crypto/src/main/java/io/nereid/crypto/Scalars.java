@@ -14,7 +14,8 @@ final class Scalars {
   /** The number of radix-16 digits in a scalar. */
   static final int DIGIT_COUNT = 2 * ELEMENT_LENGTH;
 
-  private static final int LIMB_BITS = 28;
+  static final int LIMB_BITS = 28;
+
   private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
 
   /** The number of limbs below 2^252. */
@@ -56,6 +57,13 @@ final class Scalars {
     return limbs;
   }
 
+  /** Returns the product, reduced as by {@link #reduce}. */
+  static long[] multiply(long[] a, long[] b) {
+    long[] product = new long[a.length + b.length];
+    multiplyAndAdd(product, a, b);
+    return reduce(product);
+  }
+
   /**
    * Adds {@code a * b} to {@code sum}, which has at least {@code a.length + b.length} limbs. No
    * carry is propagated, so a limb of {@code sum} can take 127 products of limbs.
@@ -69,9 +77,9 @@ final class Scalars {
   }
 
   /**
-   * Returns an integer in [0, 2^254) that is congruent to {@code value}, which is overwritten and
-   * has at least 10 limbs. Any representative will do, because the cofactored equation only depends
-   * on scalars modulo L.
+   * Returns a 10-limb integer in [0, 2^254) that is congruent to {@code value}, which is
+   * overwritten and has at least 10 limbs. Any representative will do, because the cofactored
+   * equation only depends on scalars modulo L.
    */
   static long[] reduce(long[] value) {
     long[] result = value;
@@ -97,7 +105,8 @@ final class Scalars {
 
   /**
    * Writes 64 radix-16 digits in [-8, 7], least significant first, for a {@code value} below 2^254
-   * whose carries are propagated. A value below 2^126 has at most 32 nonzero digits.
+   * whose carries are propagated. If its absolute value is below 7 * 2^124, only the first 32
+   * digits can be nonzero.
    */
   static void recodeRadix16(long[] value, byte[] digits, int offset) {
     long[] limbs = Arrays.copyOf(value, LOW_LIMB_COUNT + 1);
@@ -134,7 +143,7 @@ final class Scalars {
   }
 
   /** Leaves every limb in [0, 2^28), except the last, which holds the sign. */
-  private static void propagateCarries(long[] limbs) {
+  static void propagateCarries(long[] limbs) {
     long carry = 0;
     for (int i = 0; i < limbs.length - 1; i++) {
       long value = limbs[i] + carry;

@@ -2,6 +2,7 @@ package io.nereid.crypto;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -89,15 +90,23 @@ final class VectorWarmUp {
   }
 
   private boolean isFasterThanProvider(Verifier candidate) {
-    // Initializes the class and its table here instead of on a caller's thread.
-    CachedKeyVerifier.createKeyTable(publicKeys[0]);
-    long providerNanos = Math.min(timeBatch(provider), timeBatch(provider));
-    return timeBatch(candidate) < providerNanos;
+    long providerNanos =
+        Math.min(timeBatch(provider, SAMPLE_SIZE), timeBatch(provider, SAMPLE_SIZE));
+    // Runs the other algorithms too, so that their classes are not initialized by a caller.
+    for (int i = 0; i < 8; i++) {
+      timeBatch(candidate, 1);
+      timeBatch(candidate, 2);
+    }
+    return timeBatch(candidate, SAMPLE_SIZE) < providerNanos;
   }
 
-  private long timeBatch(Verifier verifier) {
+  private long timeBatch(Verifier verifier, int size) {
     long start = System.nanoTime();
-    boolean[] results = verifier.verifyBatch(publicKeys, messages, signatures);
+    boolean[] results =
+        verifier.verifyBatch(
+            Arrays.copyOf(publicKeys, size),
+            Arrays.copyOf(messages, size),
+            Arrays.copyOf(signatures, size));
     long elapsedNanos = System.nanoTime() - start;
     for (int i = 0; i < results.length; i++) {
       if (!results[i]) {

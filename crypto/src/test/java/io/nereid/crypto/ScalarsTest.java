@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.util.Random;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.BigIntegers;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +35,31 @@ class ScalarsTest {
       Scalars.recodeRadix256(reduced, digits, 0);
       assertThat(evaluateDigits(digits, 2, 128).mod(L)).isEqualTo(expected.mod(L));
     }
+  }
+
+  @Test
+  void findsAHalfLengthFractionOrNone() {
+    int foundCount = 0;
+    for (int i = 0; i < 20_000; i++) {
+      BigInteger scalar = drawInteger(254);
+      ScalarFraction fraction = ScalarFraction.find(toLimbs(scalar, 32));
+      if (fraction != null) {
+        foundCount++;
+        BigInteger numerator = evaluateLowDigits(fraction.numerator());
+        BigInteger denominator = evaluateLowDigits(fraction.denominator());
+        assertThat(denominator).isNotZero();
+        assertThat(denominator.multiply(scalar).mod(L)).isEqualTo(numerator.mod(L));
+      }
+    }
+    // Large powers of two have quotients above the limit.
+    assertThat(foundCount).isBetween(15_000, 19_999);
+  }
+
+  private static BigInteger evaluateLowDigits(long[] limbs) {
+    byte[] digits = new byte[DIGIT_COUNT];
+    Scalars.recodeRadix16(limbs, digits, 0);
+    assertThat(Arrays.copyOfRange(digits, DIGIT_COUNT / 2, DIGIT_COUNT)).containsOnly(0);
+    return evaluateDigits(digits, 1, 8);
   }
 
   /** Favors values with long carry chains: near powers of two and near multiples of L. */

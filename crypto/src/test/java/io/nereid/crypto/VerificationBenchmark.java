@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
 final class VerificationBenchmark {
   private static final int POOL_SIZE = 1 << 14;
   private static final long PHASE_NANOS = 5_000_000_000L;
-  private static final int[] BATCH_SIZES = {1, 2, 4, 8, 16, 32, 64, 128, 256, 1024};
+  private static final int[] BATCH_SIZES = {1, 2, 3, 4, 5, 8, 16, 32, 64, 128, 256, 1024};
 
   private record Scenario(
       String name, Verifier verifier, int size, IntFunction<SignatureCase> caseByIndex) {}

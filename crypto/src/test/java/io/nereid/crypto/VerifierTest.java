@@ -4,6 +4,7 @@ import static io.nereid.crypto.ReferencePoint.BASE;
 import static io.nereid.crypto.ReferencePoint.L;
 import static io.nereid.crypto.ReferencePoint.TORSION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.Named.named;
 
 import java.io.IOException;
@@ -52,10 +53,15 @@ class VerifierTest {
           return table != null
               && new CachedKeyVerifier().checkEquation(table, key, message, signature);
         };
+    Verifier smallBatchVerifier =
+        (key, message, signature) ->
+            new SmallBatchVerifier((_, _, _) -> fail("unexpected fallback"))
+                .verify(new byte[][] {key}, new byte[][] {message}, new byte[][] {signature})[0];
     return Stream.of(
         named("default provider", Ed25519.PROVIDER),
         named("BouncyCastle", new BouncyCastleProvider()),
         named("batch", new AlwaysBatchVerifier()),
+        named("small batch", smallBatchVerifier),
         named("cached key", cachedKeyVerifier),
         named("vector dispatch", new VectorVerifier(Ed25519.PROVIDER)));
   }
@@ -93,6 +99,16 @@ class VerifierTest {
                     Stream.generate(() -> drawCase(random, faultRate)).limit(size).toList());
               }
             });
+  }
+
+  @Test
+  void keepsTheLanesOfSmallBatchesIndependent() {
+    Verifier verifier = new VectorVerifier(Ed25519.PROVIDER);
+    Random random = new Random(SEED);
+    for (int i = 0; i < 3000; i++) {
+      assertBatchResults(
+          verifier, Stream.generate(() -> drawCase(random, 0.4)).limit(2 + i % 4).toList());
+    }
   }
 
   @Test
