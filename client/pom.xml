@@ -19,6 +19,14 @@
       <artifactId>nereid-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.zxing</groupId>
+      <artifactId>core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.nereid</groupId>
       <artifactId>nereid-ledger</artifactId>
       <scope>test</scope>

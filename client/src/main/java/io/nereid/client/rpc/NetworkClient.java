@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
  * loop: call them there, and their futures complete there.
  */
 public final class NetworkClient {
+  private static final Duration MAX_KEY_AGE = Duration.ofSeconds(10);
+  private static final Duration KEY_READ_TIMEOUT = Duration.ofSeconds(1);
+
   private final EventLoop loop;
   private final HttpClient http;
   private final Genesis genesis;
@@ -28,8 +31,11 @@ public final class NetworkClient {
   private final Topology topology;
   private final RefreshingVerifier verifier;
   private final ServerGroup ledgerServer;
+  private final LedgerHttpClient ledger;
   private final Map<Integer, ZoneClient> zones = new HashMap<>();
   private final Map<Integer, ServerGroup> watchtowersByZone = new HashMap<>();
+  private CompletableFuture<Boolean> keyRead = CompletableFuture.completedFuture(false);
+  private Deadline keyReadExpiry;
 
   public NetworkClient(EventLoop loop, HttpClient http, Genesis genesis, Topology topology) {
     this.loop = loop;
@@ -37,10 +43,12 @@ public final class NetworkClient {
     this.genesis = genesis;
     this.networkId = genesis.computeNetworkId();
     this.topology = topology;
+    this.keyReadExpiry = Deadline.after(loop, Duration.ZERO);
     this.ledgerServer =
         new ServerGroup(
             loop, http, new ServerSelector("the ledger", listUrls(List.of(NodeId.LEDGER)), 0));
     this.verifier = new RefreshingVerifier(loop, genesis, this::listHeadSources);
+    this.ledger = new LedgerHttpClient(ledgerServer, genesis, verifier);
   }
 
   public EventLoop getLoop() {
@@ -57,6 +65,10 @@ public final class NetworkClient {
 
   public RefreshingVerifier getVerifier() {
     return verifier;
+  }
+
+  public LedgerHttpClient getLedger() {
+    return ledger;
   }
 
   public ZoneClient getZone(int zone) {
@@ -89,13 +101,20 @@ public final class NetworkClient {
     return new ChannelReader(servers, verifier, credentials);
   }
 
-  /** Returns {@code receipt} if its three signatures are valid. */
+  /**
+   * Returns {@code receipt} if its three signatures are valid. It may come from anyone, so the keys
+   * are first read from the ledger, if it answers: a rebuild voids an old key's later signatures.
+   */
   public CompletableFuture<Receipt> verifyReceipt(Receipt receipt, Duration timeout) {
-    return verifier.verify(
-        requireZone(receipt.terms().recipient().zone()),
-        receipt,
-        EvidenceVerifier::verifyReceipt,
-        Deadline.after(loop, timeout));
+    int zone = requireZone(receipt.terms().recipient().zone());
+    Deadline deadline = Deadline.after(loop, timeout);
+    if (keyReadExpiry.isExpired()) {
+      keyReadExpiry = Deadline.after(loop, MAX_KEY_AGE);
+      keyRead =
+          ledger.getHead(deadline.clamp(KEY_READ_TIMEOUT)).handle((_, failure) -> failure == null);
+    }
+    return keyRead.thenCompose(
+        _ -> verifier.verify(zone, receipt, EvidenceVerifier::verifyReceipt, deadline));
   }
 
   /** Returns {@code zone} if the network has it. */

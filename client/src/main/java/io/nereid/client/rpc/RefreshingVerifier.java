@@ -45,6 +45,11 @@ public final class RefreshingVerifier {
     return verifier;
   }
 
+  /** Returns the ledger block whose keys are known; 0 for the genesis keys. */
+  public long getLedgerHeight() {
+    return ledgerHeight;
+  }
+
   /** Verifies {@code head}, and adopts its keys unless a later head is known. */
   public void acceptHead(LedgerHead head) {
     head.verify(genesis);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Keeps other processes out of a directory until it is closed or this process ends. */
 public final class DirectoryLock implements AutoCloseable {
@@ -26,6 +27,12 @@ public final class DirectoryLock implements AutoCloseable {
 
   /** Creates {@code directory} with mode 0700 if it is absent, and locks it or fails at once. */
   public static DirectoryLock acquire(Path directory) throws IOException {
+    return tryAcquire(directory)
+        .orElseThrow(() -> new IOException(directory + " is in use by another process"));
+  }
+
+  /** Like {@link #acquire}, but returns empty if the directory is locked. */
+  public static Optional<DirectoryLock> tryAcquire(Path directory) throws IOException {
     Path file = SecretFiles.createDirectories(directory).toRealPath().resolve("lock");
     synchronized (HELD) {
       if (!HELD.containsKey(file)) {
@@ -33,12 +40,12 @@ public final class DirectoryLock implements AutoCloseable {
             FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() != null) {
           HELD.put(file, channel);
-          return new DirectoryLock(file, channel);
+          return Optional.of(new DirectoryLock(file, channel));
         }
         channel.close();
       }
     }
-    throw new IOException(directory + " is in use by another process");
+    return Optional.empty();
   }
 
   @Override

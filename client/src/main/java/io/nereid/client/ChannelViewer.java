@@ -1,0 +1,144 @@
+package io.nereid.client;
+
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.Chain.Page;
+import io.nereid.client.rpc.ChainFeed;
+import io.nereid.client.rpc.ChainSearch;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.wallet.Balance;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.TitleProof;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Blocking, read-only access to a channel, for its owner or a delegate. It has no files, so it can
+ * run beside the wallet. Everything that it returns is verified. Thread-safe.
+ */
+public final class ChannelViewer {
+  private final Connection connection;
+  private final ReadCredentials credentials;
+  private final ChannelReader reader;
+  private final Duration timeout;
+
+  /** A cursor in one chain. It delivers each element once, in order. For one thread at a time. */
+  public final class Subscription<R> implements AutoCloseable {
+    private final ChainFeed<R> feed;
+
+    private Subscription(ChainFeed<R> feed) {
+      this.feed = feed;
+    }
+
+    /**
+     * Returns the next elements, or none if {@code wait} elapses first. After an {@code
+     * UNAVAILABLE} error, the next call continues at the same element.
+     */
+    public List<R> poll(Duration wait) {
+      return connection.await(() -> feed.poll(wait));
+    }
+
+    /** Returns the sequence at which a later subscription continues. */
+    public long getCursor() {
+      return feed.getNextSequence();
+    }
+
+    @Override
+    public void close() {
+      connection.getNetwork().getLoop().execute(feed::close);
+    }
+  }
+
+  /** Reads from the channel's zone. {@code timeout} applies to each call. */
+  public ChannelViewer(Connection connection, ReadCredentials credentials, Duration timeout) {
+    this(
+        connection,
+        credentials,
+        connection.call(() -> connection.getNetwork().createReader(credentials)),
+        timeout);
+  }
+
+  private ChannelViewer(
+      Connection connection, ReadCredentials credentials, ChannelReader reader, Duration timeout) {
+    this.connection = connection;
+    this.credentials = credentials;
+    this.reader = reader;
+    this.timeout = timeout;
+  }
+
+  /** Returns a viewer on the watchtowers, which outlive the zone but may lag and have no stream. */
+  public ChannelViewer withWatchtowers() {
+    NetworkClient network = connection.getNetwork();
+    return new ChannelViewer(
+        connection,
+        credentials,
+        connection.call(
+            () -> network.createReader(credentials, network.getWatchtowers(getAddress().zone()))),
+        timeout);
+  }
+
+  public Address getAddress() {
+    return credentials.channel();
+  }
+
+  public Amounts getAmounts() {
+    return new Amounts(connection.getNetwork().getGenesis().currency());
+  }
+
+  /** Returns the balance at the zone. */
+  public Balance getBalance() {
+    return connection.await(
+        () ->
+            reader
+                .getView(timeout)
+                .thenCombine(
+                    reader.getEvidence(timeout),
+                    (view, evidence) -> Balance.fromEvidence(getAddress(), evidence, view, 0)));
+  }
+
+  public ChannelEvidence getEvidence() {
+    return connection.await(() -> reader.getEvidence(timeout));
+  }
+
+  /** Returns the proof that the channel's title is inside the zone's latest checkpoint. */
+  public TitleProof getTitleProof() {
+    return connection.await(() -> reader.getTitleProof(timeout));
+  }
+
+  /** Returns at most {@code limit} consecutive elements from {@code fromSequence}. */
+  public <R> Page<R> readPage(Chain<R> chain, long fromSequence, int limit) {
+    return connection.await(() -> reader.readPage(chain, fromSequence, limit, timeout));
+  }
+
+  /** Iterates over the elements {@code fromSequence} to {@code toSequence}, which must exist. */
+  public <R> Iterator<R> iterate(Chain<R> chain, long fromSequence, long toSequence) {
+    return new ChainIterator<>(
+        connection, new ChainSearch<>(reader, chain), fromSequence, toSequence, timeout);
+  }
+
+  /** Returns the first {@code limit} elements that have {@code reference}. */
+  public <R> List<R> findByReference(Chain<R> chain, String reference, int limit) {
+    return connection.await(
+        () -> new ChainSearch<>(reader, chain).findByReference(reference, limit, createDeadline()));
+  }
+
+  /** Returns the first sequence that the zone signed at or after {@code timeMillis}. */
+  public <R> long findFirstSince(Chain<R> chain, long timeMillis) {
+    return connection.await(
+        () ->
+            new ChainSearch<>(reader, chain)
+                .findFirst(record -> chain.getTime(record) >= timeMillis, createDeadline()));
+  }
+
+  public <R> Subscription<R> subscribe(Chain<R> chain, long fromSequence) {
+    return new Subscription<>(reader.openFeed(chain, fromSequence));
+  }
+
+  private Deadline createDeadline() {
+    return Deadline.after(connection.getNetwork().getLoop(), timeout);
+  }
+}

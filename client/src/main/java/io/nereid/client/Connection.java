@@ -1,0 +1,40 @@
+package io.nereid.client;
+
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.http.HttpClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Lets other threads call the asynchronous clients of one network, and wait for their results. */
+public interface Connection extends AutoCloseable {
+  /** Starts an event loop for {@code config}'s network. Sockets open when they are first needed. */
+  static Connection open(ClientConfig config) {
+    return new SocketConnection(config);
+  }
+
+  /** Returns the clients. Except for their constants, use them only inside an operation. */
+  NetworkClient getNetwork();
+
+  /** Returns a client for servers outside the network, such as a merchant's webhook endpoint. */
+  HttpClient getExternalHttpClient();
+
+  /** Starts {@code operation} on the event loop. Dependent stages of the result must not block. */
+  <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation);
+
+  /** Waits for a result of {@link #submit}, and returns its value or throws its exception. */
+  <T> T join(CompletableFuture<T> result);
+
+  default <T> T await(Supplier<CompletableFuture<T>> operation) {
+    return join(submit(operation));
+  }
+
+  /** Runs {@code task} on the event loop, and returns its result. */
+  default <T> T call(Supplier<T> task) {
+    return await(() -> CompletableFuture.completedFuture(task.get()));
+  }
+
+  /** Stops the event loop. Operations in progress fail. */
+  @Override
+  void close();
+}

@@ -1,0 +1,221 @@
+package io.nereid.client;
+
+import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.Balance;
+import io.nereid.client.wallet.DepositResult;
+import io.nereid.client.wallet.EvidenceBackup;
+import io.nereid.client.wallet.EvidenceSource;
+import io.nereid.client.wallet.ExitResult;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.runtime.config.ClientConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A wallet with blocking calls. Thread-safe: payments from several threads are pipelined. Amounts
+ * are in minor units. {@link AsyncWallet} documents each operation's guarantees.
+ *
+ * {@snippet :
+ * try (Wallet wallet = Wallet.open(Path.of("alice"), () -> passphrase)) {
+ *   PaymentResult result = wallet.pay(shop, wallet.getAmounts().parse("12.50"), "order-1042");
+ * }
+ * }
+ */
+public final class Wallet implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  static final String STORE_NAME = "store";
+
+  private final WalletDirectory.Lock lock;
+  private final Connection connection;
+  private final Signer signer;
+  private final AsyncWallet core;
+  private volatile Duration timeout = DEFAULT_TIMEOUT;
+
+  private Wallet(WalletDirectory.Lock lock, Connection connection, Signer signer) {
+    this.lock = lock;
+    this.connection = connection;
+    this.signer = signer;
+    this.core =
+        connection.call(
+            () ->
+                new AsyncWallet(
+                    connection.getNetwork(), lock.disk(), signer.address().zone(), signer.key()));
+  }
+
+  /** Creates a wallet with a new key, encrypted with {@code passphrase}, and opens it. */
+  public static Wallet create(Path directory, ClientConfig config, int zone, char[] passphrase) {
+    WalletDirectory.create(directory, config, zone, passphrase);
+    return open(directory, () -> passphrase);
+  }
+
+  /**
+   * Opens and locks the wallet in {@code directory}, without contacting a server.
+   *
+   * @param passphrase called only if the key is encrypted
+   * @throws WalletDirectory.LockedException if the wallet is open already
+   */
+  public static Wallet open(Path directory, Supplier<char[]> passphrase) {
+    WalletDirectory files = new WalletDirectory(directory);
+    return open(files, Signer.unlock(files.readKeyFile(), passphrase));
+  }
+
+  /** Like {@link #open(Path, Supplier)}, with a key that is unlocked already. */
+  public static Wallet open(WalletDirectory files, Signer signer) {
+    ClientConfig config = files.readConfig();
+    KeyRegistry.fromGenesis(config.genesis()).requireNetwork(signer.networkId());
+    WalletDirectory.Lock lock = files.lock(STORE_NAME);
+    Connection connection = null;
+    try {
+      connection = Connection.open(config);
+      return new Wallet(lock, connection, signer);
+    } catch (RuntimeException e) {
+      if (connection != null) {
+        connection.close();
+      }
+      lock.close();
+      throw e;
+    }
+  }
+
+  /** Sets the limit of each later call. */
+  public void setTimeout(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  public Address getAddress() {
+    return core.getAddress();
+  }
+
+  public Address getLedgerAccount() {
+    return core.getLedgerAccount();
+  }
+
+  public Amounts getAmounts() {
+    return new Amounts(connection.getNetwork().getGenesis().currency());
+  }
+
+  /** Returns the channel's history and streams. */
+  public ChannelViewer getViewer() {
+    return new ChannelViewer(connection, signer.toCredentials(), timeout);
+  }
+
+  /** Pays once per {@code recipient} and {@code reference}; repeat the call after any failure. */
+  public PaymentResult pay(Address recipient, long amount, String reference) {
+    return connection.join(payAsync(new Payment(recipient, amount, reference)));
+  }
+
+  /** Starts a payment. Dependent stages of the result run on the event loop and must not block. */
+  public CompletableFuture<PaymentResult> payAsync(Payment payment) {
+    return connection.submit(() -> core.pay(payment, timeout));
+  }
+
+  public PaymentResult pay(Invoice invoice) {
+    return connection.await(() -> core.payInvoice(invoice, timeout));
+  }
+
+  /** Refunds all of a received payment, once. */
+  public PaymentResult refund(Receipt received) {
+    return refund(received, received.terms().amount(), RefundReference.FULL_REFUND_KEY);
+  }
+
+  /** Refunds {@code amount} of a received payment, once per {@code key}. */
+  public PaymentResult refund(Receipt received, long amount, String key) {
+    return connection.await(() -> core.refund(received, amount, key, timeout));
+  }
+
+  /** Deposits from the wallet's own ledger account, once per amount and {@code reference}. */
+  public DepositResult deposit(long amount, String reference) {
+    return deposit(signer.key(), amount, reference);
+  }
+
+  /** Deposits from the ledger account of {@code accountKey}. */
+  public DepositResult deposit(SigningKey accountKey, long amount, String reference) {
+    return connection.await(() -> core.deposit(accountKey, amount, reference, timeout));
+  }
+
+  public PaymentResult withdraw(long amount, String reference) {
+    return connection.await(() -> core.withdraw(amount, reference, timeout));
+  }
+
+  public Balance getBalance() {
+    return connection.await(() -> core.getBalance(timeout));
+  }
+
+  public Balance getStoredBalance() {
+    return connection.call(core::getStoredBalance);
+  }
+
+  public long getLedgerBalance() {
+    return connection
+        .await(() -> connection.getNetwork().getLedger().getAccount(getAddress().key(), timeout))
+        .balance();
+  }
+
+  public Balance synchronize() {
+    return connection.await(() -> core.synchronize(timeout));
+  }
+
+  public Invoice createInvoice(
+      long amount, String reference, String description, Instant expiresAt) {
+    return signer.signInvoice(amount, reference, description, expiresAt);
+  }
+
+  public Delegation createDelegation(PublicKey delegate, Instant expiresAt) {
+    return signer.signDelegation(delegate, expiresAt);
+  }
+
+  /** Returns normally if the three signatures of {@code receipt} are valid. */
+  public void verifyReceipt(Receipt receipt) {
+    connection.await(() -> connection.getNetwork().verifyReceipt(receipt, timeout));
+  }
+
+  public EvidenceSource refreshEvidence() {
+    return connection.await(() -> core.refreshEvidence(timeout));
+  }
+
+  public EvidenceBackup exportEvidence() {
+    return connection.call(core::exportEvidence);
+  }
+
+  public void importEvidence(EvidenceBackup backup) {
+    connection.await(() -> core.importEvidence(backup, timeout));
+  }
+
+  public ExitResult exit() {
+    return connection.await(() -> core.exit(timeout));
+  }
+
+  public Optional<ExitView> getExitStatus() {
+    return connection.await(() -> core.getExitStatus(timeout));
+  }
+
+  /** Runs {@code operation} with the asynchronous wallet on its event loop, and waits for it. */
+  public <T> T await(Function<AsyncWallet, CompletableFuture<T>> operation) {
+    return connection.await(() -> operation.apply(core));
+  }
+
+  /** Releases the lock. Transfers in flight are resolved when the wallet is next opened. */
+  @Override
+  public void close() {
+    try (lock;
+        core) {
+      connection.close();
+    }
+  }
+}

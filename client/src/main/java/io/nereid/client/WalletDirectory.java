@@ -1,0 +1,105 @@
+package io.nereid.client;
+
+import io.nereid.client.store.KeyFile;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.DirectoryLock;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.LocalDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A wallet's files, which only their owner can read: {@code key.json}, a copy of the network's
+ * {@code client.json}, and one subdirectory for each store.
+ */
+public record WalletDirectory(Path path) {
+  private static final String KEY_FILE_NAME = "key.json";
+
+  /** A store that another process, or another object of this process, has open. */
+  public static final class LockedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    LockedException(Path store) {
+      super(store + " is in use by another wallet process; wait for it to finish");
+    }
+  }
+
+  /** Exclusive access to a subdirectory, until it is closed or the process ends. */
+  public record Lock(Disk disk, DirectoryLock lock) implements AutoCloseable {
+    @Override
+    public void close() {
+      lock.close();
+    }
+  }
+
+  /** Creates a wallet with a new key, which is encrypted unless {@code passphrase} is null. */
+  public static WalletDirectory create(
+      Path path, ClientConfig config, int zone, char @Nullable [] passphrase) {
+    SecureRandom random = new SecureRandom();
+    Ranges.require("zone", zone, 0, config.genesis().zones().size() - 1L);
+    return create(
+        path,
+        config,
+        KeyFile.create(
+            config.genesis().computeNetworkId(),
+            zone,
+            SigningKey.generate(random),
+            passphrase,
+            random));
+  }
+
+  /** Creates a wallet for an existing key. It never replaces a wallet. */
+  @SuppressWarnings("try") // The lock only has to be held.
+  public static WalletDirectory create(Path path, ClientConfig config, KeyFile keyFile) {
+    KeyRegistry.fromGenesis(config.genesis()).requireNetwork(keyFile.networkId());
+    WalletDirectory directory = new WalletDirectory(path);
+    directory.requireAbsent();
+    try (Lock _ = directory.lock(Wallet.STORE_NAME)) {
+      directory.requireAbsent();
+      JsonFiles.writeSecret(path.resolve(ClientConfig.FILE_NAME), config);
+      // The key comes last: a directory without it is not a wallet yet.
+      keyFile.write(path.resolve(KEY_FILE_NAME));
+    }
+    return directory;
+  }
+
+  public boolean exists() {
+    return Files.exists(path.resolve(KEY_FILE_NAME));
+  }
+
+  public void requireAbsent() {
+    if (exists()) {
+      throw new UncheckedIOException(
+          new FileAlreadyExistsException(path.resolve(KEY_FILE_NAME).toString()));
+    }
+  }
+
+  public KeyFile readKeyFile() {
+    return KeyFile.read(path.resolve(KEY_FILE_NAME));
+  }
+
+  public ClientConfig readConfig() {
+    return ClientConfig.load(path);
+  }
+
+  /** Locks the subdirectory {@code name}, creating it if absent, or throws LockedException. */
+  public Lock lock(String name) {
+    Path store = path.resolve(name);
+    Disk disk = new LocalDisk(store);
+    try {
+      return new Lock(
+          disk, DirectoryLock.tryAcquire(store).orElseThrow(() -> new LockedException(store)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

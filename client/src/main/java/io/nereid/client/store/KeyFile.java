@@ -1,0 +1,145 @@
+package io.nereid.client.store;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.JsonFiles;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
+import org.bouncycastle.crypto.params.Argon2Parameters;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A wallet's private key as a JSON file, which is all that a restore needs. Exactly one of {@code
+ * seed} and {@code encryptedSeed} is present.
+ */
+public record KeyFile(
+    int version,
+    Hash networkId,
+    Address address,
+    @Nullable Hash seed,
+    @Nullable EncryptedSeed encryptedSeed) {
+  private static final int VERSION = 1;
+
+  /**
+   * The seed under ChaCha20-Poly1305, with a key from Argon2id and the address as associated data.
+   */
+  public record EncryptedSeed(
+      int memoryKib, int iterations, int parallelism, Hash salt, Bytes ciphertext) {
+    public EncryptedSeed {
+      Ranges.require("memory_kib", memoryKib, 8 << 10, 1 << 20);
+      Ranges.require("iterations", iterations, 1, 64);
+      Ranges.require("parallelism", parallelism, 1, 16);
+    }
+  }
+
+  public KeyFile {
+    Ranges.require("version", version, VERSION, VERSION);
+    if ((seed == null) == (encryptedSeed == null)) {
+      throw new MalformedException("a key file has exactly one of seed and encrypted_seed");
+    }
+  }
+
+  /** Returns the file for {@code key}, encrypted unless {@code passphrase} is null. */
+  public static KeyFile create(
+      Hash networkId,
+      int zone,
+      SigningKey key,
+      char @Nullable [] passphrase,
+      RandomGenerator random) {
+    Address address = new Address(zone, key.getPublicKey());
+    if (passphrase == null) {
+      return new KeyFile(VERSION, networkId, address, key.getSeed(), null);
+    }
+    if (passphrase.length == 0) {
+      throw new IllegalArgumentException("the passphrase is empty");
+    }
+    // The second recommended parameter set of RFC 9106.
+    EncryptedSeed plain =
+        new EncryptedSeed(
+            64 << 10, 3, 4, Hash.generate(random), new Bytes(key.getSeed().toBytes()));
+    Bytes ciphertext = new Bytes(runCipher(Cipher.ENCRYPT_MODE, plain, passphrase, address));
+    return new KeyFile(
+        VERSION,
+        networkId,
+        address,
+        null,
+        new EncryptedSeed(
+            plain.memoryKib, plain.iterations, plain.parallelism, plain.salt, ciphertext));
+  }
+
+  /** Reads {@code file}, which only its owner may be able to read. */
+  public static KeyFile read(Path file) {
+    return JsonFiles.readSecret(file, KeyFile.class);
+  }
+
+  public void write(Path file) {
+    JsonFiles.writeSecret(file, this);
+  }
+
+  /** Returns the key. {@code passphrase} is called only if the key is encrypted. */
+  public SigningKey unlock(Supplier<char[]> passphrase) {
+    SigningKey key =
+        new SigningKey(
+            encryptedSeed == null
+                ? Objects.requireNonNull(seed)
+                : Hash.fromBytes(
+                    runCipher(Cipher.DECRYPT_MODE, encryptedSeed, passphrase.get(), address)));
+    if (!key.getPublicKey().equals(address.key())) {
+      throw new MalformedException("the key file's seed does not belong to its address " + address);
+    }
+    return key;
+  }
+
+  @Override
+  public String toString() {
+    return "KeyFile[" + address + "]";
+  }
+
+  private static byte[] runCipher(
+      int mode, EncryptedSeed input, char[] passphrase, Address address) {
+    Argon2BytesGenerator kdf = new Argon2BytesGenerator();
+    kdf.init(
+        new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
+            .withMemoryAsKB(input.memoryKib)
+            .withIterations(input.iterations)
+            .withParallelism(input.parallelism)
+            .withSalt(input.salt.toBytes())
+            .build());
+    byte[] cipherKey = new byte[32];
+    // Keyboards differ in how they compose accented letters.
+    kdf.generateBytes(
+        Normalizer.normalize(java.nio.CharBuffer.wrap(passphrase), Normalizer.Form.NFC)
+            .getBytes(StandardCharsets.UTF_8),
+        cipherKey);
+    try {
+      Cipher cipher = Cipher.getInstance("ChaCha20-Poly1305");
+      // Each salt gives a new key that encrypts one message, so a constant nonce is safe.
+      cipher.init(
+          mode, new SecretKeySpec(cipherKey, "ChaCha20"), new IvParameterSpec(new byte[12]));
+      cipher.updateAAD(Address.CUSTOM_CODEC.encode(address));
+      return cipher.doFinal(input.ciphertext.array());
+    } catch (AEADBadTagException e) {
+      throw new IllegalArgumentException(
+          "the passphrase for " + address + " is wrong, or its key file is corrupt", e);
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every JDK has ChaCha20-Poly1305", e);
+    } finally {
+      Arrays.fill(cipherKey, (byte) 0);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.nereid.client.store;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.RecordLog;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A durable map in one append-only log, with atomic commits. Owned by the event loop.
+ *
+ * <p>The log is its own index, a binary trie over the keys' hashes. For each bit of its hash, an
+ * entry points to the newest earlier entry whose hash first differs at that bit. A lookup starts at
+ * the newest entry and follows about log2(n) / 2 pointers. So opening reads only the records after
+ * the last checkpoint, and no second file can disagree with the log (journal/wallet-store.md).
+ */
+public final class KeyValueLog implements AutoCloseable {
+  private static final int CHECKPOINT_INTERVAL_BYTES = 256 << 10;
+  private static final int MAX_CACHED_NODES = 16_384;
+  private static final int KEY_BITS = Hash.BYTES * Byte.SIZE;
+  private static final Codec<LogRecord> RECORD_CODEC = Codec.of(LogRecord.class).withVersion(1);
+  private static final Codec<Long> CHECKPOINT_CODEC = Codec.of(Long.class).withVersion(1);
+
+  sealed interface LogRecord {}
+
+  @Variant(1)
+  record Put(Node node, Bytes value) implements LogRecord {}
+
+  /** Makes the entries that are reachable from {@code rootPosition} visible after a restart. */
+  @Variant(2)
+  record Commit(@Nullable Long rootPosition) implements LogRecord {}
+
+  /** {@code branches} are sorted by bit index. */
+  record Node(Hash keyHash, List<Branch> branches) {
+    @Nullable Long findBranch(int bitIndex) {
+      for (Branch branch : branches) {
+        if (branch.bitIndex == bitIndex) {
+          return branch.position;
+        }
+      }
+      return null;
+    }
+  }
+
+  record Branch(int bitIndex, long position) {}
+
+  private final EventLoop loop;
+  private final RecordLog log;
+  private final AtomicFile checkpointFile;
+  private final LinkedHashMap<Long, Node> nodeCache = new LinkedHashMap<>(1_024, 0.75f, true);
+  private @Nullable Long rootPosition;
+  private boolean dirty;
+  private long checkpointPosition;
+
+  /** Opens or creates the map in {@code directory}, as of its last durable commit. */
+  public KeyValueLog(EventLoop loop, Disk directory) {
+    this.loop = loop;
+    this.log = RecordLog.open(loop, directory.openDirectory("log"));
+    this.checkpointFile = new AtomicFile(directory, "checkpoint");
+    this.checkpointPosition = checkpointFile.read().map(CHECKPOINT_CODEC::decode).orElse(0L);
+    log.replay(
+        checkpointPosition,
+        (_, bytes) -> {
+          if (RECORD_CODEC.decode(bytes) instanceof Commit commit) {
+            rootPosition = commit.rootPosition;
+          }
+        });
+  }
+
+  public <T> @Nullable T get(String key, Class<T> type) {
+    Hash keyHash = hashKey(key);
+    for (Long position = rootPosition; position != null; ) {
+      Node node = getNode(position);
+      int bitIndex = findFirstDifference(keyHash, node.keyHash);
+      if (bitIndex == KEY_BITS) {
+        return Codec.of(type).decode(readEntry(position).value.array());
+      }
+      position = node.findBranch(bitIndex);
+    }
+    return null;
+  }
+
+  /** Sets {@code key} at once for readers, and on disk with the next {@link #commit}. */
+  public <T> void put(String key, Class<T> type, T value) {
+    Hash keyHash = hashKey(key);
+    List<Branch> branches = new ArrayList<>();
+    int firstUnvisitedBit = 0;
+    for (Long position = rootPosition; position != null; ) {
+      Node node = getNode(position);
+      int bitIndex = findFirstDifference(keyHash, node.keyHash);
+      for (Branch branch : node.branches) {
+        if (branch.bitIndex >= firstUnvisitedBit && branch.bitIndex < bitIndex) {
+          branches.add(branch);
+        }
+      }
+      if (bitIndex < KEY_BITS) {
+        branches.add(new Branch(bitIndex, position));
+      }
+      firstUnvisitedBit = bitIndex + 1;
+      position = node.findBranch(bitIndex);
+    }
+    Node node = new Node(keyHash, branches);
+    long position =
+        log.append(RECORD_CODEC.encode(new Put(node, new Bytes(Codec.of(type).encode(value)))));
+    cacheNode(position, node);
+    rootPosition = position;
+    dirty = true;
+  }
+
+  /** Runs {@code callback} once every earlier {@link #put} is durable. All survive, or none. */
+  public void commit(Runnable callback) {
+    if (dirty) {
+      dirty = false;
+      long position = log.append(RECORD_CODEC.encode(new Commit(rootPosition)));
+      if (position - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
+        checkpointPosition = position;
+        // Checkpoints may finish out of order: any durable commit is a valid start for the replay.
+        log.flush(
+            () ->
+                loop.runBlocking(
+                    () -> checkpointFile.write(CHECKPOINT_CODEC.encode(position)), () -> {}));
+      }
+    }
+    log.flush(callback);
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  private Node getNode(long position) {
+    Node node = nodeCache.get(position);
+    if (node == null) {
+      node = readEntry(position).node;
+      cacheNode(position, node);
+    }
+    return node;
+  }
+
+  private void cacheNode(long position, Node node) {
+    nodeCache.put(position, node);
+    if (nodeCache.size() > MAX_CACHED_NODES) {
+      nodeCache.pollFirstEntry();
+    }
+  }
+
+  private Put readEntry(long position) {
+    return (Put) RECORD_CODEC.decode(log.read(position));
+  }
+
+  private static Hash hashKey(String key) {
+    return Domain.hashEncoded(key.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the index of the first bit that differs, or {@link #KEY_BITS} if none does. */
+  private static int findFirstDifference(Hash left, Hash right) {
+    long[] differences = {
+      left.word0() ^ right.word0(),
+      left.word1() ^ right.word1(),
+      left.word2() ^ right.word2(),
+      left.word3() ^ right.word3()
+    };
+    for (int i = 0; i < differences.length; i++) {
+      if (differences[i] != 0) {
+        return i * Long.SIZE + Long.numberOfLeadingZeros(differences[i]);
+      }
+    }
+    return KEY_BITS;
+  }
+}

@@ -1,0 +1,43 @@
+package io.nereid.client.wallet;
+
+import io.nereid.protocol.block.RefusalReason;
+
+/** Why a payment was abandoned. It includes every {@link RefusalReason}. */
+public enum AbandonReason {
+  INSUFFICIENT_FUNDS("the balance is too low"),
+  CHANNEL_EXITING("the channel is exiting"),
+  LINK_DOWN("the recipient's zone is unreachable"),
+  LINK_FULL("too many transfers to the recipient's zone are pending"),
+  NET_DEBIT_CAP("the sender's zone has reached its net debit cap"),
+  BELOW_MINIMUM_WITHDRAWAL("the amount is below the minimum withdrawal"),
+  INVALID_TOTALS("the zone rejected the state's totals"),
+  EXPIRED("the transfer expired before the zone signed it"),
+  CONFLICT("another copy of the wallet signed the same sequence"),
+  REJECTED("the zone rejected the transfer as invalid"),
+  INVOICE_EXPIRED("the invoice has expired"),
+  REFUND_EXCEEDS_PAYMENT("the refunds would exceed the payment"),
+  TIMEOUT("the timeout elapsed with no transfer in flight");
+
+  private final String description;
+
+  AbandonReason(String description) {
+    this.description = description;
+  }
+
+  static AbandonReason fromRefusal(RefusalReason reason) {
+    return switch (reason) {
+      case EXPIRED -> EXPIRED;
+      case INSUFFICIENT_FUNDS -> INSUFFICIENT_FUNDS;
+      case INVALID_TOTALS -> INVALID_TOTALS;
+      case CHANNEL_EXITING -> CHANNEL_EXITING;
+      case LINK_DOWN -> LINK_DOWN;
+      case LINK_FULL -> LINK_FULL;
+      case NET_DEBIT_CAP -> NET_DEBIT_CAP;
+      case BELOW_MINIMUM_WITHDRAWAL -> BELOW_MINIMUM_WITHDRAWAL;
+    };
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

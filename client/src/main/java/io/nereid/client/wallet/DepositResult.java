@@ -1,0 +1,11 @@
+package io.nereid.client.wallet;
+
+import io.nereid.protocol.core.Hash;
+
+/**
+ * What became of a deposit. Repeating it with the same account, amount and reference is safe.
+ *
+ * @param status {@code FINAL} once the channel is credited, {@code PENDING} once the ledger has
+ *     executed the deposit, and otherwise {@code UNKNOWN}
+ */
+public record DepositResult(PaymentResult.Status status, Hash id, long amount, String reference) {}

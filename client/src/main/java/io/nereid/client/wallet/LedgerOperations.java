@@ -1,0 +1,174 @@
+package io.nereid.client.wallet;
+
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChainFeed;
+import io.nereid.client.rpc.ChainSearch;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.LedgerHttpClient;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.WalletStore;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.DepositView;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.api.WithdrawalView;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.protocol.ledger.ExitOrder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** A wallet's claims on the ledger: deposits, withdrawals and its exit. Each can be repeated. */
+final class LedgerOperations {
+  /** An exit must not spend its time on servers that are gone. */
+  private static final Duration MAX_EVIDENCE_WAIT = Duration.ofSeconds(6);
+
+  private final NetworkClient network;
+  private final LedgerHttpClient ledger;
+  private final ReadCredentials owner;
+  private final WalletStore store;
+  private final ChannelRefresher refresher;
+
+  LedgerOperations(
+      NetworkClient network, ReadCredentials owner, WalletStore store, ChannelRefresher refresher) {
+    this.network = network;
+    this.ledger = network.getLedger();
+    this.owner = owner;
+    this.store = store;
+    this.refresher = refresher;
+  }
+
+  CompletableFuture<DepositResult> deposit(
+      SigningKey accountKey, long amount, String reference, Deadline deadline) {
+    Hash nonce = Domain.hashEncoded(reference.getBytes(StandardCharsets.UTF_8));
+    DepositOrder order =
+        new DepositOrder(
+            network.getNetworkId(), accountKey.getPublicKey(), owner.channel(), amount, nonce);
+    Hash id = order.computeId();
+    return ledger
+        .submitUntilFound(
+            order.sign(accountKey), timeout -> ledger.findDeposit(id, timeout), deadline)
+        .thenCompose(
+            included ->
+                included.isEmpty()
+                    ? CompletableFuture.completedFuture(Status.UNKNOWN)
+                    : Futures.emptyOn(
+                            ErrorCode.UNAVAILABLE, waitForCredit(included.get(), deadline))
+                        .thenApply(status -> status.orElse(Status.PENDING)))
+        .thenApply(status -> new DepositResult(status, id, amount, reference));
+  }
+
+  /** Files the claim of a signed withdrawal, as watchtowers also do, and waits for its payout. */
+  CompletableFuture<PaymentResult> waitForWithdrawal(PaymentResult result, Deadline deadline) {
+    DebitEvidence debit = result.debit();
+    if (debit == null) {
+      return CompletableFuture.completedFuture(result);
+    }
+    Function<Duration, CompletableFuture<Optional<WithdrawalView>>> findPayout =
+        timeout ->
+            ledger
+                .findWithdrawal(debit, timeout)
+                .thenApply(view -> view.filter(WithdrawalView::paid));
+    return Futures.emptyOn(
+            ErrorCode.CLAIM_REJECTED,
+            ledger.submitUntilFound(new Claim.Withdrawal(debit), findPayout, deadline))
+        // The ledger rejects the claim while the zone's key is retired; the money is still owed.
+        .thenApply(
+            paid ->
+                paid.flatMap(Function.identity()).isPresent()
+                    ? result.withStatus(Status.FINAL)
+                    : result);
+  }
+
+  CompletableFuture<ExitResult> exit(Deadline deadline) {
+    Duration evidenceWait =
+        Collections.min(List.of(MAX_EVIDENCE_WAIT, deadline.getRemaining().dividedBy(2)));
+    return refresher
+        .refreshFromAnySource(Deadline.after(network.getLoop(), evidenceWait))
+        .thenCompose(source -> fileExit(deadline).thenApply(exit -> new ExitResult(exit, source)));
+  }
+
+  private CompletableFuture<ExitView> fileExit(Deadline deadline) {
+    ChannelEvidence evidence = store.getEvidence();
+    Claim.Exit claim =
+        new ExitOrder(network.getNetworkId(), owner.channel())
+            .sign(
+                owner.key(),
+                evidence.state() == null ? null : evidence.state().state(),
+                evidence.credit() == null ? null : evidence.credit().credit());
+    List<ExitView> lastView = new ArrayList<>(1);
+    Function<Duration, CompletableFuture<Optional<ExitView>>> findIncluded =
+        timeout ->
+            ledger
+                .findExit(owner.channel(), timeout)
+                .thenApply(
+                    view -> {
+                      lastView.clear();
+                      view.ifPresent(lastView::add);
+                      return view.filter(exit -> exit.phase() != ExitView.Phase.QUEUED);
+                    });
+    // The first submission also raises an earlier exit that had older evidence.
+    return Futures.emptyOn(ErrorCode.CLAIM_REJECTED, ledger.submit(claim, deadline.getRemaining()))
+        .thenCompose(_ -> ledger.submitUntilFound(claim, findIncluded, deadline))
+        .thenApply(
+            _ ->
+                lastView.stream()
+                    .findAny()
+                    .orElseThrow(
+                        () ->
+                            new ApiException(
+                                ErrorCode.UNAVAILABLE,
+                                "the ledger did not confirm the exit; file it again")));
+  }
+
+  private CompletableFuture<Status> waitForCredit(DepositView deposit, Deadline deadline) {
+    ChannelReader reader = refresher.getZoneReader();
+    // The zone block of the credit may have consumed only a part of the ledger block.
+    Predicate<CreditRecord> isCandidate =
+        record -> record.credit().inclusion().header().ledgerHeight() >= deposit.includedAt() - 1;
+    return new ChainSearch<>(reader, Chain.CREDITS)
+        .findFirst(isCandidate, deadline)
+        .thenCompose(
+            from -> {
+              ChainFeed<CreditRecord> feed = reader.openFeed(Chain.CREDITS, from);
+              return Futures.repeatUntilPresent(
+                      network.getLoop(), () -> pollForCredit(feed, deposit.id(), deadline))
+                  .whenComplete((_, _) -> feed.close());
+            });
+  }
+
+  private CompletableFuture<Optional<Status>> pollForCredit(
+      ChainFeed<CreditRecord> feed, Hash depositId, Deadline deadline) {
+    return feed.poll(deadline.getRemaining())
+        .thenCompose(
+            credits -> {
+              if (credits.stream()
+                  .noneMatch(record -> record.credit().state().sourceId().equals(depositId))) {
+                return CompletableFuture.completedFuture(
+                    Optional.of(Status.PENDING).filter(_ -> deadline.isExpired()));
+              }
+              return refresher
+                  .storeEvidence(
+                      CompletableFuture.completedFuture(
+                          new ChannelEvidence(null, credits.getLast())))
+                  .thenApply(_ -> Optional.of(Status.FINAL));
+            });
+  }
+}

@@ -1,0 +1,72 @@
+package io.nereid.client.wallet;
+
+import io.nereid.protocol.evidence.Countersignature;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a {@link Payment}.
+ *
+ * @param duplicate true if the transfer was signed for an earlier request with the same reference
+ * @param reason present exactly if the status is {@code ABANDONED}
+ * @param message the cause, if the status is {@code ABANDONED} or {@code UNKNOWN}
+ * @param debit present once the sender's zone has signed
+ * @param credit present once the recipient's zone has signed
+ */
+public record PaymentResult(
+    Status status,
+    Payment payment,
+    boolean duplicate,
+    @Nullable AbandonReason reason,
+    @Nullable String message,
+    @Nullable DebitEvidence debit,
+    @Nullable Countersignature credit) {
+  /** The outcomes that a caller must tell apart. */
+  public enum Status {
+    /** The recipient has the money. */
+    FINAL,
+    /** The money has left irrevocably; its arrival is not confirmed yet. */
+    PENDING,
+    /** This request paid nothing and never will. */
+    ABANDONED,
+    /** The payment may have happened, or may still. Repeat the request to find out. */
+    UNKNOWN,
+    /** The recipient's zone was sealed before it received the money, which came back. */
+    RECLAIMED
+  }
+
+  static PaymentResult ofRecord(Payment payment, StateRecord record, boolean duplicate) {
+    Status status =
+        switch (record.status()) {
+          case FINAL -> Status.FINAL;
+          case PENDING, WITHDRAWAL -> Status.PENDING;
+          case RECLAIMED -> Status.RECLAIMED;
+        };
+    return new PaymentResult(
+        status, payment, duplicate, null, null, record.state().debit(), record.credit());
+  }
+
+  static PaymentResult ofAbandonment(
+      Payment payment, AbandonReason reason, @Nullable String detail) {
+    String message = reason.getDescription() + (detail == null ? "" : ": " + detail);
+    return new PaymentResult(Status.ABANDONED, payment, false, reason, message, null, null);
+  }
+
+  static PaymentResult ofUnknown(Payment payment, String message) {
+    return new PaymentResult(Status.UNKNOWN, payment, false, null, message, null, null);
+  }
+
+  PaymentResult withStatus(Status newStatus) {
+    return new PaymentResult(newStatus, payment, duplicate, reason, message, debit, credit);
+  }
+
+  /** Returns the receipt of a final payment. A withdrawal has none. */
+  public Optional<Receipt> toReceipt() {
+    return debit == null || credit == null
+        ? Optional.empty()
+        : Optional.of(new Receipt(debit, credit));
+  }
+}

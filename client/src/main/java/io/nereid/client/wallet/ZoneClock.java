@@ -1,0 +1,46 @@
+package io.nereid.client.wallet;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A lower bound on the zone's time, from its last report and the monotonic clock. The wallet never
+ * uses its own wall clock for an expiry: a transfer dated too far ahead would be neither accepted
+ * nor abandoned until that date.
+ */
+final class ZoneClock {
+  /** At a drift of 1,000 ppm, a sample of this age is wrong by 0.6 s. */
+  private static final Duration MAX_SAMPLE_AGE = Duration.ofMinutes(10);
+
+  private final EventLoop loop;
+  private long sampleMillis;
+  private long sampleNanoTime;
+  private boolean hasSample;
+
+  ZoneClock(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  boolean isSynchronized() {
+    return hasSample && loop.nanoTime() - sampleNanoTime < MAX_SAMPLE_AGE.toNanos();
+  }
+
+  long getTimeMillis() {
+    return sampleMillis + TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - sampleNanoTime);
+  }
+
+  void setTime(long zoneTimeMillis) {
+    sampleMillis = zoneTimeMillis;
+    sampleNanoTime = loop.nanoTime();
+    hasSample = true;
+  }
+
+  /** Uses a block's time, which may be old, only if it shows that the estimate is behind. */
+  void observeBlock(BlockHeader header) {
+    if (hasSample && header.time() > getTimeMillis()) {
+      setTime(header.time());
+    }
+  }
+}
