@@ -1,0 +1,39 @@
+package io.nereid.watchtower;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.store.WatchtowerStore;
+import io.nereid.watchtower.store.ZoneArchive;
+import java.util.List;
+
+/** A watchtower: it stores its zones' blocks before their release, and acts on them. */
+public final class WatchtowerNode {
+  private final LedgerClient ledger;
+  private final List<ZoneArchive> archives;
+
+  private WatchtowerNode(LedgerClient ledger, List<ZoneArchive> archives) {
+    this.ledger = ledger;
+    this.archives = archives;
+  }
+
+  /** Starts the watchtower that {@code environment} names. Call on the event loop. */
+  public static WatchtowerNode start(Environment environment, Genesis genesis, Topology topology) {
+    LedgerClient ledger = new LedgerClient(environment, genesis);
+    List<ZoneArchive> archives =
+        new WatchtowerStore(environment, genesis, topology, ledger, StoreOptions.DEFAULT)
+            .listArchives();
+    return new WatchtowerNode(ledger, archives);
+  }
+
+  public LedgerClient getLedgerClient() {
+    return ledger;
+  }
+
+  /** Returns the archives of the assigned zones, in zone order. */
+  public List<ZoneArchive> listArchives() {
+    return archives;
+  }
+}

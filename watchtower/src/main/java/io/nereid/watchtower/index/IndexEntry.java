@@ -1,0 +1,9 @@
+package io.nereid.watchtower.index;
+
+/**
+ * One element of a key's sequence.
+ *
+ * @param location a block height or a log position
+ * @param offset the index of an entry in the block at {@code location}
+ */
+public record IndexEntry(long sequence, long location, int offset) {}

@@ -1,0 +1,162 @@
+package io.nereid.watchtower.index;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest index records: an append-only array, and a hash table from each key to a linked list
+ * of its records. It allocates no object per record, so the collector has nothing to trace.
+ */
+final class MemoryTable implements EntrySource {
+  static final int MAX_RECORDS = 1 << 24;
+
+  /** Every record links to the last multiple of this in its list, so a busy key is searchable. */
+  private static final int SKIP_INTERVAL = 128;
+
+  private static final int INITIAL_CAPACITY = 256;
+  private static final int NONE = -1;
+  private static final int PREVIOUS = 0;
+  private static final int NEXT = 1;
+  private static final int SKIP = 2;
+  private static final int DEPTH = 3;
+  private static final int LINK_COUNT = 4;
+
+  private final RecordArray records;
+  private int[] links;
+
+  /** Open addressing; a slot holds one more than the index of its key's last record. */
+  private int[] slots;
+
+  private int keyCount;
+
+  MemoryTable(int expectedRecords) {
+    int capacity = Integer.highestOneBit(Math.max(expectedRecords, INITIAL_CAPACITY));
+    records = new RecordArray(capacity + capacity / 4);
+    links = new int[(capacity + capacity / 4) * LINK_COUNT];
+    slots = new int[2 * capacity];
+  }
+
+  synchronized int size() {
+    return records.size();
+  }
+
+  /** Adds {@code batch} atomically. The sequences of each key must ascend. */
+  synchronized void addAll(RecordArray batch) {
+    for (int i = 0; i < batch.size(); i++) {
+      if (keyCount * 3L > slots.length * 2L) {
+        growSlots();
+      }
+      int index = records.size();
+      if (index * LINK_COUNT == links.length) {
+        links = Arrays.copyOf(links, 2 * links.length);
+      }
+      records.addFrom(batch, i);
+      int slot = findSlot(batch.getKeyHigh(i), batch.getKeyLow(i));
+      linkRecord(index, slots[slot] - 1);
+      slots[slot] = index + 1;
+    }
+  }
+
+  private void linkRecord(int index, int previous) {
+    int start = index * LINK_COUNT;
+    links[start + PREVIOUS] = previous;
+    links[start + NEXT] = NONE;
+    if (previous == NONE) {
+      links[start + SKIP] = NONE;
+      keyCount++;
+    } else {
+      int depth = getLink(previous, DEPTH);
+      links[start + SKIP] = depth % SKIP_INTERVAL == 0 ? previous : getLink(previous, SKIP);
+      links[start + DEPTH] = depth + 1;
+      links[previous * LINK_COUNT + NEXT] = index;
+    }
+  }
+
+  @Override
+  public synchronized @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
+    int last = findLast(key);
+    int above = findFirstAbove(last, sequence);
+    int floor = above == NONE ? last : getLink(above, PREVIOUS);
+    return floor == NONE ? null : records.getEntry(floor);
+  }
+
+  @Override
+  public synchronized void collectEntries(
+      IndexKey key, long fromSequence, int limit, List<IndexEntry> entries) {
+    int index = findFirstAbove(findLast(key), fromSequence - 1);
+    for (; index != NONE && entries.size() < limit; index = getLink(index, NEXT)) {
+      entries.add(records.getEntry(index));
+    }
+  }
+
+  /**
+   * Writes the records in order. The table must no longer change, so readers are not locked out.
+   */
+  void writeSorted(RunWriter writer) {
+    // A primitive sort of key prefixes with record indices keeps each key's records in order.
+    long[] order = new long[records.size()];
+    Arrays.setAll(order, index -> (records.getKeyHigh(index) & -MAX_RECORDS) | index);
+    Arrays.sort(order);
+    for (int i = 1; i < order.length; i++) {
+      // Only two keys with one 40-bit prefix can be out of order.
+      for (int j = i; j > 0 && isInverted(order[j - 1], order[j]); j--) {
+        long moved = order[j];
+        order[j] = order[j - 1];
+        order[j - 1] = moved;
+      }
+    }
+    for (long element : order) {
+      writer.addRecord(records, toIndex(element));
+    }
+  }
+
+  private boolean isInverted(long first, long second) {
+    return (first & -MAX_RECORDS) == (second & -MAX_RECORDS)
+        && records.compareRecord(toIndex(first), records, toIndex(second)) > 0;
+  }
+
+  private static int toIndex(long orderElement) {
+    return (int) orderElement & (MAX_RECORDS - 1);
+  }
+
+  private int findFirstAbove(int last, long sequence) {
+    int first = NONE;
+    int index = last;
+    while (index != NONE && records.getSequence(index) > sequence) {
+      first = index;
+      int skip = getLink(index, SKIP);
+      index =
+          skip != NONE && records.getSequence(skip) > sequence ? skip : getLink(index, PREVIOUS);
+    }
+    return first;
+  }
+
+  private int findLast(IndexKey key) {
+    return slots[findSlot(key.high(), key.low())] - 1;
+  }
+
+  private int findSlot(long keyHigh, int keyLow) {
+    int slot = keyLow & (slots.length - 1);
+    while (slots[slot] != 0
+        && (records.getKeyHigh(slots[slot] - 1) != keyHigh
+            || records.getKeyLow(slots[slot] - 1) != keyLow)) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  private void growSlots() {
+    int[] oldSlots = slots;
+    slots = new int[2 * oldSlots.length];
+    for (int value : oldSlots) {
+      if (value != 0) {
+        slots[findSlot(records.getKeyHigh(value - 1), records.getKeyLow(value - 1))] = value;
+      }
+    }
+  }
+
+  private int getLink(int index, int link) {
+    return links[index * LINK_COUNT + link];
+  }
+}

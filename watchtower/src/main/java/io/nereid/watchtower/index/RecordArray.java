@@ -1,0 +1,96 @@
+package io.nereid.watchtower.index;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A growable array of index records, four words each: the key's high word, the key's low word with
+ * the offset, the sequence, and the location. Not thread-safe.
+ */
+public final class RecordArray {
+  static final int RECORD_WORDS = 4;
+  static final int RECORD_BYTES = RECORD_WORDS * Long.BYTES;
+
+  private long[] words;
+  private int size;
+
+  public RecordArray(int initialCapacity) {
+    words = new long[Math.max(1, initialCapacity) * RECORD_WORDS];
+  }
+
+  public void add(IndexKey key, long sequence, long location, int offset) {
+    int start = reserveRecord();
+    words[start] = key.high();
+    words[start + 1] = (long) key.low() << Integer.SIZE | offset;
+    words[start + 2] = sequence;
+    words[start + 3] = location;
+  }
+
+  void addFrom(RecordArray source, int index) {
+    int start = reserveRecord();
+    System.arraycopy(source.words, index * RECORD_WORDS, words, start, RECORD_WORDS);
+  }
+
+  int size() {
+    return size;
+  }
+
+  long getKeyHigh(int index) {
+    return words[index * RECORD_WORDS];
+  }
+
+  int getKeyLow(int index) {
+    return (int) (words[index * RECORD_WORDS + 1] >> Integer.SIZE);
+  }
+
+  long getSequence(int index) {
+    return words[index * RECORD_WORDS + 2];
+  }
+
+  IndexEntry getEntry(int index) {
+    int start = index * RECORD_WORDS;
+    return new IndexEntry(words[start + 2], words[start + 3], (int) words[start + 1]);
+  }
+
+  boolean hasKey(int index, IndexKey key) {
+    return getKeyHigh(index) == key.high() && getKeyLow(index) == key.low();
+  }
+
+  /** Orders records by key, then by sequence. */
+  int compareRecord(int index, long keyHigh, int keyLow, long sequence) {
+    int order = Long.compare(getKeyHigh(index), keyHigh);
+    order = order != 0 ? order : Integer.compare(getKeyLow(index), keyLow);
+    return order != 0 ? order : Long.compare(getSequence(index), sequence);
+  }
+
+  int compareRecord(int index, RecordArray other, int otherIndex) {
+    return compareRecord(
+        index,
+        other.getKeyHigh(otherIndex),
+        other.getKeyLow(otherIndex),
+        other.getSequence(otherIndex));
+  }
+
+  /** Writes the records at the position of {@code buffer}, which stays unchanged. */
+  void writeTo(ByteBuffer buffer) {
+    buffer.asLongBuffer().put(words, 0, size * RECORD_WORDS);
+  }
+
+  static RecordArray readFrom(ByteBuffer buffer, int recordCount) {
+    RecordArray records = new RecordArray(recordCount);
+    buffer.asLongBuffer().get(records.words, 0, recordCount * RECORD_WORDS);
+    records.size = recordCount;
+    return records;
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  private int reserveRecord() {
+    if (size * RECORD_WORDS == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+    }
+    return RECORD_WORDS * size++;
+  }
+}

@@ -1,0 +1,127 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.index.IndexEntry;
+import io.nereid.watchtower.index.IndexKey;
+import io.nereid.watchtower.index.IndexView;
+import io.nereid.watchtower.store.IndexKeys.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one zone's released blocks for one query, and counts the bytes. Calls block. */
+final class BlockReader {
+  /** No copy of a block passes its checksum. */
+  static final class DamagedBlockException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final long height;
+
+    DamagedBlockException(long height, Throwable cause) {
+      super("block " + height + " is corrupt", cause);
+      this.height = height;
+    }
+  }
+
+  private static final long MAX_BATCH_BYTES = 2 << 20;
+  private static final int MAX_BATCH_BLOCKS = 1_024;
+
+  final int zone;
+  final IndexView index;
+  final IndexKeys keys;
+  private final RecordLog log;
+  private final BlockCache cache;
+  private long readBytes;
+
+  BlockReader(int zone, IndexView index, IndexKeys keys, RecordLog log, BlockCache cache) {
+    this.zone = zone;
+    this.index = index;
+    this.keys = keys;
+    this.log = log;
+    this.cache = cache;
+  }
+
+  /** Returns how many bytes of blocks came from the log, not from the cache. */
+  long getReadBytes() {
+    return readBytes;
+  }
+
+  /** Returns block {@code height}, which the index names. */
+  ProvenBlock readBlock(long height) {
+    ProvenBlock block = cache.findBlock(zone, height);
+    if (block == null) {
+      byte[] payload = Objects.requireNonNull(findPayload(height));
+      block = DecodedBlock.decodeProven(payload);
+      cache.addBlock(block, payload.length);
+    }
+    return block;
+  }
+
+  @Nullable SignedHeader findHeader(long height) {
+    byte[] payload = findPayload(height);
+    return payload == null ? null : DecodedBlock.decodeHeader(payload);
+  }
+
+  /** Returns a batch of consecutive encoded blocks that fits one message. */
+  List<Bytes> readPayloads(long fromHeight, long toHeight) {
+    List<Bytes> payloads = new ArrayList<>();
+    long byteCount = 0;
+    IndexKey key = keys.getZoneKey(Kind.BLOCKS, zone);
+    for (IndexEntry entry : index.listEntries(key, fromHeight, MAX_BATCH_BLOCKS)) {
+      if (entry.sequence() > toHeight) {
+        break;
+      }
+      byte[] payload = readPayload(entry);
+      if (!fitsBatch(payloads.size(), byteCount, payload.length)) {
+        break;
+      }
+      payloads.add(new Bytes(payload));
+      byteCount += payload.length;
+    }
+    return payloads;
+  }
+
+  static boolean fitsBatch(int blockCount, long batchBytes, int blockBytes) {
+    return blockCount == 0
+        || (blockCount < MAX_BATCH_BLOCKS && batchBytes + blockBytes <= MAX_BATCH_BYTES);
+  }
+
+  /** Returns the stored books after block {@code height}, unless they are absent or corrupt. */
+  @Nullable Books findBooks(long height) {
+    return findNote(Kind.BOOKS, height) instanceof LogNote.BooksAt note ? note.books() : null;
+  }
+
+  private byte @Nullable [] findPayload(long height) {
+    IndexEntry entry = index.findFloor(keys.getZoneKey(Kind.BLOCKS, zone), height);
+    return entry == null || entry.sequence() != height ? null : readPayload(entry);
+  }
+
+  private byte[] readPayload(IndexEntry entry) {
+    byte[] payload;
+    try {
+      payload = log.read(entry.location());
+    } catch (CorruptDataException e) {
+      if (!(findNote(Kind.REPLACEMENTS, entry.sequence()) instanceof LogNote.Replacement note)) {
+        throw new DamagedBlockException(entry.sequence(), e);
+      }
+      payload = note.payload().array();
+    }
+    readBytes += payload.length;
+    return payload;
+  }
+
+  private @Nullable LogNote findNote(Kind kind, long height) {
+    IndexEntry entry = index.findLast(keys.getZoneKey(kind, zone, height));
+    try {
+      return entry == null ? null : LogNote.decode(log.read(entry.location()));
+    } catch (CorruptDataException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.api.PageQuery;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.BooksAccumulator;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.watchtower.index.IndexEntry;
+import io.nereid.watchtower.index.IndexKey;
+import io.nereid.watchtower.index.IndexView;
+import io.nereid.watchtower.store.IndexKeys.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers history queries from the index and the blocks that it names. */
+final class HistoryReader implements ZoneHistory {
+  /** A page ends once it has decoded this much, about 40 ms of work. */
+  private static final long MAX_PAGE_READ_BYTES = 8 << 20;
+
+  private static final int MAX_SEGMENTS = 1_024;
+  private static final int MAX_SEGMENT_TRANSFERS = 4_096;
+
+  private final BlockReader blocks;
+  private final IndexView index;
+  private final IndexKeys keys;
+  private final int zone;
+  private final int zoneCount;
+
+  HistoryReader(BlockReader blocks, int zoneCount) {
+    this.blocks = blocks;
+    this.index = blocks.index;
+    this.keys = blocks.keys;
+    this.zone = blocks.zone;
+    this.zoneCount = zoneCount;
+  }
+
+  @Override
+  public StatePage readStates(PageQuery query) {
+    List<StateRecord> states = readChain(Kind.STATES, query, this::readState);
+    return new StatePage(states, findStateHead(query.channel()));
+  }
+
+  @Override
+  public CreditPage readCredits(PageQuery query) {
+    List<CreditRecord> credits = readChain(Kind.CREDITS, query, this::readCredit);
+    return new CreditPage(credits, findCreditHead(query.channel()));
+  }
+
+  @Override
+  public long findStateHead(Address channel) {
+    IndexEntry last = findLast(Kind.STATES, channel);
+    return last == null ? 0 : last.sequence();
+  }
+
+  @Override
+  public long findCreditHead(Address channel) {
+    IndexEntry last = findLast(Kind.CREDITS, channel);
+    return last == null ? 0 : last.sequence();
+  }
+
+  @Override
+  public ChannelEvidence readEvidence(Address channel) {
+    // The state comes first: a block indexed in between cannot yield a state without its credits.
+    IndexEntry state = findLast(Kind.STATES, channel);
+    IndexEntry credit = findLast(Kind.CREDITS, channel);
+    return new ChannelEvidence(
+        state == null ? null : readState(state), credit == null ? null : readCredit(credit));
+  }
+
+  @Override
+  public List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit) {
+    List<List<DebitEvidence>> debitsByBlock =
+        readPage(
+            listLinkBlocks(Kind.LINK_DEBITS, peerZone, fromLinkSequence, limit),
+            entry ->
+                listDebits(blocks.readBlock(entry.location()), peerZone, fromLinkSequence, limit));
+    return debitsByBlock.stream().flatMap(List::stream).limit(limit).toList();
+  }
+
+  private static List<DebitEvidence> listDebits(
+      ProvenBlock block, int peerZone, long fromLinkSequence, int limit) {
+    List<DebitEvidence> debits = new ArrayList<>();
+    for (int i = 0; i < block.getHeader().entryCount() && debits.size() < limit; i++) {
+      if (block.getEntry(i) instanceof Entry.Debit debit
+          && debit.linkSequence() >= fromLinkSequence
+          && debit.transfer().terms().recipient().zone() == peerZone) {
+        debits.add(block.getStateEvidence(i).debit());
+      }
+    }
+    return debits;
+  }
+
+  @Override
+  public List<DebitSegment> readDebitSegments(int peerZone, long fromLinkSequence) {
+    return readSegments(
+        Kind.LINK_DEBITS, peerZone, fromLinkSequence, ProvenBlock::extractDebitSegments);
+  }
+
+  @Override
+  public List<CreditSegment> readCreditSegments(int peerZone, long fromLinkSequence) {
+    return readSegments(
+        Kind.LINK_CREDITS, peerZone, fromLinkSequence, ProvenBlock::extractCreditSegments);
+  }
+
+  @Override
+  public @Nullable CheckpointEvidence readCheckpoint(long epoch) {
+    IndexEntry entry = index.findCeiling(keys.getZoneKey(Kind.CHECKPOINTS, zone), epoch);
+    if (entry == null) {
+      return null;
+    }
+    ProvenBlock block = blocks.readBlock(entry.location());
+    return new CheckpointEvidence(
+        block.getBlock().signedHeader(), (Entry.Checkpoint) block.getEntry(entry.offset()));
+  }
+
+  @Override
+  public @Nullable ZoneHead readHead(long height) {
+    SignedHeader header = blocks.findHeader(height);
+    if (header == null) {
+      return null;
+    }
+    long baseHeight = height - height % BlockStore.BOOKS_INTERVAL;
+    Books base = null;
+    while (baseHeight > 0 && (base = blocks.findBooks(baseHeight)) == null) {
+      baseHeight -= BlockStore.BOOKS_INTERVAL;
+    }
+    BooksAccumulator books =
+        new BooksAccumulator(base == null ? Books.createEmpty(zoneCount) : base);
+    for (long next = baseHeight + 1; next <= height; next++) {
+      blocks.readBlock(next).getBlock().entries().forEach(books::apply);
+    }
+    return new ZoneHead(header, books.toBooks());
+  }
+
+  private @Nullable IndexEntry findLast(Kind kind, Address channel) {
+    return index.findLast(keys.getChannelKey(kind, channel, null));
+  }
+
+  private <T> List<T> readChain(Kind kind, PageQuery query, Function<IndexEntry, T> reader) {
+    IndexKey key = keys.getChannelKey(kind, query.channel(), query.reference());
+    int limit = Math.min(query.limit(), PageQuery.MAX_LIMIT);
+    return readPage(index.listEntries(key, query.from(), limit), reader);
+  }
+
+  private <T> List<T> readSegments(
+      Kind kind,
+      int peerZone,
+      long fromLinkSequence,
+      Function<ProvenBlock, Map<Integer, T>> extractor) {
+    return readPage(
+        listLinkBlocks(kind, peerZone, fromLinkSequence, MAX_SEGMENT_TRANSFERS),
+        entry ->
+            Objects.requireNonNull(
+                extractor.apply(blocks.readBlock(entry.location())).get(peerZone)));
+  }
+
+  /** Lists the blocks that hold the next {@code transferCount} transfers of a link. */
+  private List<IndexEntry> listLinkBlocks(
+      Kind kind, int peerZone, long fromLinkSequence, int transferCount) {
+    IndexKey key = keys.getZoneKey(kind, zone, peerZone);
+    List<IndexEntry> entries =
+        index.listEntries(key, fromLinkSequence, Math.min(transferCount, MAX_SEGMENTS));
+    for (int i = 0; i < entries.size(); i++) {
+      if (entries.get(i).sequence() - fromLinkSequence + 1 >= transferCount) {
+        return entries.subList(0, i + 1);
+      }
+    }
+    return entries;
+  }
+
+  private <T> List<T> readPage(List<IndexEntry> entries, Function<IndexEntry, T> reader) {
+    long byteLimit = blocks.getReadBytes() + MAX_PAGE_READ_BYTES;
+    List<T> page = new ArrayList<>();
+    for (int i = 0; i < entries.size() && blocks.getReadBytes() < byteLimit; i++) {
+      page.add(reader.apply(entries.get(i)));
+    }
+    return page;
+  }
+
+  private CreditRecord readCredit(IndexEntry entry) {
+    return blocks.readBlock(entry.location()).getCreditRecord(entry.offset());
+  }
+
+  private StateRecord readState(IndexEntry entry) {
+    StateRecord record = blocks.readBlock(entry.location()).getStateRecord(entry.offset());
+    if (record.status() != StateRecord.Status.PENDING) {
+      return record;
+    }
+    int peerZone = record.terms().recipient().zone();
+    long linkSequence = record.state().debit().linkSequence();
+    IndexEntry confirmed =
+        index.findCeiling(keys.getZoneKey(Kind.CONFIRMATIONS, zone, peerZone), linkSequence);
+    if (confirmed != null) {
+      ProvenBlock block = blocks.readBlock(confirmed.location());
+      if (block.getEntry(confirmed.offset()) instanceof Entry.Confirmation(CreditSegment segment)
+          && segment.firstLinkSequence() <= linkSequence) {
+        return StateRecord.ofFinal(
+            record.state(), block.getConfirmedCountersignature(confirmed.offset(), linkSequence));
+      }
+    }
+    return index.findLast(keys.getZoneKey(Kind.RECLAIM, zone, peerZone, linkSequence)) == null
+        ? record
+        : new StateRecord(record.state(), StateRecord.Status.RECLAIMED, null);
+  }
+}

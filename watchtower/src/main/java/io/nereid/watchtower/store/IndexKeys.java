@@ -1,0 +1,77 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.watchtower.index.IndexKey;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of the history index. Thread-safe. */
+final class IndexKeys {
+  /** What a key's entries mean. {@code tag} is stored, through the hash. */
+  enum Kind {
+    /** By channel: sequence, to height and entry. */
+    STATES(1),
+    /** By channel: credit sequence, to height and entry. */
+    CREDITS(2),
+    /** By link: the last link sequence of a block's debits, to height. */
+    LINK_DEBITS(3),
+    /** By link: the last link sequence of a block's credits, to height. */
+    LINK_CREDITS(4),
+    /** By link: the last link sequence of a confirmation, to height and entry. */
+    CONFIRMATIONS(5),
+    /** By link and link sequence: present if that transfer was reclaimed. */
+    RECLAIM(6),
+    /** By zone: the last epoch that a checkpoint closes, to height. */
+    CHECKPOINTS(7),
+    /** By zone: height, to log position. */
+    BLOCKS(8),
+    /** By zone and height: the log position of the books after that block. */
+    BOOKS(9),
+    /** By zone and height: the log positions of later copies of a corrupt block. */
+    REPLACEMENTS(10);
+
+    final int tag;
+
+    Kind(int tag) {
+      this.tag = tag;
+    }
+  }
+
+  private final long salt0;
+  private final long salt1;
+
+  IndexKeys(Hash salt) {
+    this.salt0 = salt.word0();
+    this.salt1 = salt.word1();
+  }
+
+  /** Returns the key of a channel's chain, or of its elements that have {@code reference}. */
+  IndexKey getChannelKey(Kind kind, Address channel, @Nullable String reference) {
+    Encoder out = startKey(kind, channel.zone());
+    channel.key().value().writeTo(out);
+    if (reference != null) {
+      out.writeByte(1).writeRaw(reference.getBytes(StandardCharsets.UTF_8));
+    }
+    return finishKey(out);
+  }
+
+  IndexKey getZoneKey(Kind kind, int zone, long... qualifiers) {
+    Encoder out = startKey(kind, zone);
+    for (long qualifier : qualifiers) {
+      out.writeLong(qualifier);
+    }
+    return finishKey(out);
+  }
+
+  /** A key without a reference has at most 55 bytes, which is one SHA-256 block. */
+  private Encoder startKey(Kind kind, int zone) {
+    return new Encoder(96).writeLong(salt0).writeLong(salt1).writeByte(kind.tag).writeShort(zone);
+  }
+
+  private static IndexKey finishKey(Encoder out) {
+    return IndexKey.of(Domain.hashEncoded(out.toByteArray()));
+  }
+}

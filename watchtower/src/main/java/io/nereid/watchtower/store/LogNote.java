@@ -1,0 +1,39 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Variant;
+
+/**
+ * A record of the block log that is not a block. A block is stored as it arrived, starting with its
+ * format version; the format versions of notes start at 129.
+ */
+sealed interface LogNote {
+  int FORMAT_VERSION = 129;
+
+  /** The chain up to {@code block} is actionable. */
+  @Variant(1)
+  record Released(int zone, BlockId block) implements LogNote {}
+
+  /** The books after an actionable block, from which those of later blocks are folded. */
+  @Variant(2)
+  record BooksAt(int zone, long height, Books books) implements LogNote {}
+
+  /** A peer's copy of an actionable block whose record is corrupt. */
+  @Variant(3)
+  record Replacement(int zone, long height, Bytes payload) implements LogNote {}
+
+  static boolean isNote(byte[] record) {
+    return record[0] < 0;
+  }
+
+  static LogNote decode(byte[] record) {
+    return Codec.of(LogNote.class).withVersion(FORMAT_VERSION).decode(record);
+  }
+
+  default byte[] encode() {
+    return Codec.of(LogNote.class).withVersion(FORMAT_VERSION).encode(this);
+  }
+}

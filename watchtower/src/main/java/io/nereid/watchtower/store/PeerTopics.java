@@ -1,0 +1,38 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.ReleaseTopics.Standing;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.net.Topic;
+import java.util.List;
+
+/** The messages between watchtowers that share a zone. */
+final class PeerTopics {
+  static final Topic<Heartbeat> HEARTBEATS = Topic.of(40, Heartbeat.class);
+  static final Topic<RepairRequest> REPAIR_REQUESTS = Topic.of(41, RepairRequest.class);
+  static final Topic<RepairResponse> REPAIR_RESPONSES = Topic.of(42, RepairResponse.class);
+
+  /**
+   * @param incarnation the random id of the sender's process
+   * @param challenge what a new process of the receiver must echo to be recognized
+   * @param echo the receiver's last challenge
+   * @param receiverIncarnation the receiver's process that the sender recognizes, or 0
+   */
+  record Heartbeat(
+      long incarnation,
+      long challenge,
+      long echo,
+      long receiverIncarnation,
+      List<ChainReport> chains) {}
+
+  /** What the sender holds of one zone. */
+  record ChainReport(
+      int zone, int generation, Standing standing, BlockId synced, BlockId released) {}
+
+  record RepairRequest(int zone, int generation, long fromHeight, long toHeight) {}
+
+  /** Consecutive encoded blocks from {@code request.fromHeight}, possibly none. */
+  record RepairResponse(RepairRequest request, boolean released, List<Bytes> blocks) {}
+
+  private PeerTopics() {}
+}

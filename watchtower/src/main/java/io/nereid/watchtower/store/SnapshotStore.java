@@ -1,0 +1,156 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.watchtower.QueryTopics;
+import io.nereid.peer.watchtower.QueryTopics.PutChunk;
+import io.nereid.peer.watchtower.QueryTopics.SnapshotId;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.Disk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One zone's newest complete snapshot and one upload in progress: a checksummed file per chunk, and
+ * a manifest that names the complete one. One operation runs at a time. Owned by the event loop.
+ */
+final class SnapshotStore {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+  private static final String MANIFEST_NAME = "manifest";
+  private static final Codec<SnapshotId> MANIFEST_CODEC = Codec.of(SnapshotId.class).withVersion(1);
+  private static final int MAX_QUEUED_OPERATIONS = 8;
+
+  private final EventLoop loop;
+  private final Disk directory;
+  private final Deque<Runnable> operations = new ArrayDeque<>();
+
+  // Owned by the running operation.
+  private @Nullable SnapshotId complete;
+  private @Nullable SnapshotId uploading;
+  private int nextIndex;
+
+  SnapshotStore(EventLoop loop, Disk directory) {
+    this.loop = loop;
+    this.directory = directory;
+    try {
+      complete =
+          new AtomicFile(directory, MANIFEST_NAME).read().map(MANIFEST_CODEC::decode).orElse(null);
+    } catch (CorruptDataException e) {
+      dropSnapshot(e.getMessage());
+    }
+  }
+
+  /** Each method passes its encoded answer to {@code callback}, or null if there is none now. */
+  void findSnapshot(long maxHeight, Consumer<@Nullable Bytes> callback) {
+    enqueue(
+        () -> {
+          List<SnapshotId> ids =
+              Stream.ofNullable(complete).filter(id -> id.height() <= maxHeight).toList();
+          return new Bytes(QueryTopics.SNAPSHOT_IDS.encode(ids));
+        },
+        callback);
+  }
+
+  void getChunk(SnapshotId id, int index, Consumer<@Nullable Bytes> callback) {
+    enqueue(
+        () -> id.equals(complete) && index < id.chunkCount() ? readChunk(id, index) : null,
+        callback);
+  }
+
+  void putChunk(PutChunk put, Consumer<@Nullable Bytes> callback) {
+    enqueue(() -> new Bytes(QueryTopics.CHUNK_INDEX.encode(writeChunk(put))), callback);
+  }
+
+  private @Nullable Bytes readChunk(SnapshotId id, int index) {
+    try {
+      byte[] chunk =
+          openChunk(id, index)
+              .read()
+              .orElseThrow(() -> new CorruptDataException("chunk " + index + " is missing"));
+      return new Bytes(Bytes.CUSTOM_CODEC.encode(new Bytes(chunk)));
+    } catch (CorruptDataException e) {
+      dropSnapshot(e.getMessage());
+      return null;
+    }
+  }
+
+  /** Returns the index of the chunk that is needed next. */
+  private int writeChunk(PutChunk put) {
+    SnapshotId id = put.snapshot();
+    if (complete != null && complete.height() >= id.height()) {
+      return id.chunkCount();
+    }
+    if (!id.equals(uploading)) {
+      if (put.index() != 0) {
+        return 0;
+      }
+      deleteUnusedChunks();
+      uploading = id;
+      nextIndex = 0;
+    }
+    if (put.index() == nextIndex) {
+      openChunk(id, nextIndex++).write(put.chunk().array());
+    }
+    if (nextIndex == id.chunkCount()) {
+      new AtomicFile(directory, MANIFEST_NAME).write(MANIFEST_CODEC.encode(id));
+      complete = id;
+      uploading = null;
+      deleteUnusedChunks();
+    }
+    return nextIndex;
+  }
+
+  private void dropSnapshot(@Nullable String reason) {
+    LOG.warn("Dropped the corrupt snapshot in {}: {}", directory, reason);
+    complete = null;
+    directory.delete(MANIFEST_NAME);
+  }
+
+  private void deleteUnusedChunks() {
+    for (String name : directory.listFiles()) {
+      if (!name.equals(MANIFEST_NAME)
+          && (complete == null || !name.startsWith(formatPrefix(complete)))) {
+        directory.delete(name);
+      }
+    }
+  }
+
+  private AtomicFile openChunk(SnapshotId id, int index) {
+    return new AtomicFile(directory, formatPrefix(id) + index);
+  }
+
+  private static String formatPrefix(SnapshotId id) {
+    return id.height() + "-" + HexFormat.of().toHexDigits(id.uploadId()) + "-";
+  }
+
+  private void enqueue(Supplier<@Nullable Bytes> work, Consumer<@Nullable Bytes> callback) {
+    if (operations.size() >= MAX_QUEUED_OPERATIONS) {
+      callback.accept(null);
+      return;
+    }
+    List<@Nullable Bytes> result = new ArrayList<>(1);
+    Runnable onDone =
+        () -> {
+          operations.removeFirst();
+          if (!operations.isEmpty()) {
+            operations.getFirst().run();
+          }
+          callback.accept(result.getFirst());
+        };
+    operations.add(() -> loop.runBlocking(() -> result.add(work.get()), onDone));
+    if (operations.size() == 1) {
+      operations.getFirst().run();
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.QueryTopics;
+import io.nereid.peer.watchtower.QueryTopics.Request;
+import io.nereid.peer.watchtower.QueryTopics.Response;
+import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.Metrics;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.PeerTopics.ChainReport;
+import io.nereid.watchtower.store.PeerTopics.Heartbeat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens a watchtower's store, and routes messages, ticks and ledger heads to its zones. */
+public final class WatchtowerStore {
+  private static final Logger LOG = LoggerFactory.getLogger(WatchtowerStore.class);
+  private static final Duration TICK_PERIOD = Duration.ofMillis(50);
+  private static final long TOTAL_INBOX_BYTES = 64 << 20;
+  private static final long MIN_INBOX_BYTES = 2 << 20;
+
+  private record AssignedZone(
+      ZoneStore store, LeaderEndpoint leaders, ZoneRepair repair, QueryEndpoint queries) {}
+
+  private final StoreContext context;
+  private final Network network;
+  private final Map<Integer, AssignedZone> zones = new TreeMap<>();
+  private final Map<NodeId, List<ZoneStore>> sharedZones = new LinkedHashMap<>();
+
+  /** Blocks while it replays the end of the log. */
+  public WatchtowerStore(
+      Environment environment,
+      Genesis genesis,
+      Topology topology,
+      LedgerClient ledger,
+      StoreOptions options) {
+    EventLoop loop = environment.loop();
+    this.network = environment.network();
+    BlockStore store = BlockStore.open(loop, environment.disk(), genesis, options);
+    this.context =
+        new StoreContext(
+            environment,
+            topology,
+            store,
+            new BlockVerifier(loop, store.getKeys(), genesis.zones().size()),
+            new ReadPool(loop, store, options.cacheBytes(), this::repairDamagedBlock),
+            new Incarnations(loop.getRandom(), network.getLocalNode()),
+            new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
+    List<Integer> assignedZones = topology.listAssignedZones(network.getLocalNode());
+    for (int zone : assignedZones) {
+      addZone(zone, Math.max(MIN_INBOX_BYTES, TOTAL_INBOX_BYTES / assignedZones.size()));
+    }
+    subscribeTopics();
+    registerStoreMetrics(environment.metrics());
+    loop.scheduleRepeating(TICK_PERIOD, this::tick);
+    tick();
+  }
+
+  /** Returns the archives of the assigned zones, in zone order. */
+  public List<ZoneArchive> listArchives() {
+    return zones.values().stream().<ZoneArchive>map(AssignedZone::store).toList();
+  }
+
+  private void addZone(int zone, long inboxBytes) {
+    ZoneStore store = new ZoneStore(context, zone, inboxBytes);
+    AssignedZone assigned =
+        new AssignedZone(
+            store,
+            new LeaderEndpoint(context, store),
+            new ZoneRepair(context, store),
+            new QueryEndpoint(context, store));
+    zones.put(zone, assigned);
+    for (NodeId peer : context.listPeers(zone)) {
+      sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(store);
+    }
+    registerZoneMetrics(context.environment().metrics(), assigned);
+  }
+
+  private void subscribeTopics() {
+    network.subscribeBytes(ReleaseTopics.BLOCKS.id(), this::receiveBlock);
+    network.subscribe(
+        ReleaseTopics.NOTICES,
+        (sender, notice) ->
+            findOwnZone(sender).ifPresent(zone -> zone.leaders.receiveNotice(sender, notice)));
+    network.subscribe(QueryTopics.REQUESTS, this::receiveQuery);
+    network.subscribe(PeerTopics.HEARTBEATS, this::receiveHeartbeat);
+    network.subscribe(
+        PeerTopics.REPAIR_REQUESTS,
+        (sender, request) ->
+            findSharedZone(sender, request.zone())
+                .ifPresent(zone -> zone.repair.serveRequest(sender, request)));
+    network.subscribe(
+        PeerTopics.REPAIR_RESPONSES,
+        (sender, response) ->
+            findSharedZone(sender, response.request().zone())
+                .ifPresent(zone -> zone.repair.receiveResponse(response)));
+  }
+
+  private Optional<AssignedZone> findOwnZone(NodeId sender) {
+    return Optional.ofNullable(sender.role() == NodeId.Role.ZONE ? zones.get(sender.zone()) : null);
+  }
+
+  private Optional<AssignedZone> findSharedZone(NodeId sender, int zone) {
+    return Optional.ofNullable(zones.get(zone)).filter(assigned -> assigned.repair.isPeer(sender));
+  }
+
+  private void receiveBlock(NodeId sender, byte[] payload) {
+    findOwnZone(sender)
+        .ifPresent(
+            zone -> {
+              SignedHeader signed = decodeHeader(payload, sender.zone());
+              if (signed != null) {
+                zone.leaders.receiveBlock(sender, signed, payload);
+              }
+            });
+  }
+
+  /** Returns the header of an encoded block, or null unless it is one of {@code expectedZone}. */
+  static @Nullable SignedHeader decodeHeader(byte[] payload, int expectedZone) {
+    try {
+      SignedHeader signed = DecodedBlock.decodeHeader(payload);
+      Ranges.require("zone", signed.header().zone(), expectedZone, expectedZone);
+      return signed;
+    } catch (MalformedException e) {
+      LOG.warn("Dropped a block of zone {}: {}", expectedZone, e.getMessage());
+      return null;
+    }
+  }
+
+  private void receiveQuery(NodeId sender, Request request) {
+    Consumer<@Nullable Bytes> responder =
+        body ->
+            network.send(sender, QueryTopics.RESPONSES, new Response(request.requestId(), body));
+    AssignedZone zone = zones.get(request.zone());
+    if (zone == null) {
+      responder.accept(null);
+    } else {
+      zone.queries.answerQuery(sender, request.query(), responder);
+    }
+  }
+
+  private void receiveHeartbeat(NodeId sender, Heartbeat heartbeat) {
+    if (!sharedZones.containsKey(sender)
+        || !context.incarnations().acceptHeartbeat(sender, heartbeat)) {
+      return;
+    }
+    for (ChainReport report : heartbeat.chains()) {
+      findSharedZone(sender, report.zone())
+          .ifPresent(
+              zone -> {
+                zone.store.receiveReport(sender, report);
+                zone.repair.receiveReport(sender, report);
+              });
+    }
+  }
+
+  private void applyLedgerHead(LedgerHead head) {
+    KeyRegistry registry = head.toRegistry();
+    zones.forEach(
+        (zone, assigned) -> assigned.store.applyFence(new ZoneFence(registry, head.getZone(zone))));
+  }
+
+  private void repairDamagedBlock(int zone, long height) {
+    Objects.requireNonNull(zones.get(zone)).repair.addDamagedBlock(height);
+  }
+
+  private void tick() {
+    context.lease().tick();
+    context.store().tick();
+    for (AssignedZone zone : zones.values()) {
+      zone.store.appendBlocks();
+      zone.repair.tick();
+    }
+    sharedZones.forEach(
+        (peer, stores) -> {
+          List<ChainReport> reports =
+              stores.stream()
+                  .filter(store -> store.getFence() != null)
+                  .map(ZoneStore::createReport)
+                  .toList();
+          network.send(
+              peer, PeerTopics.HEARTBEATS, context.incarnations().createHeartbeat(peer, reports));
+        });
+  }
+
+  private void registerStoreMetrics(Metrics metrics) {
+    BlockStore store = context.store();
+    metrics.registerGauge(
+        "nereid_watchtower_log_bytes", "Size of the block log.", store.getLog()::getEndPosition);
+    metrics.registerGauge(
+        "nereid_watchtower_index_runs",
+        "Files of the history index.",
+        store.getIndex()::getRunCount);
+    metrics.registerGauge(
+        "nereid_watchtower_queued_reads",
+        "Reads that wait for a thread.",
+        context.reads()::getQueueLength);
+  }
+
+  private static void registerZoneMetrics(Metrics metrics, AssignedZone zone) {
+    ZoneStore store = zone.store;
+    String[] labels = {"zone", Integer.toString(store.getZone())};
+    metrics.registerGauge(
+        "nereid_watchtower_synced_height",
+        "The last block that is synced.",
+        store.getChain()::getSyncedHeight,
+        labels);
+    metrics.registerGauge(
+        "nereid_watchtower_released_height",
+        "The last block that is actionable.",
+        store.getChain()::getReleasedHeight,
+        labels);
+    metrics.registerGauge(
+        "nereid_watchtower_active",
+        "1 if this watchtower counts toward the zone's quorum.",
+        () -> store.getStanding() == ReleaseTopics.Standing.ACTIVE ? 1 : 0,
+        labels);
+    metrics.registerCounter(
+        "nereid_watchtower_rejected_blocks_total",
+        "Blocks that were invalid, void or in conflict with a stored one.",
+        store::getRejectedCount,
+        labels);
+    metrics.registerCounter(
+        "nereid_watchtower_repaired_blocks_total",
+        "Blocks received from peer watchtowers.",
+        zone.repair::getRepairedCount,
+        labels);
+  }
+}

@@ -1,0 +1,168 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.BooksAccumulator;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.core.VerificationException;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of one zone's chain: its newest released block, and the blocks after it, which may still
+ * be truncated. It does no I/O. Owned by the event loop.
+ */
+final class ZoneChain {
+  private static final int RECENT_HEADER_COUNT = 256;
+
+  /** A block in the log, at {@code position}. */
+  record StoredBlock(DecodedBlock block, Books books, long position) {
+    ZoneHead toHead() {
+      return new ZoneHead(block.getSignedHeader(), books);
+    }
+  }
+
+  /** A header with its hash. */
+  record KnownHeader(BlockId id, SignedHeader signed) {}
+
+  private final int zone;
+  private final Books emptyBooks;
+  private final NavigableMap<Long, StoredBlock> unreleased = new TreeMap<>();
+  private final NavigableMap<Long, KnownHeader> recentHeaders = new TreeMap<>();
+  private @Nullable ZoneHead releasedHead;
+  private BlockId releasedId = BlockId.EMPTY_CHAIN;
+  private long syncedHeight;
+  private long unreleasedBytes;
+
+  ZoneChain(int zone, int zoneCount, @Nullable ZoneHead releasedHead) {
+    this.zone = zone;
+    this.emptyBooks = Books.createEmpty(zoneCount);
+    this.releasedHead = releasedHead;
+    if (releasedHead != null) {
+      releasedId = BlockId.of(releasedHead.block().header());
+      syncedHeight = releasedId.height();
+      recentHeaders.put(syncedHeight, new KnownHeader(releasedId, releasedHead.block()));
+    }
+  }
+
+  int getZone() {
+    return zone;
+  }
+
+  @Nullable ZoneHead getReleasedHead() {
+    return releasedHead;
+  }
+
+  BlockId getReleasedId() {
+    return releasedId;
+  }
+
+  long getReleasedHeight() {
+    return releasedId.height();
+  }
+
+  BlockId getLastId() {
+    return unreleased.isEmpty() ? releasedId : unreleased.lastEntry().getValue().block.id();
+  }
+
+  long getLastHeight() {
+    return releasedId.height() + unreleased.size();
+  }
+
+  long getSyncedHeight() {
+    return syncedHeight;
+  }
+
+  BlockId getSyncedId() {
+    return Objects.requireNonNull(findId(syncedHeight));
+  }
+
+  long getUnreleasedBytes() {
+    return unreleasedBytes;
+  }
+
+  Collection<StoredBlock> listUnreleased(long fromHeight) {
+    return unreleased.tailMap(fromHeight, true).values();
+  }
+
+  /** Returns the header of a recent or unsynced block, or null for any other height. */
+  @Nullable KnownHeader findHeader(long height) {
+    return recentHeaders.get(height);
+  }
+
+  @Nullable BlockId findId(long height) {
+    KnownHeader header = findHeader(height);
+    return height == 0 ? BlockId.EMPTY_CHAIN : header == null ? null : header.id;
+  }
+
+  boolean containsRecent(BlockId id) {
+    return id.equals(findId(id.height()));
+  }
+
+  boolean isExtendedBy(BlockHeader header) {
+    BlockId last = getLastId();
+    return header.height() == last.height() + 1 && header.priorHash().equals(last.hash());
+  }
+
+  /**
+   * Returns the books after {@code block}, which extends this chain.
+   *
+   * @throws VerificationException if they are not the books that its header names
+   */
+  Books computeBooks(SignedBlock block) {
+    Books prior =
+        !unreleased.isEmpty()
+            ? unreleased.lastEntry().getValue().books
+            : releasedHead == null ? emptyBooks : releasedHead.books();
+    BooksAccumulator accumulator = new BooksAccumulator(prior);
+    block.entries().forEach(accumulator::apply);
+    Books books = accumulator.toBooks();
+    if (!books.computeHash().equals(block.header().booksHash())) {
+      throw new VerificationException(
+          "books_hash of block " + block.header().height() + " does not follow from its entries");
+    }
+    return books;
+  }
+
+  void append(StoredBlock stored) {
+    BlockId id = stored.block.id();
+    unreleased.put(id.height(), stored);
+    unreleasedBytes += stored.block.payload().size();
+    recentHeaders.put(id.height(), new KnownHeader(id, stored.block.getSignedHeader()));
+  }
+
+  /** Notes that the log is durable up to {@code id}, unless that block has been truncated. */
+  void markSynced(BlockId id) {
+    if (id.height() > syncedHeight && containsRecent(id)) {
+      syncedHeight = id.height();
+    }
+  }
+
+  /** Releases the oldest unreleased block. */
+  StoredBlock releaseNext() {
+    StoredBlock stored = unreleased.pollFirstEntry().getValue();
+    unreleasedBytes -= stored.block.payload().size();
+    releasedHead = stored.toHead();
+    releasedId = stored.block.id();
+    long oldestKept = Math.min(syncedHeight, releasedId.height()) - RECENT_HEADER_COUNT;
+    while (recentHeaders.firstKey() < oldestKept) {
+      recentHeaders.pollFirstEntry();
+    }
+    return stored;
+  }
+
+  /** Drops the blocks above {@code height}, which is at least the released height. */
+  void truncateAbove(long height) {
+    while (!unreleased.isEmpty() && unreleased.lastKey() > height) {
+      StoredBlock stored = unreleased.pollLastEntry().getValue();
+      unreleasedBytes -= stored.block.payload().size();
+      recentHeaders.remove(stored.block.id().height());
+    }
+    syncedHeight = Math.min(syncedHeight, getLastHeight());
+  }
+}

@@ -1,0 +1,48 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.runtime.net.NodeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when a started watchtower again holds every block of a zone that it may have acknowledged
+ * before. It cannot tell an old or empty disk from a current one, so every start recovers.
+ */
+final class ZoneRecovery {
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final List<NodeId> peers;
+  private final Map<NodeId, Long> peerHeights = new HashMap<>();
+  private long leaderHeight = UNKNOWN;
+  private boolean complete;
+
+  ZoneRecovery(List<NodeId> peers) {
+    this.peers = peers;
+  }
+
+  /** Notes the height that {@code peer} had synced after it recognized this process. */
+  void addPeerHeight(NodeId peer, long height) {
+    peerHeights.merge(peer, height, Math::min);
+  }
+
+  /** Notes the height that a confirmed leader had signed after this process started. */
+  void addLeaderHeight(long height) {
+    leaderHeight = Math.min(leaderHeight, height);
+  }
+
+  /** Forgets the heights, which a cut may have made void. */
+  void clearHeights() {
+    peerHeights.clear();
+    leaderHeight = UNKNOWN;
+  }
+
+  boolean isComplete(long syncedHeight) {
+    complete =
+        complete
+            || syncedHeight >= leaderHeight
+            || peers.stream()
+                .allMatch(peer -> syncedHeight >= peerHeights.getOrDefault(peer, UNKNOWN));
+    return complete;
+  }
+}
