@@ -1,0 +1,54 @@
+package io.nereid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.codec.Json;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MainTest {
+  private final StringWriter out = new StringWriter();
+  private final StringWriter err = new StringWriter();
+
+  private int runCommand(String... arguments) {
+    return Main.createCommandLine(arguments)
+        .setOut(new PrintWriter(out))
+        .setErr(new PrintWriter(err))
+        .execute(arguments);
+  }
+
+  static Set<String> listCommandNames() {
+    return Subcommands.listFactories().keySet();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandNames")
+  void everyCommandHasHelp(String name) {
+    assertThat(runCommand(name, "--help")).isZero();
+    assertThat(out.toString()).contains("Usage: nereid " + name);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dev --json --block-interval 2, 2, is not a duration",
+    "dev --json --zones 0,          1, zone count is 0",
+    "status --json --cluster absent.json, 1, absent.json does not exist"
+  })
+  void reportsFailureOnBothStreams(String commandLine, int expectedExitCode, String detail) {
+    assertThat(runCommand(commandLine.split(" "))).isEqualTo(expectedExitCode);
+    assertThat(Json.MAPPER.readTree(out.toString()).at("/error/message").asString())
+        .contains(detail);
+    assertThat(err.toString()).startsWith("error: ").doesNotContain("\tat ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250ms, PT0.25S", "1.5S, PT1.5S", "10 m, PT10M", "90d, PT2160H"})
+  void parsesDuration(String text, Duration expected) {
+    assertThat(DurationConverter.parse(text)).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,171 @@
+package io.nereid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.cluster.FreePorts;
+import io.nereid.cluster.deploy.NetworkSpec;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Follows docs/deployment.md with the release archive, unpacked outside the checkout. */
+@Timeout(300)
+class ReleaseArchiveIT {
+  private record Run(Process process, Path outputFile) {
+    String waitForOutput(int expectedExitCode) throws Exception {
+      int exitCode = process.waitFor();
+      String output = Files.readString(outputFile);
+      assertThat(exitCode).as(output).isEqualTo(expectedExitCode);
+      return output;
+    }
+  }
+
+  @TempDir private Path directory;
+  private final List<Process> processes = new ArrayList<>();
+
+  @BeforeEach
+  void unpackArchive() throws Exception {
+    try (var archives =
+        Files.newDirectoryStream(Path.of("target").toAbsolutePath(), "nereid-*.tar.gz")) {
+      startProcess("tar -xz --strip-components=1 -f", archives.iterator().next().toString())
+          .waitForOutput(0);
+    }
+  }
+
+  @AfterEach
+  void killProcesses() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  private Run startProcess(String words, String... moreArguments) throws IOException {
+    Path outputFile = Files.createTempFile(directory, "output", ".txt");
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Stream.concat(Arrays.stream(words.split(" ")), Arrays.stream(moreArguments)).toList());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    processes.add(
+        builder
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start());
+    return new Run(processes.getLast(), outputFile);
+  }
+
+  private Run startNode(NodeId node, String options) throws IOException {
+    return startProcess("./nereid node --config deployment/nodes/" + node + options);
+  }
+
+  private void waitUntilHealthy() throws Exception {
+    while (startProcess("./nereid status --cluster deployment/client.json").process.waitFor()
+        != 0) {
+      Thread.sleep(200);
+    }
+  }
+
+  @Test
+  void initializedNetworkRunsOverTlsAndAcceptsAReplacedReplica() throws Exception {
+    // Linux routes all of 127.0.0.0/8 to loopback, which gives each node a host of its own.
+    int port = FreePorts.findRange(2);
+    IntFunction<NetworkSpec.Machine> machine =
+        index -> new NetworkSpec.Machine("127.0.0." + index, port, port + 1, null);
+    List<NetworkSpec.Machine> watchtowers = IntStream.of(2, 3, 4).mapToObj(machine).toList();
+    List<NetworkSpec.Zone> zones =
+        List.of(new NetworkSpec.Zone(IntStream.of(5, 6, 7).mapToObj(machine).toList(), null, null));
+    JsonFiles.write(
+        directory.resolve("topology.json"),
+        new NetworkSpec(
+            "test",
+            new Genesis.Currency("EUR", 2),
+            1_000_000,
+            1_000,
+            200,
+            null,
+            null,
+            true,
+            machine.apply(1),
+            watchtowers,
+            zones));
+    startProcess("./nereid init").waitForOutput(0);
+    assertThat(startProcess("./nereid init").waitForOutput(1)).contains("is not empty");
+    assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(1))
+        .contains("unreachable");
+
+    Map<NodeId, Run> nodes = new HashMap<>();
+    for (NodeId node : ClientConfig.load(directory.resolve("deployment")).topology().listNames()) {
+      nodes.put(node, startNode(node, " --data-dir data/" + node));
+    }
+    waitUntilHealthy();
+    assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(0))
+        .contains("leader", "https://127.0.0.5:");
+
+    NodeId replaced = NodeId.ofReplica(0, 0);
+    assertThat(startNode(replaced, " --data-dir data/" + replaced).waitForOutput(1))
+        .contains("in use");
+    nodes.get(replaced).process.destroy();
+    nodes.get(replaced).waitForOutput(143);
+    assertThat(startNode(NodeId.ofReplica(0, 1), " --data-dir data/" + replaced).waitForOutput(1))
+        .contains("holds the data of " + replaced);
+    Files.setPosixFilePermissions(
+        directory.resolve("deployment/nodes/" + replaced + "/tls.key"),
+        PosixFilePermissions.fromString("rw-r--r--"));
+    assertThat(startNode(replaced, "").waitForOutput(1)).contains("chmod 600");
+
+    startProcess(
+            "./nereid init reissue %s --host 127.0.0.8 --peer-port %d --http-port %d"
+                .formatted(replaced, port, port + 1))
+        .waitForOutput(0);
+    startNode(replaced, "");
+    waitUntilHealthy();
+  }
+
+  @Test
+  void devWritesItsManifestAndLeavesNoOrphanWhenKilled() throws Exception {
+    Run dev = startProcess("./nereid dev --zones 1 --data-dir", "my cluster");
+    Path manifestFile = directory.resolve("my cluster/cluster.json");
+    while (!Files.exists(manifestFile)) {
+      assertThat(dev.process.waitFor(100, TimeUnit.MILLISECONDS))
+          .as(Files.readString(dev.outputFile))
+          .isFalse();
+    }
+    JsonNode manifest = Json.MAPPER.readTree(manifestFile);
+    assertThat(JsonFiles.read(Path.of(manifest.get("genesis").asString()), Genesis.class).zones())
+        .hasSize(1);
+    JsonNode replica = manifest.get("nodes").get(4);
+    assertThat(replica.propertyNames())
+        .contains("name", "role", "zone", "pid", "url", "data_dir", "command");
+    assertThat(replica.get("role").asString()).isEqualTo("zone");
+    assertThat(startProcess("./nereid dev --zones 2 --data-dir", "my cluster").waitForOutput(1))
+        .contains("--zones is 2");
+
+    startProcess("sh -c", "kill -STOP " + replica.get("pid").intValue()).waitForOutput(0);
+    List<ProcessHandle> children = dev.process.children().toList();
+    assertThat(children).hasSizeGreaterThanOrEqualTo(7);
+    dev.process.destroyForcibly();
+    // An exited process has no command line, even before it is reaped.
+    while (children.stream().anyMatch(child -> child.info().command().isPresent())) {
+      Thread.sleep(50);
+    }
+  }
+}
