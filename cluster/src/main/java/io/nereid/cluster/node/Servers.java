@@ -1,6 +1,5 @@
 package io.nereid.cluster.node;
 
-import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.crypto.Ed25519;
 import io.nereid.ledger.LedgerNode;
@@ -9,6 +8,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.WatchtowerNode;
 import io.nereid.zone.ZoneNode;
 
 /** Starts the server of a node's role. */
@@ -33,7 +33,8 @@ final class Servers {
         yield Runnable::run;
       }
       case WATCHTOWER -> {
-        throw new ClusterException("this build has no watchtower server");
+        WatchtowerNode.start(environment, genesis, topology);
+        yield Runnable::run;
       }
       case ZONE ->
           ZoneNode.start(environment, genesis, topology, config::findSigningKey)::prepareShutdown;
