@@ -44,6 +44,7 @@ public final class BlockReleaser {
   private static final long WINDOW_BYTES = 8 << 20;
 
   /** {@code startOffset} counts the bytes of the blocks appended before this one. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record PendingBlock(BlockId id, byte[] payload, long startOffset) {}
 
   private record Confirmation(long round, long height, Runnable callback) {}

@@ -4,11 +4,14 @@ import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.evidence.StateRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,15 @@ public interface ZoneHistory {
 
   /** Returns the latest element of each chain. */
   ChannelEvidence readEvidence(Address channel);
+
+  /** Returns the highest of each total in the channel's two chains. */
+  default Totals readTotals(Address channel) {
+    ChannelEvidence latest = readEvidence(channel);
+    StateRecord state = latest.state();
+    CreditRecord credit = latest.credit();
+    Totals totals = state == null ? Totals.ZERO : state.state().opening().totals();
+    return credit == null ? totals : totals.merge(credit.credit().state().opening().totals());
+  }
 
   /** Returns up to {@code limit} debits to {@code peerZone}, which may be the ledger's. */
   List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit);

@@ -1,11 +1,10 @@
 package io.nereid.zone.api;
 
-import io.nereid.protocol.api.ApiError;
+import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.net.NodeId;
@@ -45,18 +44,7 @@ final class StatusApi {
           }
           Responses.sendJson(exchange, status);
         });
-    router.addRoute(
-        "GET",
-        "/v1/ledger/head",
-        (exchange, _) -> {
-          LedgerHead head = context.ledger().getHead();
-          if (head == null) {
-            throw new ApiException(
-                ApiError.ofRetryable(
-                    ErrorCode.UNAVAILABLE, "this node has seen no ledger block yet", 500));
-          }
-          Responses.sendJson(exchange, head);
-        });
+    LedgerHeadRoute.add(router, context.ledger());
     addGauge(
         "nereid_zone_serving",
         "1 if this replica leads and serves clients.",

@@ -1,0 +1,33 @@
+package io.nereid.peer.api;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+
+/** {@code GET /v1/ledger/head} on a node that follows the ledger. */
+public final class LedgerHeadRoute {
+  private static final int RETRY_AFTER_MILLIS = 500;
+
+  private LedgerHeadRoute() {}
+
+  public static void add(Router router, LedgerClient ledger) {
+    router.addRoute(
+        "GET",
+        "/v1/ledger/head",
+        (exchange, _) -> {
+          LedgerHead head = ledger.getHead();
+          if (head == null) {
+            throw new ApiException(
+                ApiError.ofRetryable(
+                    ErrorCode.UNAVAILABLE,
+                    "this node has seen no ledger block yet",
+                    RETRY_AFTER_MILLIS));
+          }
+          Responses.sendJson(exchange, head);
+        });
+  }
+}

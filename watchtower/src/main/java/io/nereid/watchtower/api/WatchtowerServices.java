@@ -1,0 +1,31 @@
+package io.nereid.watchtower.api;
+
+import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.audit.AuditService;
+import io.nereid.watchtower.audit.ReportSource;
+import io.nereid.watchtower.duty.Duties;
+import io.nereid.watchtower.store.ZoneArchive;
+import java.util.List;
+
+/** Starts everything that a watchtower does with its archives: duties, the audit and HTTP. */
+public final class WatchtowerServices {
+  private WatchtowerServices() {}
+
+  public static void start(
+      Environment env,
+      Genesis genesis,
+      Topology topology,
+      LedgerClient ledger,
+      List<ZoneArchive> archives) {
+    Duties duties = new Duties(env, genesis, topology, ledger, archives);
+    AuditService audit =
+        new AuditService(env, genesis, topology, ledger, new ReportSource(archives, duties));
+    env.router().addRoute("GET", "/v1/audit", new AuditRoute(env.loop(), audit));
+    new StatusRoutes(env, ledger, archives, duties).addRoutes();
+    new ChannelReads(env, genesis.computeNetworkId(), new ArchiveHistory(archives));
+  }
+}

@@ -1,0 +1,233 @@
+package io.nereid.watchtower.audit;
+
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.audit.CutCollector.Complete;
+import io.nereid.watchtower.audit.CutCollector.Incomplete;
+import io.nereid.watchtower.audit.CutCollector.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles audit proofs, and keeps the newest complete cut. Owned by the event loop. */
+public final class AuditService {
+  /** Keeps a recent cut at hand for when a zone's watchtowers become unreachable. */
+  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
+
+  private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+  private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
+
+  /** How long a healthy zone may take to close an epoch. */
+  private static final long GRACE_MILLIS = 2_000;
+
+  private static final int MAX_CACHED_HEADS = 256;
+
+  private final EventLoop loop;
+  private final LedgerClient ledger;
+  private final ReportExchange exchange;
+  private final long graceBlocks;
+  private final Duration nextCutTimeout;
+  private final NavigableMap<Long, LedgerHead> recentHeads = new TreeMap<>();
+  private final List<Runnable> refreshCallbacks = new ArrayList<>();
+  private @Nullable Complete newest;
+  private List<String> missing = List.of("the ledger has not closed an epoch yet");
+
+  public AuditService(
+      Environment env,
+      Genesis genesis,
+      Topology topology,
+      LedgerClient ledger,
+      ReportSource source) {
+    this.loop = env.loop();
+    this.ledger = ledger;
+    this.exchange = new ReportExchange(env, topology, source);
+    this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
+    this.nextCutTimeout = Duration.ofMillis(3L * genesis.blockIntervalMillis()).plusSeconds(5);
+    ledger.followHead(this::cacheHead);
+    loop.scheduleRepeating(REFRESH_PERIOD, () -> refreshCut(() -> {}));
+    env.metrics()
+        .registerGauge(
+            "nereid_audit_age_blocks",
+            "Ledger blocks since the newest complete cut.",
+            () -> getLedgerHeight() - getNewestEpoch());
+  }
+
+  /** Replies with the newest cut that can be completed. */
+  public void readNewest(Reply<AuditProof> reply) {
+    refreshCut(() -> sendNewest(reply));
+  }
+
+  /** Replies with a cut that contains every payment that was final before this call. */
+  public void readNext(Reply<AuditProof> reply) {
+    long deadline = loop.nanoTime() + nextCutTimeout.toNanos();
+    this.<LedgerHead>callLedger(
+        ledger::fetchFreshHead,
+        head -> awaitEpoch(head.getHeight(), deadline, reply),
+        () -> reply.fail(createUnavailable(List.of("the ledger is unreachable"))));
+  }
+
+  /** Replies with the cut of {@code epoch}. */
+  public void readEpoch(long epoch, Reply<AuditProof> reply) {
+    if (epoch >= getLedgerHeight()) {
+      reply.fail(
+          ApiError.of(
+              ErrorCode.NOT_FOUND,
+              "epoch is " + epoch + ", expected one below ledger block " + getLedgerHeight()));
+      return;
+    }
+    collectCut(
+        epoch,
+        0,
+        result -> {
+          switch (result) {
+            case Complete cut -> reply.succeed(createProof(cut, List.of()));
+            case Incomplete incomplete -> reply.fail(createUnavailable(incomplete.missing()));
+          }
+        });
+  }
+
+  private void awaitEpoch(long epoch, long deadline, Reply<AuditProof> reply) {
+    refreshCut(
+        () -> {
+          if (getNewestEpoch() >= epoch) {
+            sendNewest(reply);
+          } else if (loop.nanoTime() - deadline < 0) {
+            loop.schedule(POLL_PERIOD, () -> awaitEpoch(epoch, deadline, reply));
+          } else {
+            reply.fail(
+                createUnavailable(
+                    missing.isEmpty() ? List.of("epoch " + epoch + " is still open") : missing));
+          }
+        });
+  }
+
+  private void sendNewest(Reply<AuditProof> reply) {
+    if (newest == null) {
+      reply.fail(createUnavailable(missing));
+    } else {
+      reply.succeed(createProof(newest, missing));
+    }
+  }
+
+  /** Tries to complete the last closed epoch. Concurrent callers share one attempt. */
+  private void refreshCut(Runnable callback) {
+    long epoch = getLedgerHeight() - 1;
+    if (epoch <= getNewestEpoch()) {
+      callback.run();
+      return;
+    }
+    refreshCallbacks.add(callback);
+    if (refreshCallbacks.size() > 1) {
+      return;
+    }
+    collectCut(
+        epoch,
+        graceBlocks,
+        result -> {
+          missing = List.of();
+          recordResult(result);
+          if (result instanceof Incomplete first && first.fallbackEpoch() > getNewestEpoch()) {
+            collectCut(
+                first.fallbackEpoch(),
+                0,
+                fallback -> {
+                  recordResult(fallback);
+                  finishRefresh();
+                });
+          } else {
+            finishRefresh();
+          }
+        });
+  }
+
+  private void recordResult(Result result) {
+    switch (result) {
+      case Complete cut -> newest = cut;
+      case Incomplete incomplete -> missing = incomplete.missing();
+    }
+  }
+
+  private void finishRefresh() {
+    List<Runnable> callbacks = List.copyOf(refreshCallbacks);
+    refreshCallbacks.clear();
+    callbacks.forEach(Runnable::run);
+  }
+
+  private void collectCut(long epoch, long grace, Consumer<Result> callback) {
+    Consumer<LedgerHead> collect =
+        head -> new CutCollector(loop, exchange, head, grace, callback).start(getLatestHead());
+    LedgerHead cached = recentHeads.get(epoch);
+    if (cached != null) {
+      collect.accept(cached);
+      return;
+    }
+    this.<LedgerBlock>callLedger(
+        receiver -> ledger.fetchBlock(epoch, receiver),
+        block -> collect.accept(block.head()),
+        () -> callback.accept(new Incomplete(List.of("the ledger is unreachable"), 0)));
+  }
+
+  private <T> void callLedger(
+      Function<Consumer<T>, Cancellable> call, Consumer<T> callback, Runnable timeoutCallback) {
+    List<Cancellable> pending = new ArrayList<>();
+    Runnable cancelAll = () -> pending.forEach(Cancellable::cancel);
+    pending.add(
+        call.apply(
+            value -> {
+              cancelAll.run();
+              callback.accept(value);
+            }));
+    pending.add(
+        loop.schedule(
+            LEDGER_TIMEOUT,
+            () -> {
+              cancelAll.run();
+              timeoutCallback.run();
+            }));
+  }
+
+  private AuditProof createProof(Complete cut, List<String> reasons) {
+    return AuditProof.of(cut.ledger(), getLatestHead(), cut.zones(), reasons);
+  }
+
+  private static ApiError createUnavailable(List<String> reasons) {
+    return ApiError.ofRetryable(
+        ErrorCode.UNAVAILABLE, "the cut is incomplete: " + String.join("; ", reasons), 500);
+  }
+
+  private void cacheHead(LedgerHead head) {
+    recentHeads.put(head.getHeight(), head);
+    if (recentHeads.size() > MAX_CACHED_HEADS) {
+      recentHeads.pollFirstEntry();
+    }
+  }
+
+  private LedgerHead getLatestHead() {
+    return Objects.requireNonNull(ledger.getHead());
+  }
+
+  private long getLedgerHeight() {
+    LedgerHead head = ledger.getHead();
+    return head == null ? 0 : head.getHeight();
+  }
+
+  private long getNewestEpoch() {
+    return newest == null ? 0 : newest.ledger().getHeight();
+  }
+}

@@ -1,0 +1,139 @@
+package io.nereid.watchtower.audit;
+
+import io.nereid.protocol.audit.Cut;
+import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.ZonePosition;
+import io.nereid.protocol.audit.ZoneStatement;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Gathers the cut of one epoch, in rounds of requests. Owned by the event loop. */
+final class CutCollector {
+  private static final Duration ROUND_TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_ROUNDS = 4;
+
+  sealed interface Result {}
+
+  /** A cut that later blocks cannot correct. If it fails verification, the money is wrong. */
+  record Complete(LedgerHead ledger, List<ZoneStatement> zones) implements Result {}
+
+  /** {@code fallbackEpoch} is an epoch that the lagging zones have closed, or 0. */
+  record Incomplete(List<String> missing, long fallbackEpoch) implements Result {}
+
+  private final EventLoop loop;
+  private final ReportExchange exchange;
+  private final LedgerHead ledger;
+  private final long graceBlocks;
+  private final Consumer<Result> callback;
+  private final List<ZoneReports> zones = new ArrayList<>();
+  private Cancellable round = () -> {};
+  private int roundCount;
+
+  /**
+   * A zone that is fewer than {@code graceBlocks} behind the epoch is about to close it, so the
+   * collector suggests an earlier epoch instead of letting that zone's latest block stand in.
+   */
+  CutCollector(
+      EventLoop loop,
+      ReportExchange exchange,
+      LedgerHead ledger,
+      long graceBlocks,
+      Consumer<Result> callback) {
+    this.loop = loop;
+    this.exchange = exchange;
+    this.ledger = ledger;
+    this.graceBlocks = graceBlocks;
+    this.callback = callback;
+  }
+
+  /** Starts the first round. Only positions that {@code latestLedger}'s keys sign are accepted. */
+  void start(LedgerHead latestLedger) {
+    int zoneCount = ledger.summary().zones().size();
+    for (int zone = 0; zone < zoneCount; zone++) {
+      zones.add(new ZoneReports(ledger.getZone(zone), latestLedger.getZone(zone)));
+    }
+    startRound(IntStream.range(0, zoneCount).boxed().toList());
+  }
+
+  private void startRound(List<Integer> requestedZones) {
+    roundCount++;
+    requestedZones.forEach(zone -> zones.get(zone).startRound());
+    Cancellable timeout = loop.schedule(ROUND_TIMEOUT, this::finishRound);
+    Cancellable request =
+        exchange.requestReports(
+            ledger.getHeight(),
+            requestedZones,
+            (sender, response) -> {
+              zones.get(response.zone()).addReport(sender, response.report());
+              if (requestedZones.stream().allMatch(zone -> zones.get(zone).isAnswered())) {
+                finishRound();
+              }
+            });
+    round =
+        () -> {
+          timeout.cancel();
+          request.cancel();
+        };
+  }
+
+  private void finishRound() {
+    round.cancel();
+    List<ZoneStatement> statements = new ArrayList<>();
+    List<String> missing = new ArrayList<>();
+    for (int zone = 0; zone < zones.size(); zone++) {
+      ZonePosition position = zones.get(zone).getPosition();
+      ExitAttestation exits = zones.get(zone).findAttestation();
+      if (position == null) {
+        missing.add("no watchtower of zone " + zone + " has supplied its books");
+      } else if (exits == null) {
+        missing.add("the exit payouts of zone " + zone + " are not compared with its titles yet");
+      } else {
+        statements.add(new ZoneStatement(position, exits));
+      }
+    }
+    if (missing.isEmpty()) {
+      checkConsistency(statements);
+    } else {
+      callback.accept(new Incomplete(missing, 0));
+    }
+  }
+
+  private void checkConsistency(List<ZoneStatement> statements) {
+    List<ZonePosition> positions = statements.stream().map(ZoneStatement::position).toList();
+    Cut cut = new Cut(ledger, positions);
+    Map<Integer, String> deficits = new TreeMap<>();
+    long graceEpoch = Long.MAX_VALUE;
+    long deficitEpoch = Long.MAX_VALUE;
+    for (int zone = 0; zone < zones.size(); zone++) {
+      if (zones.get(zone).hasCheckpoint()) {
+        continue;
+      }
+      long closedEpoch = zones.get(zone).getClosedEpoch();
+      if (closedEpoch > 0 && ledger.getHeight() - closedEpoch <= graceBlocks) {
+        graceEpoch = Math.min(graceEpoch, closedEpoch);
+      }
+      String deficit = cut.findDeficit(zone);
+      if (deficit != null) {
+        deficits.put(zone, deficit);
+        deficitEpoch = Math.min(deficitEpoch, closedEpoch);
+      }
+    }
+    if (graceEpoch != Long.MAX_VALUE) {
+      callback.accept(new Incomplete(List.of(), graceEpoch));
+    } else if (deficits.isEmpty()) {
+      callback.accept(new Complete(ledger, statements));
+    } else if (roundCount < MAX_ROUNDS) {
+      startRound(List.copyOf(deficits.keySet()));
+    } else {
+      callback.accept(new Incomplete(List.copyOf(deficits.values()), deficitEpoch));
+    }
+  }
+}

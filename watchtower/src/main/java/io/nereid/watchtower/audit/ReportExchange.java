@@ -1,0 +1,88 @@
+package io.nereid.watchtower.audit;
+
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.audit.AuditTopics.Request;
+import io.nereid.watchtower.audit.AuditTopics.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Asks the watchtowers of zones for reports, and answers theirs. Owned by the event loop. */
+final class ReportExchange {
+  private static final int MAX_OPEN_READS = 1_024;
+
+  private final Environment env;
+  private final Topology topology;
+  private final ReportSource source;
+  private final Map<Long, BiConsumer<NodeId, Response>> receivers = new HashMap<>();
+  private int openReadCount;
+
+  ReportExchange(Environment env, Topology topology, ReportSource source) {
+    this.env = env;
+    this.topology = topology;
+    this.source = source;
+    env.network()
+        .subscribe(
+            AuditTopics.REQUESTS,
+            (sender, request) -> {
+              if (sender.role() == NodeId.Role.WATCHTOWER) {
+                answerRequest(request, it -> env.network().send(sender, AuditTopics.RESPONSES, it));
+              }
+            });
+    env.network().subscribe(AuditTopics.RESPONSES, this::receiveResponse);
+  }
+
+  /** Asks every watchtower of {@code zones} once, and passes on responses until cancelled. */
+  Cancellable requestReports(
+      long epoch, List<Integer> zones, BiConsumer<NodeId, Response> receiver) {
+    long requestId = env.loop().getRandom().nextLong(Long.MAX_VALUE);
+    receivers.put(requestId, receiver);
+    Map<NodeId, List<Integer>> zonesByWatchtower = new LinkedHashMap<>();
+    for (int zone : zones) {
+      for (NodeId watchtower : topology.getWatchtowers(zone)) {
+        zonesByWatchtower.computeIfAbsent(watchtower, _ -> new ArrayList<>()).add(zone);
+      }
+    }
+    zonesByWatchtower.forEach(
+        (watchtower, its) -> {
+          Request request = new Request(requestId, epoch, its);
+          if (watchtower.equals(env.network().getLocalNode())) {
+            env.loop().execute(() -> answerRequest(request, it -> receiveResponse(watchtower, it)));
+          } else {
+            env.network().send(watchtower, AuditTopics.REQUESTS, request);
+          }
+        });
+    return () -> receivers.remove(requestId);
+  }
+
+  private void answerRequest(Request request, Consumer<Response> sender) {
+    for (int zone : request.zones()) {
+      if (source.hasZone(zone) && openReadCount < MAX_OPEN_READS) {
+        openReadCount++;
+        source.readReport(
+            zone,
+            request.epoch(),
+            report -> {
+              openReadCount--;
+              sender.accept(new Response(request.requestId(), zone, report));
+            });
+      }
+    }
+  }
+
+  private void receiveResponse(NodeId sender, Response response) {
+    BiConsumer<NodeId, Response> receiver = receivers.get(response.requestId());
+    if (receiver != null
+        && response.zone() < topology.zoneWatchtowers().size()
+        && topology.getWatchtowers(response.zone()).contains(sender)) {
+      receiver.accept(sender, response);
+    }
+  }
+}

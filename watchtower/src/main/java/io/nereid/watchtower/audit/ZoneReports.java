@@ -1,0 +1,95 @@
+package io.nereid.watchtower.audit;
+
+import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.ZonePosition;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.net.NodeId;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The best of the reports that a zone's three watchtowers have given for one cut. */
+final class ZoneReports {
+  private static final int WATCHTOWER_COUNT = 3;
+  private static final int QUORUM = 2;
+
+  private final Int128 paidExits;
+  private final ZoneAccount latestAccount;
+  private final Map<NodeId, ExitAttestation> attestations = new LinkedHashMap<>();
+  private final Set<NodeId> responders = new HashSet<>();
+  private final Set<NodeId> positionSenders = new HashSet<>();
+  private @Nullable ZonePosition position;
+  private long closedEpoch;
+
+  /** {@code account} is the zone's at the cut, and {@code latestAccount} in the newest block. */
+  ZoneReports(ZoneAccount account, ZoneAccount latestAccount) {
+    this.paidExits = account.exitPayoutsPaid();
+    this.latestAccount = latestAccount;
+  }
+
+  void startRound() {
+    responders.clear();
+    positionSenders.clear();
+  }
+
+  void addReport(NodeId sender, ZoneReport report) {
+    responders.add(sender);
+    if (report.exits() != null) {
+      attestations.put(sender, report.exits());
+    }
+    ZonePosition reported = report.position();
+    if (reported != null && hasKnownKey(reported)) {
+      positionSenders.add(sender);
+      if (!hasCheckpoint() && (position == null || reported.getHeight() >= position.getHeight())) {
+        position = reported;
+        closedEpoch = report.closedEpoch();
+      }
+    }
+  }
+
+  /** Returns whether the round need not wait for another of the zone's watchtowers. */
+  boolean isAnswered() {
+    ExitAttestation exits = findAttestation();
+    return responders.size() == WATCHTOWER_COUNT
+        || ((hasCheckpoint() || positionSenders.size() >= QUORUM)
+            && exits != null
+            && exits.overpaidTotal().signum() == 0);
+  }
+
+  boolean hasCheckpoint() {
+    return position instanceof ZonePosition.Checkpoint;
+  }
+
+  long getClosedEpoch() {
+    return closedEpoch;
+  }
+
+  @Nullable ZonePosition getPosition() {
+    return position;
+  }
+
+  /**
+   * Returns the attestation with the lowest overpayment. One watchtower alone cannot report an
+   * overpayment, because it may lack the block of a credit that justifies the payout.
+   */
+  @Nullable ExitAttestation findAttestation() {
+    if (paidExits.signum() == 0) {
+      return ExitAttestation.NO_PAYOUTS;
+    }
+    return attestations.values().stream()
+        .min(Comparator.comparing(ExitAttestation::overpaidTotal))
+        .filter(best -> best.overpaidTotal().signum() == 0 || attestations.size() >= QUORUM)
+        .map(best -> new ExitAttestation(best.comparedTotal().min(paidExits), best.overpaidTotal()))
+        .orElse(null);
+  }
+
+  private boolean hasKnownKey(ZonePosition reported) {
+    BlockHeader header = reported.findHeader();
+    return header == null || header.generation() <= latestAccount.getGeneration();
+  }
+}

@@ -1,0 +1,81 @@
+package io.nereid.watchtower.duty;
+
+import io.nereid.protocol.api.CursorView;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.watchtower.store.ZoneHead;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Posts a zone's books when its leader does not. A dead zone's last books are overdue long before
+ * its seal, and what a watchtower alone holds follows at the seal, a whole challenge window before
+ * the received cursors become final and reclaims begin.
+ */
+final class BooksDuty {
+  /** Twice the period at which a healthy leader posts. */
+  private static final int MIN_OVERDUE_BLOCKS = 10;
+
+  private final DutyContext context;
+  private final ClaimQueue<Integer> queue;
+  private List<CursorView.Link> links = List.of();
+
+  BooksDuty(DutyContext context) {
+    this.context = context;
+    this.queue =
+        new ClaimQueue<>(
+            context,
+            "books",
+            context.schedule().getRetryPeriod(),
+            (_, callback) -> {
+              ZoneHead head = findDueHead();
+              callback.accept(
+                  head == null
+                      ? Map.of()
+                      : Map.of(context.zone(), new Claim.Settlement(head.block(), head.books())));
+            });
+  }
+
+  void updateCursors(CursorView cursors) {
+    links = cursors.links();
+  }
+
+  void checkDue() {
+    if (findDueHead() != null) {
+      queue.addOnce(context.zone(), context.schedule().getDelay(context.zone()));
+    }
+  }
+
+  void confirmClaim() {
+    queue.confirm(context.zone());
+  }
+
+  private @Nullable ZoneHead findDueHead() {
+    ZoneHead head = context.archive().getHead();
+    ZoneAccount account = context.getAccount();
+    if (head == null || head.getHeight() <= account.booksHeight()) {
+      return null;
+    } else if (account.isSealed()) {
+      return head;
+    } else if (account.keys().getLast().retired()) {
+      // The ledger rejects a retired key's books until the rebuild or the seal.
+      return null;
+    }
+    long age = context.getLedgerHead().getHeight() - account.booksIncludedAt();
+    long stepBlocks = context.schedule().getStepBlocks();
+    boolean overdue = age >= Math.max(MIN_OVERDUE_BLOCKS, stepBlocks);
+    return overdue || (age >= stepBlocks && owesWaitingZone(head.books())) ? head : null;
+  }
+
+  private boolean owesWaitingZone(Books books) {
+    for (int peer = 0; peer < links.size(); peer++) {
+      if (context.getLedgerHead().getZone(peer).payoutsWaiting().signum() > 0
+          && books.peers().get(peer).sentCount() > links.get(peer).totals().sentCount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

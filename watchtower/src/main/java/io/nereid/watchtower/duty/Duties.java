@@ -1,0 +1,105 @@
+package io.nereid.watchtower.duty;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.store.ZoneArchive;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defends the users of a watchtower's zones on the ledger. Duties store nothing: they read the
+ * contract's exits and cursors at each start, and follow the ledger's blocks from there. Owned by
+ * the event loop.
+ */
+public final class Duties {
+  private final LedgerClient ledger;
+  private final Map<Integer, ZoneDuties> zones = new TreeMap<>();
+  private boolean started;
+  private long followedHeight;
+
+  public Duties(
+      Environment env,
+      Genesis genesis,
+      Topology topology,
+      LedgerClient ledger,
+      List<ZoneArchive> archives) {
+    this.ledger = ledger;
+    for (ZoneArchive archive : archives) {
+      int index = topology.getWatchtowers(archive.getZone()).indexOf(env.network().getLocalNode());
+      Schedule schedule = new Schedule(index, genesis.blockIntervalMillis());
+      zones.put(
+          archive.getZone(),
+          new ZoneDuties(new DutyContext(env, genesis, ledger, archive, schedule)));
+    }
+    env.metrics()
+        .registerGauge(
+            "nereid_watchtower_followed_ledger_height",
+            "The last ledger block whose events the duties have processed.",
+            this::getFollowedHeight);
+    ledger.followHead(this::handleHead);
+  }
+
+  /** Returns the last ledger block whose events are processed; 0 while exits are being loaded. */
+  public long getFollowedHeight() {
+    return followedHeight;
+  }
+
+  /** Returns the comparison of {@code zone}'s exit payouts, or null if it is behind the epoch. */
+  public @Nullable ExitAttestation findAttestation(int zone, long epoch) {
+    return Objects.requireNonNull(zones.get(zone)).findAttestation(epoch);
+  }
+
+  private void handleHead(LedgerHead head) {
+    if (!started) {
+      started = true;
+      zones.values().forEach(ZoneDuties::start);
+      loadExits(new ArrayDeque<>(zones.values()), head.getHeight());
+    }
+    zones.values().forEach(ZoneDuties::handleHead);
+  }
+
+  /** The pages are at least as new as {@code height}; applying an event twice changes nothing. */
+  private void loadExits(Deque<ZoneDuties> remaining, long height) {
+    if (remaining.isEmpty()) {
+      advanceHeight(height);
+      fetchNextBlocks();
+    } else {
+      remaining.removeFirst().loadExits(() -> loadExits(remaining, height));
+    }
+  }
+
+  private void fetchNextBlocks() {
+    ledger.fetchBlocks(
+        followedHeight + 1,
+        blocks -> {
+          blocks.forEach(this::applyBlock);
+          fetchNextBlocks();
+        });
+  }
+
+  private void applyBlock(LedgerBlock block) {
+    for (LedgerEvent event : block.events()) {
+      ZoneDuties zone = zones.get(event.zone());
+      if (zone != null) {
+        zone.applyEvent(event);
+      }
+    }
+    advanceHeight(block.head().getHeight());
+  }
+
+  private void advanceHeight(long height) {
+    followedHeight = height;
+    zones.values().forEach(zone -> zone.finishLedgerBlock(height));
+  }
+}

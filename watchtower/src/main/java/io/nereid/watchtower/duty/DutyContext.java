@@ -1,0 +1,65 @@
+package io.nereid.watchtower.duty;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.Environment;
+import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.store.ZoneHead;
+import io.nereid.watchtower.store.ZoneHistory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What every duty of one zone needs. */
+record DutyContext(
+    Environment env, Genesis genesis, LedgerClient ledger, ZoneArchive archive, Schedule schedule) {
+  int zone() {
+    return archive.getZone();
+  }
+
+  /** Returns the newest ledger head. Duties start only once there is one. */
+  LedgerHead getLedgerHead() {
+    return Objects.requireNonNull(ledger.getHead());
+  }
+
+  ZoneAccount getAccount() {
+    return getLedgerHead().getZone(zone());
+  }
+
+  /** Returns the totals of the link with {@code peer} after the newest actionable block. */
+  LinkTotals getLink(int peer) {
+    ZoneHead head = archive.getHead();
+    if (head == null) {
+      return LinkTotals.ZERO;
+    }
+    return peer == Address.LEDGER_ZONE ? head.books().ledger() : head.books().peers().get(peer);
+  }
+
+  /** Builds each key's claim off the event loop. {@code builder} returns null if none is needed. */
+  <K> void readClaims(
+      List<K> keys,
+      BiFunction<ZoneHistory, K, @Nullable Claim> builder,
+      Consumer<@Nullable Map<K, Claim>> callback) {
+    archive.read(
+        history -> {
+          Map<K, Claim> claims = new HashMap<>();
+          for (K key : keys) {
+            Claim claim = builder.apply(history, key);
+            if (claim != null) {
+              claims.put(key, claim);
+            }
+          }
+          return claims;
+        },
+        callback);
+  }
+}

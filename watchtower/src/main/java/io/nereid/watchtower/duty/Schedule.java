@@ -1,0 +1,35 @@
+package io.nereid.watchtower.duty;
+
+import java.time.Duration;
+
+/**
+ * When one of a zone's three watchtowers files a claim. Each claim has a first, second and third
+ * watchtower, and the later ones file only what the ledger still lacks after their delay.
+ *
+ * @param index this watchtower's position among the zone's three
+ */
+record Schedule(int index, int blockIntervalMillis) {
+  private static final int WATCHTOWER_COUNT = 3;
+
+  /** Returns how many watchtowers precede this one for the claim with {@code hash}. */
+  int getRank(long hash) {
+    return (Math.floorMod(hash, WATCHTOWER_COUNT) + index) % WATCHTOWER_COUNT;
+  }
+
+  Duration getDelay(long hash) {
+    return getStep().multipliedBy(getRank(hash));
+  }
+
+  /** Returns the time that the ledger needs to include a claim and to report it. */
+  Duration getStep() {
+    return Duration.ofMillis(Math.max(500, 2L * blockIntervalMillis));
+  }
+
+  Duration getRetryPeriod() {
+    return getStep().multipliedBy(2);
+  }
+
+  long getStepBlocks() {
+    return Math.ceilDiv(getStep().toMillis(), blockIntervalMillis);
+  }
+}
