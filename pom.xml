@@ -20,6 +20,7 @@
     <module>ledger</module>
     <module>watchtower</module>
     <module>zone</module>
+    <module>harness</module>
     <module>client</module>
     <module>cluster</module>
     <module>testkit</module>
@@ -78,6 +79,11 @@
       <dependency>
         <groupId>io.nereid</groupId>
         <artifactId>nereid-zone</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nereid</groupId>
+        <artifactId>nereid-harness</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -28,17 +28,7 @@
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
-      <artifactId>nereid-ledger</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.nereid</groupId>
-      <artifactId>nereid-watchtower</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.nereid</groupId>
-      <artifactId>nereid-zone</artifactId>
+      <artifactId>nereid-harness</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -34,5 +34,10 @@
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
+      <artifactId>nereid-harness</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

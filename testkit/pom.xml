@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
-      <artifactId>nereid-simulator</artifactId>
+      <artifactId>nereid-harness</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -22,20 +22,5 @@
       <groupId>io.nereid</groupId>
       <artifactId>nereid-replication</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.nereid</groupId>
-      <artifactId>nereid-ledger</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.nereid</groupId>
-      <artifactId>nereid-watchtower</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.nereid</groupId>
-      <artifactId>nereid-simulator</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,273 @@
+package io.nereid.harness;
+
+import io.nereid.ledger.LedgerNode;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import io.nereid.simulator.Topologies;
+import io.nereid.watchtower.WatchtowerNode;
+import io.nereid.zone.ZoneNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A ledger, zones and watchtowers, all production code, on one {@link Simulation}. The methods that
+ * wait advance its virtual time, so they must be called from outside the simulation's tasks.
+ */
+public final class SimulatedCluster {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long TREASURY_BALANCE = 1L << 60;
+
+  /** The size and genesis parameters of a cluster. */
+  public record Options(
+      int zoneCount, int watchtowerCount, int blockIntervalMillis, int challengeWindow, long bond) {
+    public static Options ofZones(int zoneCount) {
+      return new Options(zoneCount, 3, 500, 120, 1_000_000_000_000L);
+    }
+
+    public Options withWatchtowers(int count) {
+      return new Options(zoneCount, count, blockIntervalMillis, challengeWindow, bond);
+    }
+
+    public Options withBlockIntervalMillis(int millis) {
+      return new Options(zoneCount, watchtowerCount, millis, challengeWindow, bond);
+    }
+
+    public Options withChallengeWindow(int blockCount) {
+      return new Options(zoneCount, watchtowerCount, blockIntervalMillis, blockCount, bond);
+    }
+
+    public Options withBond(long amount) {
+      return new Options(zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, amount);
+    }
+  }
+
+  private final Simulation simulation;
+  private final SigningKey treasuryKey;
+  private final SigningKey operatorKey;
+  private final Genesis genesis;
+  private final Topology topology;
+  private final Host client;
+
+  /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
+  private final List<Map<Integer, SigningKey>> zoneKeys = new ArrayList<>();
+
+  /** Starts every node, without waiting for leaders. */
+  public SimulatedCluster(Simulation simulation, Options options) {
+    this.simulation = simulation;
+    RandomGenerator random = simulation.getRandom();
+    SigningKey ledgerKey = SigningKey.generate(random);
+    treasuryKey = SigningKey.generate(random);
+    operatorKey = SigningKey.generate(random);
+    List<Genesis.Zone> zones = new ArrayList<>();
+    for (int zone = 0; zone < options.zoneCount; zone++) {
+      SigningKey key = SigningKey.generate(random);
+      zoneKeys.add(new HashMap<>(Map.of(0, key)));
+      zones.add(new Genesis.Zone(key.getPublicKey(), options.bond));
+    }
+    genesis =
+        new Genesis(
+            Genesis.VERSION,
+            "simulation",
+            new Genesis.Currency("EUR", 2),
+            ledgerKey.getPublicKey(),
+            operatorKey.getPublicKey(),
+            options.blockIntervalMillis,
+            options.challengeWindow,
+            100,
+            zones,
+            List.of(
+                new Genesis.Account(treasuryKey.getPublicKey(), TREASURY_BALANCE),
+                new Genesis.Account(operatorKey.getPublicKey(), TREASURY_BALANCE)));
+    topology = Topologies.create(options.zoneCount, options.watchtowerCount);
+    for (Topology.Node node : topology.nodes()) {
+      simulation.addNode(
+          node,
+          env -> {
+            switch (node.name().role()) {
+              case LEDGER -> LedgerNode.start(env, genesis, topology, ledgerKey);
+              case WATCHTOWER -> WatchtowerNode.start(env, genesis, topology);
+              case ZONE ->
+                  ZoneNode.start(env, genesis, topology, zoneKeys.get(node.name().zone())::get);
+            }
+          });
+    }
+    client = simulation.addClient("harness", _ -> {});
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public Genesis getGenesis() {
+    return genesis;
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Returns the key of a ledger account that holds 2^60 minor units. */
+  public SigningKey getTreasuryKey() {
+    return treasuryKey;
+  }
+
+  public SigningKey getOperatorKey() {
+    return operatorKey;
+  }
+
+  public SigningKey getZoneKey(int zone, int generation) {
+    return Objects.requireNonNull(zoneKeys.get(zone).get(generation));
+  }
+
+  /** Gives the zone's replicas the key of {@code generation}. */
+  public void installZoneKey(int zone, int generation, SigningKey key) {
+    zoneKeys.get(zone).put(generation, key);
+  }
+
+  public List<Host> listReplicas(int zone) {
+    return NodeId.listReplicas(zone).stream().map(simulation::getHost).toList();
+  }
+
+  public List<Host> listWatchtowers(int zone) {
+    return topology.getWatchtowers(zone).stream().map(simulation::getHost).toList();
+  }
+
+  /** Returns the host from which this class sends its requests. */
+  public Host getClientHost() {
+    return client;
+  }
+
+  /** Starts a request; the result completes exceptionally if the exchange fails. */
+  public CompletableFuture<HttpResponse> send(NodeId node, HttpRequest request, Duration timeout) {
+    CompletableFuture<HttpResponse> response = new CompletableFuture<>();
+    client
+        .getHttpClient()
+        .fetch(
+            topology.getNode(node).url(),
+            request,
+            timeout,
+            response::complete,
+            response::completeExceptionally);
+    return response;
+  }
+
+  /** Runs the simulation until {@code result} is complete, and returns its value. */
+  public <T> T await(CompletableFuture<T> result) {
+    simulation.runUntil(result::isDone, TIMEOUT);
+    return result.join();
+  }
+
+  public HttpResponse fetch(NodeId node, HttpRequest request) {
+    return await(send(node, request, Duration.ofSeconds(10)));
+  }
+
+  /** Runs the simulation until {@code probe}, which may itself wait, yields a value. */
+  public <T> T pollUntil(String description, Duration timeout, Supplier<Optional<T>> probe) {
+    Duration deadline = simulation.getElapsedTime().plus(timeout);
+    for (Optional<T> value = probe.get(); ; value = probe.get()) {
+      if (value.isPresent()) {
+        return value.get();
+      }
+      if (simulation.getElapsedTime().compareTo(deadline) > 0) {
+        throw new AssertionError(
+            "timeout of "
+                + timeout
+                + " waiting for "
+                + description
+                + ", seed "
+                + simulation.getSeed());
+      }
+      simulation.runFor(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns a replica of {@code zone} that says that it leads. */
+  public NodeId waitForLeader(int zone) {
+    return pollUntil(
+        "a leader of zone " + zone,
+        TIMEOUT,
+        () ->
+            NodeId.listReplicas(zone).stream()
+                .filter(replica -> findStatus(replica).filter(ReplicaStatus::leader).isPresent())
+                .findFirst());
+  }
+
+  public Optional<ReplicaStatus> findStatus(NodeId replica) {
+    return await(
+        send(replica, HttpRequest.ofGet("/v1/status"), Duration.ofMillis(50))
+            .handle(
+                (response, _) ->
+                    Optional.ofNullable(response)
+                        .map(answer -> answer.decodeJson(ReplicaStatus.class))));
+  }
+
+  /** Submits {@code claim} until the ledger reports that it has taken effect. */
+  public void submitClaim(Claim claim) {
+    pollUntil(
+        "the inclusion of " + claim,
+        TIMEOUT,
+        () ->
+            Optional.of(fetch(NodeId.LEDGER, createPost("/v1/claims", claim)))
+                .filter(
+                    response ->
+                        response.status() == 200
+                            && response.decodeJson(ClaimResult.class).status()
+                                == ClaimResult.Status.DONE));
+  }
+
+  /** Deposits from the treasury, and waits until the zone has consumed that ledger block. */
+  public void deposit(Address channel, long amount) {
+    submitClaim(
+        new DepositOrder(
+                genesis.computeNetworkId(),
+                treasuryKey.getPublicKey(),
+                channel,
+                amount,
+                Hash.generate(simulation.getRandom()))
+            .sign(treasuryKey));
+    long height =
+        fetch(NodeId.LEDGER, HttpRequest.ofGet("/v1/ledger/head"))
+                .decodeJson(LedgerHead.class)
+                .getHeight()
+            + 1;
+    pollUntil(
+        "ledger block " + height + " in zone " + channel.zone(),
+        TIMEOUT,
+        () ->
+            findStatus(waitForLeader(channel.zone()))
+                .filter(status -> status.ledgerHeight() >= height));
+  }
+
+  public static HttpRequest createPost(String path, Object body) {
+    return new HttpRequest(
+        "POST",
+        path,
+        Map.of(),
+        Map.of("content-type", "application/json"),
+        new Bytes(Json.encode(body)));
+  }
+}
