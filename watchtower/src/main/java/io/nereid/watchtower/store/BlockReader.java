@@ -54,12 +54,21 @@ final class BlockReader {
 
   /** Returns block {@code height}, which the index names. */
   ProvenBlock readBlock(long height) {
-    ProvenBlock block = cache.findBlock(zone, height);
-    if (block == null) {
-      byte[] payload = Objects.requireNonNull(findPayload(height));
-      block = DecodedBlock.decodeProven(payload);
-      cache.addBlock(block, payload.length);
+    BlockCache.Key key = new BlockCache.Key(zone, height);
+    ProvenBlock block = cache.blocks().findValue(key);
+    if (block != null) {
+      return block;
     }
+    byte[] payload = Objects.requireNonNull(findPayload(height));
+    BlockOutline outline = cache.outlines().findValue(key);
+    if (outline == null) {
+      outline = new BlockOutline(payload);
+      cache.outlines().addValue(key, outline, outline.estimateHeapBytes());
+    }
+    block = outline.openBlock(payload);
+    cache
+        .blocks()
+        .addValue(key, block, (long) payload.length * BlockCache.HEAP_BYTES_PER_ENCODED_BYTE);
     return block;
   }
 

@@ -15,21 +15,16 @@ import io.nereid.watchtower.index.RecordArray;
  * @param records its index records, without the one for its log position
  */
 record DecodedBlock(BlockId id, ProvenBlock proven, Bytes payload, RecordArray records) {
-  private static final Codec<SignedHeader> HEADER_CODEC =
-      Codec.of(SignedHeader.class).withVersion(1);
+  static final Codec<SignedHeader> HEADER_CODEC = Codec.of(SignedHeader.class).withVersion(1);
 
   /** Throws {@link MalformedException} or {@link VerificationException} for a bad block. */
   static DecodedBlock decode(byte[] payload, IndexKeys keys) {
-    ProvenBlock proven = decodeProven(payload);
+    ProvenBlock proven = ProvenBlock.of(ReleaseTopics.BLOCKS.codec().decode(payload));
     return new DecodedBlock(
         BlockId.of(proven.getHeader()),
         proven,
         new Bytes(payload),
         BlockIndexer.indexBlock(keys, proven.getBlock()));
-  }
-
-  static ProvenBlock decodeProven(byte[] payload) {
-    return ProvenBlock.of(ReleaseTopics.BLOCKS.codec().decode(payload));
   }
 
   /** Decodes only the header, with which {@code payload} starts. */

@@ -13,7 +13,7 @@ import io.nereid.protocol.core.Ranges;
 public record StoreOptions(
     int flushRecords, long flushLogBytes, long cacheBytes, int segmentBytes) {
   public static final StoreOptions DEFAULT =
-      new StoreOptions(1 << 18, 128 << 20, 96 << 20, 1 << 30);
+      new StoreOptions(1 << 18, 128 << 20, 192 << 20, 1 << 30);
 
   public StoreOptions {
     Ranges.require("flushRecords", flushRecords, 1, 1 << 21);

@@ -25,6 +25,12 @@ public interface ZoneArchive {
    */
   <T> void read(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback);
 
+  /**
+   * Passes the stored header at {@code height}, actionable or not, to {@code callback}; null if it
+   * is absent or cannot be read now. For a recent block the callback runs inside this call.
+   */
+  void findHeader(long height, Consumer<@Nullable SignedHeader> callback);
+
   /** Passes each block that becomes actionable from now on to {@code listener}, in order. */
   void addBlockListener(Consumer<ProvenBlock> listener);
 

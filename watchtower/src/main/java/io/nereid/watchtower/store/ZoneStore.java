@@ -370,8 +370,8 @@ final class ZoneStore implements ZoneArchive {
     }
   }
 
-  /** Passes the stored header at {@code height} to {@code callback}, at once if it is recent. */
-  void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+  @Override
+  public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
     KnownHeader known = chain.findHeader(height);
     if (known != null) {
       callback.accept(known.signed());
