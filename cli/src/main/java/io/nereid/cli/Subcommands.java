@@ -21,7 +21,9 @@ final class Subcommands {
     factories.put("node", () -> new NodeCommand());
     factories.put("status", () -> new StatusCommand());
 
+    factories.put("operator", () -> new OperatorCommand());
     // Verification.
+    factories.put("audit", () -> new AuditCommand());
 
     return factories;
   }

@@ -59,6 +59,10 @@ public final class NetworkClient {
     return genesis;
   }
 
+  public Topology getTopology() {
+    return topology;
+  }
+
   public Hash getNetworkId() {
     return networkId;
   }
@@ -81,14 +85,20 @@ public final class NetworkClient {
   public ServerGroup getWatchtowers(int zone) {
     return watchtowersByZone.computeIfAbsent(
         requireZone(zone),
-        _ -> {
-          List<String> urls = listUrls(topology.getWatchtowers(zone));
-          int initialIndex = loop.getRandom().nextInt(urls.size());
-          return new ServerGroup(
-              loop,
-              http,
-              new ServerSelector("the watchtowers of zone " + zone, urls, initialIndex));
-        });
+        _ -> createGroup("the watchtowers of zone " + zone, topology.getWatchtowers(zone)));
+  }
+
+  /** Returns the whole pool of watchtowers, any of which serves the audit. */
+  public ServerGroup getAllWatchtowers() {
+    return createGroup(
+        "the watchtowers",
+        topology.listNames().stream()
+            .filter(node -> node.role() == NodeId.Role.WATCHTOWER)
+            .toList());
+  }
+
+  public ServerGroup getServer(NodeId node) {
+    return createGroup(node.toString(), List.of(node));
   }
 
   /** Returns a reader whose answers come from the channel's zone and are linearizable. */
@@ -127,6 +137,11 @@ public final class NetworkClient {
     sources.addAll(getZone(zone).getReplicas().split());
     sources.addAll(getWatchtowers(zone).split());
     return sources;
+  }
+
+  private ServerGroup createGroup(String name, List<NodeId> nodes) {
+    int initialIndex = loop.getRandom().nextInt(nodes.size());
+    return new ServerGroup(loop, http, new ServerSelector(name, listUrls(nodes), initialIndex));
   }
 
   private List<String> listUrls(List<NodeId> nodes) {

@@ -1,0 +1,28 @@
+package io.nereid.cluster.operator;
+
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.net.NodeId;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+
+/** Keeps a zone's keys in the directories of its three replicas. */
+public record DeploymentKeyStore(Deployment deployment, int zone) implements ZoneOperator.KeyStore {
+  @Override
+  public PublicKey prepareKey(int generation) {
+    // Replica 0 is written first, so it has the key if an interrupted run wrote any.
+    SigningKey stored =
+        deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).findSigningKey(generation);
+    SigningKey key = stored == null ? SigningKey.generate(new SecureRandom()) : stored;
+    deployment.writeZoneKey(zone, generation, key);
+    return key.getPublicKey();
+  }
+
+  public List<Path> listKeyFiles(int generation) {
+    return NodeId.listReplicas(zone).stream()
+        .map(replica -> deployment.getNodeDirectory(replica).getSigningKeyFile(generation))
+        .toList();
+  }
+}

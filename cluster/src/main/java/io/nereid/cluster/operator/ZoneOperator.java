@@ -1,0 +1,149 @@
+package io.nereid.cluster.operator;
+
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.LedgerHttpClient;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.cluster.ClusterException;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.api.WatchtowerStatus;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's orders for one zone. Each can be repeated after a failure, and continues from the
+ * ledger's state. Owned by the event loop.
+ */
+public final class ZoneOperator {
+  /** Where the zone's replicas find their keys. */
+  public interface KeyStore {
+    /** Returns the key of {@code generation}, having created and durably stored it if absent. */
+    PublicKey prepareKey(int generation);
+  }
+
+  private final NetworkClient network;
+  private final LedgerHttpClient ledger;
+  private final SigningKey operatorKey;
+  private final int zone;
+  private final Consumer<String> progress;
+
+  public ZoneOperator(
+      NetworkClient network, SigningKey operatorKey, int zone, Consumer<String> progress) {
+    this.network = network;
+    this.ledger = network.getLedger();
+    this.operatorKey = operatorKey;
+    this.zone = network.requireZone(zone);
+    this.progress = progress;
+  }
+
+  public CompletableFuture<ZoneAccount> readAccount(Duration timeout) {
+    return ledger.getHead(timeout).thenApply(head -> head.getZone(zone));
+  }
+
+  /** Adds {@code amount} to the bond, once per {@code nonce}, from the operator's account. */
+  public CompletableFuture<ZoneAccount> topUpBond(long amount, Hash nonce, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    return executeOrder(new OperatorOrder.TopUpBond(amount, nonce), deadline);
+  }
+
+  /**
+   * Replaces the zone's key at the highest block that its watchtowers hold. Replicas that have the
+   * new key then rebuild themselves from the watchtowers, and those that lack it are fenced.
+   *
+   * @param lostWatchtower a watchtower whose disk is gone for good, and whose head is not awaited
+   * @return the account after the registration
+   */
+  public CompletableFuture<ZoneAccount> replaceKey(
+      KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    CutSelector selector = new CutSelector(network, zone, lostWatchtower);
+    return readAccount(timeout)
+        .thenCompose(
+            account -> {
+              if (account.isSealed()) {
+                throw new ClusterException(
+                    "zone %d was sealed at ledger block %d, so its users must exit"
+                        .formatted(zone, account.sealedAt()));
+              }
+              int generation = account.getGeneration();
+              PublicKey key = keys.prepareKey(generation + 1);
+              // Retirement starts the seal countdown, so first check that the rest can follow.
+              return selector
+                  .checkReachable(deadline)
+                  .thenCompose(_ -> retireKey(generation, deadline))
+                  .thenCompose(_ -> selector.selectCut(generation, deadline))
+                  .thenCompose(cut -> registerKey(generation + 1, key, cut, deadline));
+            });
+  }
+
+  /** Completes once a replica leads the zone with the key of {@code generation} or a later one. */
+  public CompletableFuture<ReplicaStatus> waitForLeader(int generation, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    return ledger
+        .pollUntilFound(_ -> findLeader(generation), deadline)
+        .thenApply(
+            leader ->
+                leader.orElseThrow(
+                    () ->
+                        new ClusterException(
+                            ("the key of generation %d is registered, but zone %d has no leader yet;"
+                                    + " all three replicas must run and hold that key")
+                                .formatted(generation, zone))));
+  }
+
+  private CompletableFuture<Optional<ReplicaStatus>> findLeader(int generation) {
+    return NodeProbes.fetchStatuses(network, NodeId.listReplicas(zone), ReplicaStatus.class)
+        .thenApply(
+            statuses ->
+                statuses.values().stream()
+                    .filter(status -> status.leader() && status.generation() >= generation)
+                    .findFirst());
+  }
+
+  private CompletableFuture<ZoneAccount> retireKey(int generation, Deadline deadline) {
+    progress.accept("Retiring the key of generation " + generation);
+    return executeOrder(new OperatorOrder.RetireKey(generation), deadline);
+  }
+
+  private CompletableFuture<ZoneAccount> registerKey(
+      int generation, PublicKey key, WatchtowerStatus.Zone cut, Deadline deadline) {
+    progress.accept(
+        "Registering the key of generation " + generation + " after block " + cut.storedHeight());
+    return executeOrder(
+        new OperatorOrder.RegisterKey(generation, key, cut.storedHeight(), cut.storedHash()),
+        deadline);
+  }
+
+  /** Submits the order until the ledger reflects it, since the ledger's queue is not durable. */
+  private CompletableFuture<ZoneAccount> executeOrder(
+      OperatorOrder.Action action, Deadline deadline) {
+    Claim claim = new OperatorOrder(network.getNetworkId(), zone, action).sign(operatorKey);
+    return ledger
+        .pollUntilFound(
+            timeout ->
+                ledger
+                    .submit(claim, timeout)
+                    .thenApply(result -> Optional.of(result).filter(ClaimResult.DONE::equals)),
+            deadline)
+        .thenCompose(
+            done -> {
+              if (done.isEmpty()) {
+                throw new ClusterException(
+                    "the ledger has not confirmed the order for zone "
+                        + zone
+                        + "; it may still take effect, and repeating it is safe");
+              }
+              return readAccount(deadline.getRemaining());
+            });
+  }
+}
