@@ -1,5 +1,7 @@
 package io.nereid.runtime.netty;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import io.nereid.crypto.Ed25519;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -7,8 +9,15 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.Security;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.util.Set;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** TLS 1.3 contexts, on BoringSSL where its native library loads (journal/transport.md). */
@@ -18,7 +27,7 @@ final class TlsContexts {
   static SslContext createPeerServer(TlsCredentials credentials) {
     return build(
         SslContextBuilder.forServer(new SingleKeyManager(credentials))
-            .trustManager(credentials.authority())
+            .trustManager(createPeerTrust(credentials.authority()))
             .clientAuth(ClientAuth.REQUIRE));
   }
 
@@ -27,7 +36,7 @@ final class TlsContexts {
     return build(
         SslContextBuilder.forClient()
             .keyManager(new SingleKeyManager(credentials))
-            .trustManager(credentials.authority())
+            .trustManager(createPeerTrust(credentials.authority()))
             .endpointIdentificationAlgorithm(null));
   }
 
@@ -42,6 +51,29 @@ final class TlsContexts {
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
     return build(authority == null ? builder : builder.trustManager(authority));
+  }
+
+  /** The JDK's PKIX validation, with the native signature provider if there is one. */
+  private static TrustManagerFactory createPeerTrust(X509Certificate authority) {
+    try {
+      PKIXBuilderParameters parameters =
+          new PKIXBuilderParameters(Set.of(new TrustAnchor(authority, null)), null);
+      // NettyNetwork checks its own list of revoked certificates.
+      parameters.setRevocationEnabled(false);
+      // Ed25519 configures the provider, so it must load it first.
+      Ed25519.getProviderName();
+      AmazonCorrettoCryptoProvider provider = AmazonCorrettoCryptoProvider.INSTANCE;
+      if (provider.getLoadingError() == null) {
+        // PKIX selects providers by name. The last position leaves every default unchanged.
+        Security.addProvider(provider);
+        parameters.setSigProvider(provider.getName());
+      }
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(new CertPathTrustManagerParameters(parameters));
+      return factory;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create a trust manager", e);
+    }
   }
 
   private static SslContext build(SslContextBuilder builder) {
