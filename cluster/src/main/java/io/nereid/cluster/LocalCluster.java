@@ -201,11 +201,13 @@ public final class LocalCluster implements AutoCloseable {
 
   public NodeId waitForLeader(int zone) {
     long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
-    Optional<NodeId> leader;
-    while ((leader = findLeader(zone)).isEmpty()) {
+    while (true) {
+      Optional<NodeId> leader = findLeader(zone);
+      if (leader.isPresent()) {
+        return leader.get();
+      }
       waitBeforeRetry(deadline, List.of("zone " + zone + ": no leader"));
     }
-    return leader.get();
   }
 
   /**
@@ -213,12 +215,14 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void waitUntilReady() {
     long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
-    List<String> problems;
-    while (!(problems = StatusClient.listProblems(fetchStatuses(listNodes()))).isEmpty()) {
+    while (true) {
+      List<String> problems = StatusClient.listProblems(fetchStatuses(listNodes()));
       requireAllRunning();
+      if (problems.isEmpty()) {
+        return;
+      }
       waitBeforeRetry(deadline, problems);
     }
-    requireAllRunning();
   }
 
   /** Stops every node if this object started the cluster. The data stays, for a later start. */

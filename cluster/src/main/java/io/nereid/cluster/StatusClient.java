@@ -33,7 +33,7 @@ public final class StatusClient implements AutoCloseable {
     public boolean isReady() {
       return status != null
           && status.path("caught_up").asBoolean(true)
-          && status.findValues("recovering").stream().noneMatch(JsonNode::asBoolean);
+          && !status.path("recovering").asBoolean(false);
     }
 
     public boolean isLeader() {
