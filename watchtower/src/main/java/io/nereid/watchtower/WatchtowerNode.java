@@ -4,6 +4,7 @@ import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.api.WatchtowerServices;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.watchtower.store.WatchtowerStore;
 import io.nereid.watchtower.store.ZoneArchive;
@@ -25,6 +26,7 @@ public final class WatchtowerNode {
     List<ZoneArchive> archives =
         new WatchtowerStore(environment, genesis, topology, ledger, StoreOptions.DEFAULT)
             .listArchives();
+    WatchtowerServices.start(environment, genesis, topology, ledger, archives);
     return new WatchtowerNode(ledger, archives);
   }
 

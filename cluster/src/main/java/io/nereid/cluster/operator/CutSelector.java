@@ -3,12 +3,12 @@ package io.nereid.cluster.operator;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.ClusterException;
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.api.WatchtowerStatus.State;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,11 +52,50 @@ final class CutSelector {
     return waitForReports(
             report -> report.state() == State.RETIRED && report.generation() == generation,
             deadline)
-        .thenApply(this::selectHighest);
+        .thenCompose(_ -> selectHead(deadline));
   }
 
-  private WatchtowerStatus.Zone selectHighest(List<WatchtowerStatus.Zone> heads) {
-    return Collections.max(heads, Comparator.comparingLong(WatchtowerStatus.Zone::storedHeight));
+  /**
+   * Returns the highest head whose chain contains another watchtower's head. A stolen key can leave
+   * a longer fork on one watchtower, and a cut on that fork would void final payments.
+   */
+  private CompletableFuture<WatchtowerStatus.Zone> selectHead(Deadline deadline) {
+    List<Map.Entry<NodeId, WatchtowerStatus.Zone>> heads = new ArrayList<>(reports.entrySet());
+    heads.sort(Comparator.comparingLong(head -> -head.getValue().storedHeight()));
+    CompletableFuture<Optional<WatchtowerStatus.Zone>> selected =
+        CompletableFuture.completedFuture(Optional.empty());
+    for (int higher = 0; higher < heads.size(); higher++) {
+      for (int lower = higher + 1; lower < heads.size(); lower++) {
+        Map.Entry<NodeId, WatchtowerStatus.Zone> candidate = heads.get(higher);
+        WatchtowerStatus.Zone other = heads.get(lower).getValue();
+        selected =
+            selected.thenCompose(
+                found ->
+                    found.isPresent()
+                        ? CompletableFuture.completedFuture(found)
+                        : containsHead(candidate.getKey(), other, deadline)
+                            .thenApply(
+                                contains ->
+                                    Optional.of(candidate.getValue()).filter(_ -> contains)));
+      }
+    }
+    return selected.thenApply(
+        found ->
+            found.orElseThrow(
+                () ->
+                    new ClusterException("the chains of zone " + zone + " conflict: " + reports)));
+  }
+
+  private CompletableFuture<Boolean> containsHead(
+      NodeId watchtower, WatchtowerStatus.Zone head, Deadline deadline) {
+    if (head.storedHeight() == 0) {
+      return CompletableFuture.completedFuture(true);
+    }
+    String path = "/v1/zones/" + zone + "/hashes/" + head.storedHeight();
+    return network
+        .getServer(watchtower)
+        .getJson(path, Map.of(), BlockId.class, deadline.getRemaining())
+        .thenApply(block -> block.hash().equals(head.storedHash()));
   }
 
   private CompletableFuture<List<WatchtowerStatus.Zone>> waitForReports(

@@ -1,7 +1,6 @@
 package io.nereid.peer.api;
 
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpRequest;
@@ -36,10 +35,6 @@ public record PageQuery(Address channel, long from, int limit, @Nullable String 
   /** Returns the query parameter {@code name}, which must be from 1 to {@code max}. */
   public static long parsePositive(HttpRequest request, String name, long defaultValue, long max) {
     String text = request.query().get(name);
-    try {
-      return Ranges.require(name, text == null ? defaultValue : Long.parseLong(text), 1, max);
-    } catch (NumberFormatException e) {
-      throw new MalformedException(name + " is '" + text + "', expected an integer");
-    }
+    return text == null ? defaultValue : Ranges.parse(name, text, 1, max);
   }
 }

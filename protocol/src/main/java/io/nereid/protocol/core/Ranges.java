@@ -14,6 +14,15 @@ public final class Ranges {
     return value;
   }
 
+  /** Like {@link #require}, for the decimal {@code text} of a path or query parameter. */
+  public static long parse(String name, String text, long min, long max) {
+    try {
+      return require(name, Long.parseLong(text), min, max);
+    } catch (NumberFormatException e) {
+      throw new MalformedException(name + " is '" + text + "', expected an integer");
+    }
+  }
+
   public static void requirePositive(String name, long value) {
     require(name, value, 1, Long.MAX_VALUE);
   }

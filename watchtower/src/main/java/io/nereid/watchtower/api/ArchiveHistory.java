@@ -32,7 +32,7 @@ final class ArchiveHistory implements ChannelHistory {
   @Override
   public void requireServing(Address channel) {
     ArchiveStatus status = getArchive(channel.zone()).getStatus();
-    if (status.recovering()) {
+    if (status.isAwaitingBackfill()) {
       throw new ApiException(
           ApiError.ofRetryable(
               ErrorCode.UNAVAILABLE,

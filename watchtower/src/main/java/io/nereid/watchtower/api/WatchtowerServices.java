@@ -26,6 +26,8 @@ public final class WatchtowerServices {
         new AuditService(env, genesis, topology, ledger, new ReportSource(archives, duties));
     env.router().addRoute("GET", "/v1/audit", new AuditRoute(env.loop(), audit));
     new StatusRoutes(env, ledger, archives, duties).addRoutes();
-    new ChannelReads(env, genesis.computeNetworkId(), new ArchiveHistory(archives));
+    ArchiveHistory history = new ArchiveHistory(archives);
+    new ChannelReads(env, genesis.computeNetworkId(), history);
+    env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));
   }
 }

@@ -72,7 +72,7 @@ final class PayoutComparison {
   }
 
   private void startBatch() {
-    if (!batch.isEmpty() || queue.isEmpty() || context.archive().getStatus().recovering()) {
+    if (!batch.isEmpty() || queue.isEmpty() || context.archive().getStatus().isAwaitingBackfill()) {
       return;
     }
     batch = new ArrayList<>();

@@ -20,4 +20,9 @@ public record ArchiveStatus(
     boolean retired,
     boolean sealed,
     boolean recovering,
-    boolean ledgerFresh) {}
+    boolean ledgerFresh) {
+  /** Once the zone is sealed, a lone watchtower acts on all that it holds and awaits no peer. */
+  public boolean isAwaitingBackfill() {
+    return recovering && !sealed;
+  }
+}
