@@ -13,8 +13,12 @@ import io.nereid.runtime.disk.DiskFile;
 import io.nereid.runtime.disk.RecordLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,10 @@ final class BlockStore {
   /** The contract after {@code head}. The next block is at {@code nextPosition} in the log. */
   record Snapshot(LedgerHead head, long nextPosition, Contract.Snapshot contract) {}
 
+  private record SizedBlock(LedgerBlock block, int byteCount) {}
+
+  private static final int CACHED_BLOCKS = 32;
+  private static final int MAX_CONCURRENT_READS = 32;
   private static final int MAX_READ_BLOCKS = 256;
   private static final int MAX_READ_BYTES = 1 << 20;
   private static final Codec<StoredBlock> BLOCK_CODEC = Codec.of(StoredBlock.class).withVersion(1);
@@ -43,7 +51,11 @@ final class BlockStore {
   /** The log positions of the heights above {@code indexedHeight}. */
   private final List<Long> recentPositions = new ArrayList<>();
 
+  /** The newest blocks by height, which every follower asks for. */
+  private final NavigableMap<Long, SizedBlock> cache = new TreeMap<>();
+
   private long indexedHeight;
+  private int readCount;
 
   BlockStore(EventLoop loop, Disk disk) {
     this.loop = loop;
@@ -78,8 +90,13 @@ final class BlockStore {
         });
   }
 
-  void append(StoredBlock block) {
-    recentPositions.add(log.append(BLOCK_CODEC.encode(block)));
+  void append(StoredBlock stored) {
+    byte[] record = BLOCK_CODEC.encode(stored);
+    recentPositions.add(log.append(record));
+    cache.put(stored.block.head().getHeight(), new SizedBlock(stored.block, record.length));
+    if (cache.size() > CACHED_BLOCKS) {
+      cache.pollFirstEntry();
+    }
   }
 
   /** Runs {@code task} once every appended block is durable. Tasks run in order. */
@@ -107,25 +124,46 @@ final class BlockStore {
         });
   }
 
-  /** Reads the block {@code fromHeight}, and as many up to {@code toHeight} as fit one message. */
-  void readBlocks(long fromHeight, long toHeight, Consumer<List<LedgerBlock>> callback) {
+  /**
+   * Reads from {@code fromHeight} the first of {@code count} durable blocks, and as many of the
+   * rest as fit one message. Returns false instead if too many disk reads are in progress.
+   */
+  boolean tryReadBlocks(long fromHeight, int count, Consumer<List<LedgerBlock>> callback) {
+    if (cache.containsKey(fromHeight)) {
+      Iterator<SizedBlock> cached = cache.tailMap(fromHeight).values().iterator();
+      callback.accept(collectBlocks(count, cached::next));
+      return true;
+    }
+    if (readCount >= MAX_CONCURRENT_READS) {
+      return false;
+    }
+    readCount++;
     Long recentPosition =
         fromHeight > indexedHeight
             ? recentPositions.get((int) (fromHeight - indexedHeight - 1))
             : null;
-    long maxCount = Math.min(toHeight - fromHeight + 1, MAX_READ_BLOCKS);
     List<LedgerBlock> blocks = new ArrayList<>();
     loop.runBlocking(
         () -> {
-          long start = recentPosition != null ? recentPosition : readIndex(fromHeight);
-          long position = start;
-          while (blocks.size() < maxCount && position - start < MAX_READ_BYTES) {
-            byte[] record = log.read(position);
-            blocks.add(decodeBlock(record, fromHeight + blocks.size()));
-            position = RecordLog.getNextPosition(position, record);
-          }
+          long position = recentPosition != null ? recentPosition : readIndex(fromHeight);
+          blocks.addAll(collectBlocks(count, new LogCursor(position, fromHeight)));
         },
-        () -> callback.accept(blocks));
+        () -> {
+          readCount--;
+          callback.accept(blocks);
+        });
+    return true;
+  }
+
+  private static List<LedgerBlock> collectBlocks(int count, Supplier<SizedBlock> source) {
+    List<LedgerBlock> blocks = new ArrayList<>();
+    int byteCount = 0;
+    while (blocks.size() < Math.min(count, MAX_READ_BLOCKS) && byteCount < MAX_READ_BYTES) {
+      SizedBlock next = source.get();
+      blocks.add(next.block);
+      byteCount += next.byteCount;
+    }
+    return blocks;
   }
 
   private long readIndex(long height) {
@@ -134,12 +172,27 @@ final class BlockStore {
     return position.getLong(0);
   }
 
-  private static LedgerBlock decodeBlock(byte[] record, long expectedHeight) {
-    LedgerBlock block = BLOCK_CODEC.decode(record).block;
-    if (block.head().getHeight() != expectedHeight) {
-      throw new CorruptDataException(
-          "block-index maps height " + expectedHeight + " to block " + block.head().getHeight());
+  /** Reads consecutive blocks from the log, which blocks the calling thread. */
+  private final class LogCursor implements Supplier<SizedBlock> {
+    private long position;
+    private long height;
+
+    LogCursor(long position, long height) {
+      this.position = position;
+      this.height = height;
     }
-    return block;
+
+    @Override
+    public SizedBlock get() {
+      byte[] record = log.read(position);
+      LedgerBlock block = BLOCK_CODEC.decode(record).block;
+      if (block.head().getHeight() != height) {
+        throw new CorruptDataException(
+            "block-index maps height " + height + " to block " + block.head().getHeight());
+      }
+      position = RecordLog.getNextPosition(position, record);
+      height++;
+      return new SizedBlock(block, record.length);
+    }
   }
 }

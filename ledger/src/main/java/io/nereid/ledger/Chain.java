@@ -19,9 +19,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -33,14 +31,12 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class Chain {
-  /** Bounds a restart's replay, counted in blocks plus instructions plus events. */
-  static final int SNAPSHOT_INTERVAL = 100_000;
+  /** Bounds a restart's replay, counted in instructions, events and weighted blocks. */
+  private static final int SNAPSHOT_INTERVAL = 100_000;
 
   /** What one block counts for: its summary costs more to decode than an instruction does. */
   private static final int BLOCK_WEIGHT = 50;
 
-  private static final int CACHED_BLOCKS = 32;
-  private static final int MAX_CONCURRENT_READS = 32;
   private static final int MAX_DEFERRED_RESPONSES = 8_192;
 
   private final EventLoop loop;
@@ -52,11 +48,11 @@ final class Chain {
   private final ClaimQueue queue;
   private final LongConsumer blockTimer;
   private final List<Consumer<LedgerHead>> listeners = new ArrayList<>();
-  private final Deque<LedgerBlock> recentBlocks = new ArrayDeque<>();
+
   private @Nullable LedgerHead head;
   private long replayWeight;
   private boolean writingSnapshot;
-  private int readCount;
+
   private int deferredCount;
 
   Chain(Environment environment, Genesis genesis, SigningKey key) {
@@ -105,6 +101,23 @@ final class Chain {
     return head == null ? 0 : head.getHeight();
   }
 
+  /**
+   * Stops the node, before it forks the chain, if a follower holds a block that the disk has lost.
+   */
+  void requireNoRollback(SignedLedgerHeader known) {
+    LedgerHeader header = known.header();
+    if (header.height() > getHeight()
+        && header.networkId().equals(networkId)
+        && genesis.ledgerKey().verify(Domain.LEDGER_HEADER, header, known.signature())) {
+      throw new CorruptDataException(
+          "a follower holds block "
+              + header.height()
+              + ", but the log ends at block "
+              + getHeight()
+              + ": the disk is old or empty");
+    }
+  }
+
   ClaimQueue getQueue() {
     return queue;
   }
@@ -134,25 +147,11 @@ final class Chain {
    */
   boolean tryReadBlocks(long fromHeight, int maxCount, Consumer<List<LedgerBlock>> callback) {
     long count = Math.min(maxCount, getHeight() - fromHeight + 1);
-    long firstCachedHeight = getHeight() - recentBlocks.size() + 1;
     if (count <= 0) {
       callback.accept(List.of());
-    } else if (fromHeight >= firstCachedHeight) {
-      callback.accept(
-          recentBlocks.stream().skip(fromHeight - firstCachedHeight).limit(count).toList());
-    } else if (readCount >= MAX_CONCURRENT_READS) {
-      return false;
-    } else {
-      readCount++;
-      store.readBlocks(
-          fromHeight,
-          fromHeight + count - 1,
-          blocks -> {
-            readCount--;
-            callback.accept(blocks);
-          });
+      return true;
     }
-    return true;
+    return store.tryReadBlocks(fromHeight, (int) count, callback);
   }
 
   private void produceBlock() {
@@ -218,10 +217,6 @@ final class Chain {
     head = stored.block().head();
     replayWeight +=
         BLOCK_WEIGHT + stored.selection().instructions().size() + stored.block().events().size();
-    recentBlocks.addLast(stored.block());
-    if (recentBlocks.size() > CACHED_BLOCKS) {
-      recentBlocks.removeFirst();
-    }
   }
 
   private Duration getInterval() {

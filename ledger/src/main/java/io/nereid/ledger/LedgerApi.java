@@ -11,9 +11,7 @@ import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -38,7 +36,6 @@ final class LedgerApi {
   /** The largest claim, the books of 256 zones in JSON, is below this. */
   private static final int MAX_CLAIM_BYTES = 64 << 10;
 
-  private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int OVERLOAD_RETRY_MILLIS = 100;
 
@@ -70,7 +67,7 @@ final class LedgerApi {
         "/v1/withdrawals/{zone}/{link_sequence}",
         (_, path) ->
             reader.findWithdrawal(
-                parseZone(path), parseNumber("link_sequence", path.get(1), 1, Long.MAX_VALUE)));
+                parseZone(path), Ranges.parse("link_sequence", path.get(1), 1, Long.MAX_VALUE)));
     addRead("/v1/exits/{address}", (_, path) -> findExit(Address.parse(path.getFirst())));
     addRead("/v1/zones/{zone}/cursors", (_, path) -> reader.getCursors(parseZone(path)));
     addRead(
@@ -97,7 +94,13 @@ final class LedgerApi {
   }
 
   private void submitClaim(HttpExchange exchange) {
-    Claim claim = Json.decode(admitBody(exchange, MAX_CLAIM_BYTES), Claim.class);
+    byte[] body = admitBody(exchange);
+    if (body.length > MAX_CLAIM_BYTES) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "the body has " + body.length + " bytes, expected at most " + MAX_CLAIM_BYTES);
+    }
+    Claim claim = Json.decode(body, Claim.class);
     intake.submit(List.of(claim), results -> sendResult(exchange, results.getFirst()));
   }
 
@@ -115,7 +118,7 @@ final class LedgerApi {
   }
 
   private void submitBatch(HttpExchange exchange) {
-    List<Claim> claims = ClaimBatchFormat.CLAIMS.decode(admitBody(exchange, MAX_BATCH_BYTES));
+    List<Claim> claims = ClaimBatchFormat.CLAIMS.decode(admitBody(exchange));
     Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
     intake.submit(
         claims,
@@ -127,15 +130,9 @@ final class LedgerApi {
   }
 
   /** Sheds overload before it costs any parsing. */
-  private byte[] admitBody(HttpExchange exchange, int maxBytes) {
-    Bytes body = exchange.getRequest().body();
-    if (body.size() > maxBytes) {
-      throw new ApiException(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "the body has " + body.size() + " bytes, expected at most " + maxBytes);
-    }
+  private byte[] admitBody(HttpExchange exchange) {
     requireCapacity(intake.tryAdmit());
-    return body.array();
+    return exchange.getRequest().body().array();
   }
 
   private void sendBlocks(HttpExchange exchange) {
@@ -184,27 +181,20 @@ final class LedgerApi {
   }
 
   private int parseZone(List<String> path) {
-    return (int) parseNumber("zone", path.getFirst(), 0, reader.getZoneCount() - 1);
+    return (int) Ranges.parse("zone", path.getFirst(), 0, reader.getZoneCount() - 1);
   }
 
   private static long parseFrom(HttpRequest request, long first) {
-    return parseNumber(
+    return Ranges.parse(
         "from", request.query().getOrDefault("from", "" + first), first, Long.MAX_VALUE);
   }
 
   private static int parseLimit(HttpRequest request) {
     return (int)
-        parseNumber(
+        Ranges.parse(
             "limit",
             request.query().getOrDefault("limit", "" + DEFAULT_PAGE_SIZE),
             1,
             ExitPage.MAX_EXITS);
-  }
-
-  private static long parseNumber(String name, String text, long min, long max) {
-    if (!text.matches("[0-9]{1,18}")) {
-      throw new MalformedException(name + " is '" + text + "', expected a decimal integer");
-    }
-    return Ranges.require(name, Long.parseLong(text), min, max);
   }
 }

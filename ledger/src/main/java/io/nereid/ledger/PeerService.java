@@ -12,6 +12,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the {@link LedgerClient}s of zones and watchtowers. They retry what it drops. */
 final class PeerService {
@@ -70,7 +72,7 @@ final class PeerService {
       return;
     }
     switch (request) {
-      case LedgerTopics.Subscribe(long knownHeight) -> subscribe(sender, knownHeight);
+      case LedgerTopics.Subscribe subscribe -> subscribe(sender, subscribe.known());
       case LedgerTopics.FetchBlocks fetch -> sendBlocks(sender, fetch);
       case LedgerTopics.FetchFreshHead(Hash nonce) -> sendFreshHead(sender, nonce);
       case LedgerTopics.SubmitClaims submit -> submitClaims(sender, submit);
@@ -89,7 +91,12 @@ final class PeerService {
     }
   }
 
-  private void subscribe(NodeId sender, long knownHeight) {
+  private void subscribe(NodeId sender, @Nullable SignedLedgerHeader known) {
+    long knownHeight = 0;
+    if (known != null) {
+      chain.requireNoRollback(known);
+      knownHeight = known.header().height();
+    }
     subscribers.put(sender, loop.nanoTime());
     LedgerHead head = chain.getHead();
     if (head != null && head.getHeight() > knownHeight) {

@@ -6,6 +6,7 @@ import java.util.Locale;
 public final class ClaimRejectedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  @SuppressWarnings("AnnotateFormatMethod") // The tests of the rules format these messages.
   ClaimRejectedException(String format, Object... arguments) {
     // No stack trace: a flood of invalid claims throws one for each.
     super(String.format(Locale.ROOT, format, arguments), null, false, false);

@@ -12,6 +12,7 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditEvidence;
@@ -48,6 +49,7 @@ public final class ClaimVerifier {
    * Returns the instruction that {@code claim} authorizes.
    *
    * @throws VerificationException if the claim is invalid
+   * @throws MalformedException if a field is out of range
    */
   public Instruction verify(Claim claim) {
     return switch (claim) {
@@ -157,6 +159,7 @@ public final class ClaimVerifier {
     }
     if (unopened != null) {
       requireChannel("unopened", unopened.terms().sender(), channel);
+      Ranges.requireNonNegative("link_sequence", unopened.linkSequence());
       verifier.verifyDebit(unopened);
       ExitEvidence evidence = new ExitEvidence(Int128.ZERO, Int128.ZERO, 0, unopened);
       observations.add(createObservation(unopened.inclusion(), evidence));
@@ -233,6 +236,7 @@ public final class ClaimVerifier {
     require(key.verify(domain, message, signature), "signature is not valid for key %s", key);
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // The tests of invalid claims format these messages.
   private static void require(boolean condition, String format, Object... arguments) {
     if (!condition) {
       throw new VerificationException(String.format(Locale.ROOT, format, arguments));

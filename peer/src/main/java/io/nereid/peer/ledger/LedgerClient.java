@@ -151,7 +151,7 @@ public final class LedgerClient {
   }
 
   private void renewSubscription() {
-    sendRequest(new Subscribe(getHeight()));
+    sendRequest(new Subscribe(head == null ? null : head.signedHeader()));
   }
 
   private long getHeight() {

@@ -10,9 +10,11 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.LedgerHeader;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.runtime.net.Topic;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between the ledger and other nodes. */
 public final class LedgerTopics {
@@ -27,7 +29,7 @@ public final class LedgerTopics {
 
   /** Asks for every new head for a few renewal periods, and for the current one if it is newer. */
   @Variant(1)
-  public record Subscribe(long knownHeight) implements Request {}
+  public record Subscribe(@Nullable SignedLedgerHeader known) implements Request {}
 
   /** Asks for blocks. The ledger stays silent if it has none from {@code fromHeight} yet. */
   @Variant(2)

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The binary bodies of {@code POST /v1/claims/batch}, of {@link BatchFormat#CONTENT_TYPE}. */
 public final class ClaimBatchFormat {
-  /** An exit with both kinds of evidence takes about 2 KB. */
+  /** An exit with both kinds of evidence takes about 2 KB, and a request body may have 1 MiB. */
   public static final int MAX_CLAIMS = 256;
 
   public static final Codec<List<Claim>> CLAIMS =

@@ -1,0 +1,226 @@
+package io.nereid.ledger;
+
+import static io.nereid.ledger.LedgerFixture.TREASURY;
+import static io.nereid.ledger.LedgerFixture.WINDOW;
+import static io.nereid.ledger.LedgerFixture.createGenesis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.ledger.contract.Contract;
+import io.nereid.ledger.contract.ContractReader;
+import io.nereid.ledger.contract.ExitEvidence;
+import io.nereid.ledger.contract.Instruction;
+import io.nereid.ledger.contract.Instruction.Dispute;
+import io.nereid.ledger.contract.Provenance;
+import io.nereid.ledger.queue.ClaimQueue;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.LedgerStatus;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Lanes and congestion. It offers unsigned instructions, so that it can offer very many. */
+class ClaimQueueTest {
+  private static final int ZONE_COUNT = 48;
+  private static final int LONG_WINDOW = Genesis.DEFAULT_CHALLENGE_WINDOW;
+
+  private Genesis genesis = createGenesis(ZONE_COUNT, WINDOW);
+  private Contract contract = new Contract(genesis);
+  private ClaimQueue queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
+  private long nextId;
+
+  @Test
+  void lanesDivideABlockAndAFullChallengeLanePausesTheWindows() {
+    IntStream.range(0, 180).forEach(owner -> offer(createDispute(0, owner, true, 0, 5)));
+    runBlock();
+    IntStream.range(0, 180).forEach(owner -> offer(createDispute(0, owner, false, 1, 5)));
+    IntStream.range(0, 170).forEach(owner -> offer(createDispute(1, owner, true, 0, 5)));
+    IntStream.range(0, 25).forEach(zone -> offer(createBooks(zone, 1)));
+    IntStream.range(0, 25).forEach(zone -> offer(createDeposit(zone, 0, 1)));
+
+    ClaimQueue.Selection congested = runBlock();
+    assertThat(congested.windowsPaused()).isTrue();
+    assertThat(listDepths()).containsExactly(15, 15, 0, 170, 0);
+
+    IntStream.range(0, 7).forEach(owner -> offer(createDispute(0, owner, false, 1, 6)));
+    assertThat(runBlock().windowsPaused()).isFalse();
+    assertThat(listDepths()).containsExactly(2, 5, 0, 0, 0);
+  }
+
+  @Test
+  void higherBooksReplaceQueuedBooksInTheirPosition() {
+    Instruction highest = createBooks(0, 9);
+    Instruction other = createBooks(1, 1);
+    List.of(createBooks(0, 5), other, highest, createBooks(0, 7)).forEach(this::offer);
+
+    assertThat(runBlock().instructions()).containsExactly(highest, other);
+  }
+
+  @Test
+  void exitsGoBySilenceThenZoneRotationThenBalance() {
+    runBlocks(25);
+    offer(createBooks(0, 1));
+    runBlock();
+    List<Instruction> expected =
+        List.of(
+            createDispute(1, 0, true, 0, 9),
+            createDispute(2, 0, true, 0, 2),
+            createDispute(1, 1, true, 0, 8),
+            createDispute(0, 0, true, 0, 99));
+    expected.reversed().forEach(this::offer);
+
+    assertThat(runBlock().instructions()).isEqualTo(expected);
+  }
+
+  @Test
+  void fullExitLaneEvictsDust() {
+    queue = new ClaimQueue(contract, 3);
+    IntStream.range(0, 3).forEach(owner -> offer(createDispute(0, owner, true, 0, 1)));
+    assertThat(queue.offer(createDispute(0, 3, true, 0, 1)).status())
+        .isEqualTo(ClaimResult.Status.QUEUE_FULL);
+
+    Instruction larger = createDispute(0, 4, true, 0, 2);
+    Instruction ofOtherZone = createDispute(1, 0, true, 0, 1);
+    offer(larger);
+    offer(ofOtherZone);
+    assertThat(runBlock().instructions()).hasSize(3).contains(larger, ofOtherZone);
+  }
+
+  @Test
+  void depositFloodIsBoundedAndLeavesRoomForOtherClaims() {
+    long queuedCount =
+        IntStream.range(0, 5_000)
+            .filter(owner -> queue.offer(createDeposit(0, owner, 1)).equals(ClaimResult.QUEUED))
+            .count();
+
+    assertThat(queuedCount).isEqualTo(4_096);
+    offer(new Instruction.TopUpBond(0, Hash.ZERO, 1));
+    offer(createDeposit(1, 0, 1));
+  }
+
+  @Test
+  void floodDelaysNoChallengePastItsWindow() {
+    offer(createDispute(0, 0, true, 0, 500));
+    runBlock();
+    offer(createBooks(0, 1));
+    runBlock();
+    int floodCount = (WINDOW - 1) * Genesis.CLAIMS_PER_BLOCK;
+    IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(1, owner, true, 0, 2)));
+    runBlocks(WINDOW - 1);
+
+    // The last block of the window is next, and the challenge is behind 29 blocks of others.
+    ContractReader reader = new ContractReader(contract);
+    assertThat(Objects.requireNonNull(reader.findExit(createAddress(0, 0))).blocksUntilDue())
+        .isEqualTo(1);
+    IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(2, owner, true, 0, 1)));
+    IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(1, owner, false, 1, 2)));
+    offer(createDispute(0, 0, false, 450, 500));
+    runBlocks(WINDOW);
+
+    assertThat(reader.getPausedBlockCount()).isEqualTo(WINDOW - 1);
+    assertThat(Objects.requireNonNull(reader.findExit(createAddress(0, 0))).paidTotal())
+        .isEqualTo(Int128.of(50));
+  }
+
+  /**
+   * Every exit claims 4; a stale one is entitled to 3. 47 zones keep netting, and 10 claims a block
+   * deposit.
+   */
+  @ParameterizedTest
+  @CsvSource({"10, 1550", "1, 2800"})
+  void massExitLandsInsideTheWindowAndIsPaidExactly(int staleOneIn, int maxBlocks) {
+    int exitCount = 250_000;
+    genesis = createGenesis(ZONE_COUNT, LONG_WINDOW);
+    contract = new Contract(genesis);
+    queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
+    long titlesTotal = 4L * exitCount - exitCount / staleOneIn;
+    offer(createDeposit(0, exitCount, titlesTotal));
+    IntStream.range(0, exitCount).forEach(owner -> offer(createDispute(0, owner, true, 0, 4)));
+
+    while (listDepths().stream().skip(2).anyMatch(depth -> depth > 0)) {
+      long height = contract.getHeight() + 1;
+      IntStream.range(1, ZONE_COUNT)
+          .filter(zone -> (zone + height) % 5 == 0)
+          .forEach(zone -> offer(createBooks(zone, height)));
+      IntStream.range(0, 10).forEach(_ -> offer(new Instruction.TopUpBond(1, createId(), 1)));
+      for (Instruction included : runBlock().instructions()) {
+        if (included instanceof Dispute exit && exit.signedByOwner()) {
+          int owner = (int) exit.channel().key().value().word3();
+          if (owner % staleOneIn == 0) {
+            offer(createDispute(0, owner, false, 1, 4));
+          }
+        }
+      }
+    }
+    assertThat(contract.getHeight()).isLessThanOrEqualTo(maxBlocks);
+
+    runBlocks(2 * LONG_WINDOW);
+    ContractReader reader = new ContractReader(contract);
+    assertThat(IntStream.range(0, exitCount))
+        .allMatch(
+            owner ->
+                reader.getAccount(createAddress(0, owner).key()).balance()
+                    == (owner % staleOneIn == 0 ? 3 : 4));
+    assertThat(contract.summarize().zones().getFirst().slice()).isEqualTo(Int128.ZERO);
+  }
+
+  private void offer(Instruction instruction) {
+    assertThat(queue.offer(instruction)).isEqualTo(ClaimResult.QUEUED);
+  }
+
+  private ClaimQueue.Selection runBlock() {
+    ClaimQueue.Selection selection = queue.fillBlock();
+    assertThat(selection.instructions().size()).isLessThanOrEqualTo(Genesis.CLAIMS_PER_BLOCK);
+    assertThat(contract.finishBlock(selection.windowsPaused()).size())
+        .isLessThanOrEqualTo(Genesis.CLAIMS_PER_BLOCK + Contract.MAX_PAYOUTS_PER_BLOCK);
+    return selection;
+  }
+
+  private void runBlocks(int count) {
+    IntStream.range(0, count).forEach(_ -> runBlock());
+  }
+
+  private List<Integer> listDepths() {
+    return queue.describeLanes().stream().map(LedgerStatus.Lane::queueDepth).toList();
+  }
+
+  private Hash createId() {
+    return new Hash(1, 0, 0, nextId++);
+  }
+
+  private static Address createAddress(int zone, int owner) {
+    return new Address(zone, new PublicKey(new Hash(0, 0, 0, owner)));
+  }
+
+  private static Dispute createDispute(
+      int zone, int owner, boolean signedByOwner, long debitTotal, long creditTotal) {
+    ExitEvidence evidence =
+        new ExitEvidence(Int128.of(debitTotal), Int128.of(creditTotal), debitTotal, null);
+    return new Dispute(
+        createAddress(zone, owner),
+        signedByOwner,
+        List.of(new Instruction.Observation(new Provenance(zone, 0, 1), evidence)));
+  }
+
+  private Instruction createDeposit(int zone, int owner, long amount) {
+    return new Instruction.Deposit(
+        createId(), TREASURY.getPublicKey(), createAddress(zone, owner), amount);
+  }
+
+  private Instruction createBooks(int zone, long height) {
+    long consumed = contract.getHeight();
+    return new Instruction.Settlement(
+        new BlockHeader(
+            Hash.ZERO, zone, 0, height, Hash.ZERO, consumed, consumed, 0, 0, Hash.ZERO, Hash.ZERO),
+        Books.createEmpty(ZONE_COUNT));
+  }
+}

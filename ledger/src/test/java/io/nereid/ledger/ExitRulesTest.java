@@ -1,0 +1,192 @@
+package io.nereid.ledger;
+
+import static io.nereid.ledger.LedgerFixture.ALICE;
+import static io.nereid.ledger.LedgerFixture.BOB;
+import static io.nereid.ledger.LedgerFixture.MALLORY;
+import static io.nereid.ledger.LedgerFixture.WINDOW;
+import static io.nereid.ledger.LedgerFixture.createChallenge;
+import static io.nereid.ledger.LedgerFixture.toAccount;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.CreditEvidence;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerEvent;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Exits, challenges, windows and payouts. Alice starts with a deposit of 100 in zone A. */
+class ExitRulesTest {
+  private final LedgerFixture ledger = new LedgerFixture();
+  private final ModelZone zoneA = ledger.zones.get(0);
+  private final ModelZone zoneB = ledger.zones.get(1);
+  private final Address alice = zoneA.getAddress(ALICE);
+
+  @BeforeEach
+  void fundAlice() {
+    ledger.fund(zoneA, ALICE, 100);
+  }
+
+  /** The blocks from the exit's inclusion to its acknowledgement (0: never) and to its payout. */
+  @ParameterizedTest
+  @CsvSource({"1, 31, false", "30, 60, false", "31, 60, true", "0, 60, true"})
+  void exitIsDueOneWindowAfterItsAcknowledgementOrTheSeal(
+      int acknowledgedAfter, int paidAfter, boolean sealed) {
+    ledger.include(ledger.signExit(zoneA, ALICE, null, null));
+    for (int block = 1; block <= paidAfter; block++) {
+      assertThat(ledger.getBalance(ALICE)).isZero();
+      if (block == acknowledgedAfter) {
+        ledger.acknowledge(zoneA);
+      } else {
+        ledger.runBlocks(1);
+      }
+    }
+
+    assertThat(ledger.blocks.getLast())
+        .containsExactly(
+            new LedgerEvent.ExitPaid(alice, Int128.of(100), Int128.of(100), Int128.of(100)));
+    assertThat(ledger.getAccount(0).isSealed()).isEqualTo(sealed);
+    assertThat(ledger.getAccount(0).openExitCount()).isZero();
+  }
+
+  @Test
+  void lateExitFromASealedZoneGetsAWholeWindow() {
+    ledger.retireKey(zoneA);
+    ledger.runBlocks(5 * WINDOW);
+    ledger.include(ledger.signExit(zoneA, ALICE, null, null));
+    assertThat(ledger.getExit(zoneA, ALICE).blocksUntilDue()).isEqualTo(WINDOW);
+
+    ledger.runBlocks(WINDOW);
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(100);
+  }
+
+  @Test
+  void challengeInTheLastBlockOfTheWindowCounts() {
+    StateEvidence stale = payBob(10);
+    StateEvidence latest = payBob(30);
+    Claim exit = fileAcknowledgedExit(stale);
+    ledger.runBlocks(WINDOW - 1);
+    ledger.include(createChallenge(latest));
+
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(60);
+    ledger.assertDone(exit);
+    ledger.assertDone(createChallenge(stale));
+  }
+
+  @Test
+  void creditEvidenceCarriesTheSpendingBeforeIt() {
+    payBob(90);
+    CreditEvidence credit = zoneA.signCredit(zoneA.signDebit(BOB, alice, 50).debit());
+    ledger.include(ledger.signExit(zoneA, ALICE, null, credit));
+    ledger.runBlocks(2 * WINDOW);
+
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(60);
+  }
+
+  @Test
+  void laterCreditsAndDepositsAreEachPaidOnce() {
+    fileAcknowledgedExit(payBob(40));
+    ledger.runBlocks(WINDOW);
+    Claim topUp =
+        new Claim.Challenge(
+            alice, null, zoneA.signCredit(zoneA.signDebit(BOB, alice, 15).debit()), null);
+    ledger.include(topUp);
+    ledger.assertDone(topUp);
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(75);
+
+    ledger.fund(zoneA, ALICE, 7);
+    ledger.assertDone(
+        new Claim.Challenge(alice, null, zoneA.getChannel(alice).credits.getLast(), null));
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(82);
+  }
+
+  @Test
+  void payeesReceiptHoldsThePayoutUntilItsStateIsOpened() {
+    StateEvidence first = payBob(10);
+    StateEvidence second = payBob(30);
+    fileAcknowledgedExit(null);
+    ledger.include(new Claim.Challenge(alice, null, null, second.debit()));
+    ledger.include(createChallenge(first));
+    ledger.runBlocks(2 * WINDOW);
+    ExitView held = ledger.getExit(zoneA, ALICE);
+    assertThat(held.phase()).isEqualTo(ExitView.Phase.DUE);
+    assertThat(held.unopened()).isEqualTo(second.debit());
+    assertThat(ledger.getBalance(ALICE)).isZero();
+
+    ledger.include(createChallenge(second));
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(60);
+    ledger.assertDone(new Claim.Challenge(alice, null, null, second.debit()));
+  }
+
+  @Test
+  void unchallengedStaleExitCollectsNoWithdrawalOrReclaimTwice() {
+    StateEvidence lastFinal = payBob(10);
+    DebitEvidence withdrawal = zoneA.signDebit(ALICE, toAccount(ALICE), 20).debit();
+    DebitEvidence lost = zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 30).debit();
+    ledger.include(new Claim.Withdrawal(withdrawal), new Claim.Close(lost));
+    fileAcknowledgedExit(lastFinal);
+    ledger.runBlocks(2 * WINDOW);
+    ledger.include(new Claim.Reclaim(lost));
+
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(90);
+  }
+
+  @Test
+  void exitWithoutABalanceIsRejectedOrDroppedFromTheQueue() {
+    ledger.assertRejected(ledger.signExit(zoneA, BOB, null, null), "is 0");
+    StateEvidence spent = payBob(100);
+    ledger.assertRejected(createChallenge(spent), "no exit");
+
+    assertThat(ledger.submit(ledger.signExit(zoneA, ALICE, null, null)))
+        .isEqualTo(ClaimResult.QUEUED);
+    ledger.assertDone(createChallenge(spent));
+    ledger.runBlocks(1);
+    assertThat(ledger.blocks.getLast()).isEmpty();
+  }
+
+  @Test
+  void queuedExitAndItsChallengesTakeOneClaim() {
+    StateEvidence first = payBob(10);
+    StateEvidence second = payBob(30);
+    ledger.include(
+        ledger.signExit(zoneA, ALICE, null, null), createChallenge(second), createChallenge(first));
+
+    assertThat(ledger.blocks.getLast())
+        .containsExactly(new LedgerEvent.ExitUpdated(alice, Int128.of(40), Int128.ZERO, 2, 2));
+  }
+
+  @Test
+  void absurdCreditTotalsWaitAndLeaveOtherZonesAlone() {
+    Int128 absurd = new Int128((1L << 48) - 1, -1);
+    ledger.include(
+        ledger.signExit(zoneB, MALLORY, null, zoneB.forgeCredit(MALLORY, absurd)),
+        ledger.signExit(zoneB, BOB, null, zoneB.forgeCredit(BOB, absurd)),
+        ledger.signExit(zoneA, ALICE, null, null));
+    ledger.runBlocks(2 * WINDOW);
+
+    assertThat(ledger.getExit(zoneB, MALLORY).phase()).isEqualTo(ExitView.Phase.DUE);
+    assertThat(ledger.getBalance(MALLORY)).isZero();
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(100);
+  }
+
+  private StateEvidence payBob(long amount) {
+    StateEvidence state = zoneA.signDebit(ALICE, zoneA.getAddress(BOB), amount);
+    zoneA.signCredit(state.debit());
+    return state;
+  }
+
+  private Claim fileAcknowledgedExit(@Nullable StateEvidence state) {
+    Claim exit = ledger.signExit(zoneA, ALICE, state, null);
+    ledger.include(exit);
+    ledger.acknowledge(zoneA);
+    return exit;
+  }
+}
