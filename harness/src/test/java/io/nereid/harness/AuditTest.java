@@ -1,0 +1,182 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.audit.AuditResult;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The audit of three zones, on a pool of watchtowers of which none stores every zone. */
+class AuditTest {
+  private static final int ZONE_COUNT = 3;
+  private static final int WATCHTOWER_COUNT = 9;
+  private static final long DEPOSIT = 100_000;
+  private static final Int128 POOL = Int128.of(ZONE_COUNT * DEPOSIT);
+
+  private final Simulation simulation = new Simulation(2);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          SimulatedCluster.Options.ofZones(ZONE_COUNT)
+              .withWatchtowers(WATCHTOWER_COUNT)
+              .withChallengeWindow(40));
+  private final LedgerView ledger = new LedgerView(cluster);
+  private final List<Account> accounts =
+      IntStream.range(0, ZONE_COUNT).mapToObj(zone -> new Account(cluster, zone, DEPOSIT)).toList();
+
+  @Test
+  void isFreshOnEveryWatchtowerUnderLoad() {
+    startPayments();
+    ledger.runForBlocks(2);
+    boolean sawTransferInFlight = false;
+    for (int poll = 0; poll < 60; poll++) {
+      AuditResult audit = ledger.verifyProof(ledger.fetchProof(poll % WATCHTOWER_COUNT, Map.of()));
+      assertThat(audit.pool()).isEqualTo(POOL);
+      assertThat(audit.ageBlocks()).isBetween(1L, 2L);
+      assertThat(audit.zonesWithoutCheckpoint()).isEmpty();
+      sawTransferInFlight |= audit.liabilities().transfersInFlight().signum() > 0;
+      simulation.runFor(Duration.ofMillis(61));
+    }
+    assertThat(sawTransferInFlight).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dead zone", "isolated zone", "no ledger", "lost watchtower"})
+  void verifiesDuringAFault(String fault) {
+    startPayments();
+    ledger.runForBlocks(1);
+    List<Host> replicas = new ArrayList<>(cluster.listReplicas(1));
+    replicas.addAll(cluster.listReplicas(2));
+    Host ledgerHost = simulation.getHost(NodeId.LEDGER);
+    switch (fault) {
+      case "dead zone" -> cluster.listReplicas(1).forEach(Host::losePower);
+      case "isolated zone" -> {
+        replicas.add(ledgerHost);
+        simulation.getNetwork().partition(cluster.listReplicas(0), replicas);
+      }
+      case "no ledger" -> {
+        replicas.addAll(cluster.listReplicas(0));
+        simulation.getNetwork().partition(replicas, List.of(ledgerHost));
+      }
+      default -> cluster.listWatchtowers(1).getFirst().crash();
+    }
+
+    AuditResult audit = null;
+    for (int poll = 0; poll < 25; poll++) {
+      audit = ledger.verifyProof(ledger.fetchProof(0, Map.of()));
+      assertThat(audit.pool()).isEqualTo(POOL);
+      simulation.runFor(Duration.ofMillis(210));
+    }
+    assertThat(audit.ageBlocks()).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void servesTheLastCompleteCutAndNamesWhatIsMissing() {
+    ledger.verifyNextCut(0);
+    cluster.listWatchtowers(2).forEach(Host::crash);
+    ledger.runForBlocks(10);
+
+    AuditProof proof = ledger.fetchProof(0, Map.of());
+    assertThat(ledger.verifyProof(proof).ageBlocks()).isGreaterThanOrEqualTo(10);
+    assertThat(proof.missing()).containsExactly("no watchtower of zone 2 has supplied its books");
+    assertThatThrownBy(() -> ledger.verifyNextCut(0)).hasMessageContaining("zone 2");
+
+    cluster.listWatchtowers(2).forEach(Host::start);
+    ledger.verifyNextCut(0);
+    assertThat(ledger.fetchProof(0, Map.of()).missing()).isEmpty();
+  }
+
+  @Test
+  void servesTheNextCutAndEveryPastOne() {
+    cluster.deposit(accounts.getFirst().address, 5);
+    AuditResult next = ledger.verifyNextCut(0);
+    assertThat(next.liabilities().titles()).isEqualTo(POOL.add(5));
+
+    simulation.getHost(NodeId.ofWatchtower(8)).restart();
+    ledger.runForBlocks(2);
+    List<Int128> pools = new ArrayList<>();
+    for (long epoch = 1; epoch <= next.epoch(); epoch++) {
+      AuditResult past = ledger.verifyProof(ledger.fetchProof(8, Map.of("epoch", "" + epoch)));
+      assertThat(past.epoch()).isEqualTo(epoch);
+      pools.add(past.pool());
+    }
+    assertThat(pools).isSorted().contains(Int128.of(DEPOSIT), POOL, POOL.add(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsAfterAnExitThatNobodyChallenged(boolean zoneSeesPayout) {
+    Account cheater = accounts.getFirst();
+    Claim.Exit staleExit = ledger.signExit(cheater);
+    cheater.submit(cheater.sign(new Account(cluster, 0, 1_000), 600));
+    simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                message.decode(LedgerTopics.REQUESTS).orElse(null)
+                        instanceof LedgerTopics.SubmitClaims submit
+                    && submit.claims().getFirst() instanceof Claim.Challenge);
+    cluster.submitClaim(staleExit);
+    ledger.runForBlocks(15);
+    if (!zoneSeesPayout) {
+      cluster.listReplicas(0).forEach(Host::crash);
+    }
+    assertThat(ledger.waitForPayout(cheater, 0)).isEqualTo(DEPOSIT);
+    ledger.runForBlocks(2);
+
+    assertThatThrownBy(() -> ledger.verifyNextCut(4))
+        .isInstanceOf(VerificationException.class)
+        .hasMessageContaining(zoneSeesPayout ? "the sum tree of zone 0" : "overpaid by 600");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"epoch, 0, 400", "epoch, x, 400", "epoch, 1000000, 404", "after, noon, 400"})
+  void namesABadParameter(String name, String value, int expectedStatus) {
+    HttpResponse response = ledger.requestAudit(0, Map.of(name, value));
+
+    assertThat(response.status()).isEqualTo(expectedStatus);
+    assertThat(Json.decode(response.body().array(), ApiError.class).message())
+        .contains(name, value);
+  }
+
+  /** Each account pays the next zone's, until its first payment that is not final. */
+  private void startPayments() {
+    for (int zone = 0; zone < ZONE_COUNT; zone++) {
+      Account sender = accounts.get(zone);
+      Account recipient = accounts.get((zone + 1) % ZONE_COUNT);
+      sendPayments(cluster.waitForLeader(zone), sender, recipient, sender.sign(recipient, 3));
+    }
+  }
+
+  private void sendPayments(NodeId leader, Account sender, Account recipient, Submission next) {
+    sender
+        .send(leader, next)
+        .thenAccept(
+            response -> {
+              if (response.decodeJson(Outcome.class) instanceof Outcome.Final) {
+                sendPayments(leader, sender, recipient, sender.signAfter(next, recipient, 3));
+              }
+            });
+  }
+}
