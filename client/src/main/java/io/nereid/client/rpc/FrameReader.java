@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a streamed body into frames as it arrives. Its result is the number of frames. */
-final class FrameReader implements BodyReader<Long> {
+public final class FrameReader implements BodyReader<Long> {
   /** How frames are delimited. */
-  enum Framing {
+  public enum Framing {
     /** A 4-byte big-endian length precedes each frame. */
     LENGTH_PREFIX,
     /** A line feed follows each frame. Empty lines are keep-alives. */
@@ -24,7 +24,7 @@ final class FrameReader implements BodyReader<Long> {
   private byte[] remainder = new byte[0];
   private long frameCount;
 
-  FrameReader(Framing framing, Consumer<List<byte[]>> consumer) {
+  public FrameReader(Framing framing, Consumer<List<byte[]>> consumer) {
     this.framing = framing;
     this.consumer = consumer;
   }

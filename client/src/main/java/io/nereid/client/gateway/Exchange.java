@@ -1,0 +1,253 @@
+package io.nereid.client.gateway;
+
+import io.nereid.protocol.api.ApiError;
+import java.util.ArrayList;
+import java.util.BitSet;
+import io.nereid.runtime.Cancellable;
+import io.nereid.client.rpc.Deadline;
+import java.time.Duration;
+import io.nereid.runtime.EventLoop;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.client.rpc.FrameReader;
+import io.nereid.client.rpc.Futures;
+import io.nereid.runtime.http.HttpClient;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import io.nereid.protocol.codec.Json;
+import java.util.List;
+import io.nereid.protocol.codec.MalformedException;
+import java.util.Map;
+import io.nereid.client.rpc.NetworkClient;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.api.BatchFormat.IndexedOutcome;
+import java.io.ByteArrayOutputStream;
+
+/** One HTTP request, and the verification of its outcomes. Owned by the event loop. */
+final class Exchange implements HttpClient.Listener {
+  /** Hears about each transfer of the request exactly once. */
+  interface Owner {
+    void onOutcome(Exchange exchange, QueuedTransfer transfer, Outcome outcome);
+
+    /** Reports that this request gave {@code transfer} no valid outcome. */
+    void onUnanswered(QueuedTransfer transfer);
+
+    /** Follows the last call for a transfer. {@code failure} is null after a valid response. */
+    void onClose(Exchange exchange, @Nullable String failure);
+  }
+
+  /** What all the exchanges with one zone share. */
+  record Context(
+      NetworkClient network, int zone, WireFormat format, GatewayObserver observer, Owner owner) {}
+
+  /** A decoded frame. {@code valid} is whether the keys known at that time verified it. */
+  private record CheckedOutcome(int index, Outcome outcome, boolean valid) {}
+
+  private record CheckedFrames(List<CheckedOutcome> outcomes, @Nullable String decodingError) {}
+
+  /** A zone answers within about 2 s, if only with "pending". */
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+  final String url;
+  final List<QueuedTransfer> transfers;
+  private final Context context;
+  private final EventLoop loop;
+  private final BitSet answered = new BitSet();
+  private final FrameReader frames =
+      new FrameReader(FrameReader.Framing.LENGTH_PREFIX, this::verifyFrames);
+  private @Nullable ByteArrayOutputStream bufferedBody;
+  private Cancellable call = () -> {};
+  private long lastActivityTime;
+  private int status;
+  private int runningChecks;
+  private boolean ended;
+  private boolean closed;
+  private @Nullable String failure;
+
+  Exchange(Context context, String url, List<QueuedTransfer> transfers) {
+    this.context = context;
+    this.loop = context.network().getLoop();
+    this.url = url;
+    this.transfers = transfers;
+  }
+
+  void send(HttpClient http) {
+    List<Submission> submissions = transfers.stream().map(item -> item.submission).toList();
+    context.observer().onRequest(url, submissions);
+    lastActivityTime = loop.nanoTime();
+    call = http.send(url, context.format().createRequest(submissions), TIMEOUT, this);
+  }
+
+  /** Returns how long the server has sent no part of a body that is still expected. */
+  long getSilenceNanos() {
+    return ended ? 0 : loop.nanoTime() - lastActivityTime;
+  }
+
+  /** Closes the connection. Outcomes that have arrived are still delivered. */
+  void abort(String reason) {
+    call.cancel();
+    context.observer().onRequestFailure(url, reason);
+    end(reason);
+  }
+
+  @Override
+  public void onHeaders(int status, Map<String, String> headers) {
+    this.status = status;
+    if (status != 200 || context.format() == WireFormat.JSON) {
+      bufferedBody = new ByteArrayOutputStream();
+    }
+  }
+
+  @Override
+  public void onData(byte[] data) {
+    lastActivityTime = loop.nanoTime();
+    try {
+      if (bufferedBody == null) {
+        frames.accept(data);
+      } else {
+        Ranges.require(
+            "response size", (long) bufferedBody.size() + data.length, 0, MAX_BUFFERED_BYTES);
+        bufferedBody.writeBytes(data);
+      }
+    } catch (MalformedException e) {
+      rejectResponse(Futures.describeFailure(e));
+    }
+  }
+
+  @Override
+  public void onEnd() {
+    try {
+      if (bufferedBody == null) {
+        frames.finish();
+      } else if (status == 200) {
+        verifyFrames(List.of(bufferedBody.toByteArray()));
+      } else {
+        Outcome error = new Outcome.Failed(Json.decode(bufferedBody.toByteArray(), ApiError.class));
+        IntStream.range(0, transfers.size()).forEach(index -> deliver(index, error));
+      }
+      end(null);
+    } catch (MalformedException e) {
+      rejectResponse("status " + status + ": " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void onFailure(IOException cause) {
+    abort(Futures.describeFailure(cause));
+  }
+
+  private void verifyFrames(List<byte[]> encoded) {
+    EvidenceVerifier verifier = context.network().getVerifier().getCurrent();
+    runningChecks++;
+    loop.compute(() -> checkFrames(encoded, verifier), this::acceptFrames);
+  }
+
+  /** Runs on a worker thread, and reads only immutable fields. */
+  private CheckedFrames checkFrames(List<byte[]> encoded, EvidenceVerifier verifier) {
+    List<CheckedOutcome> outcomes = new ArrayList<>(encoded.size());
+    try {
+      for (byte[] frame : encoded) {
+        IndexedOutcome item = context.format().decodeOutcome(frame);
+        Ranges.require("index", item.index(), 0, transfers.size() - 1L);
+        outcomes.add(new CheckedOutcome(item.index(), item.outcome(), isValid(item, verifier)));
+      }
+      return new CheckedFrames(outcomes, null);
+    } catch (MalformedException e) {
+      return new CheckedFrames(outcomes, Futures.describeFailure(e));
+    }
+  }
+
+  private boolean isValid(IndexedOutcome item, EvidenceVerifier verifier) {
+    try {
+      item.outcome().verify(transfers.get(item.index()).submission.transfer(), verifier);
+      return true;
+    } catch (VerificationException | MalformedException e) {
+      return false;
+    }
+  }
+
+  private void acceptFrames(CheckedFrames checked) {
+    for (CheckedOutcome item : checked.outcomes()) {
+      if (item.valid()) {
+        deliver(item.index(), item.outcome());
+      } else {
+        verifyWithFreshKeys(item.index(), item.outcome());
+      }
+    }
+    if (checked.decodingError() != null) {
+      rejectResponse(checked.decodingError());
+    }
+    finishCheck();
+  }
+
+  /** A zone may have a key generation that this client has not read from the ledger yet. */
+  private void verifyWithFreshKeys(int index, Outcome outcome) {
+    Submission submission = transfers.get(index).submission;
+    runningChecks++;
+    Futures.observe(
+        loop,
+        context
+            .network()
+            .getVerifier()
+            .verify(
+                context.zone(),
+                outcome,
+                (keys, item) -> item.verify(submission.transfer(), keys),
+                Deadline.after(loop, TIMEOUT)),
+        _ -> {
+          deliver(index, outcome);
+          finishCheck();
+        },
+        cause -> {
+          failure = Futures.describeFailure(cause);
+          context.observer().onInvalidOutcome(url, submission, outcome, failure);
+          finishCheck();
+        });
+  }
+
+  private void deliver(int index, Outcome outcome) {
+    QueuedTransfer transfer = transfers.get(index);
+    context.observer().onOutcome(url, transfer.submission, outcome);
+    if (!answered.get(index)) {
+      answered.set(index);
+      context.owner().onOutcome(this, transfer, outcome);
+    }
+  }
+
+  private void rejectResponse(String reason) {
+    call.cancel();
+    context.observer().onMalformedResponse(url, reason);
+    end(reason);
+  }
+
+  private void finishCheck() {
+    runningChecks--;
+    closeIfComplete();
+  }
+
+  private void end(@Nullable String reason) {
+    ended = true;
+    if (reason != null) {
+      failure = reason;
+    }
+    closeIfComplete();
+  }
+
+  private void closeIfComplete() {
+    if (closed || !ended || runningChecks > 0) {
+      return;
+    }
+    closed = true;
+    for (int i = answered.nextClearBit(0); i < transfers.size(); i = answered.nextClearBit(i + 1)) {
+      failure = Objects.requireNonNullElse(failure, "the response has no outcome for index " + i);
+      context.owner().onUnanswered(transfers.get(i));
+    }
+    context.owner().onClose(this, failure);
+  }
+}

@@ -1,0 +1,106 @@
+package io.nereid.client.gateway;
+
+import io.nereid.protocol.core.Address;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.runtime.Cancellable;
+import io.nereid.protocol.api.ChannelView;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.nereid.runtime.http.HttpClient;
+import java.util.List;
+import io.nereid.protocol.codec.MalformedException;
+import java.util.Map;
+import io.nereid.client.rpc.NetworkClient;
+import org.jspecify.annotations.Nullable;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Submission;
+import java.util.TreeMap;
+
+/**
+ * Submits many owners' transfers in batches, and resubmits each until its outcome is verified or
+ * its timeout elapses. Owned by the event loop.
+ *
+ * <p>Transfers leave in the order of {@link #submit}, also after a retry, so an owner may pipeline.
+ */
+public final class Gateway {
+  private final NetworkClient network;
+  private final HttpClient http;
+  private final GatewayOptions options;
+  private final GatewayObserver observer;
+  private final @Nullable ZoneSubmitter[] submitters;
+
+  public Gateway(
+      NetworkClient network, HttpClient http, GatewayOptions options, GatewayObserver observer) {
+    this.network = network;
+    this.http = http;
+    this.options = options;
+    this.observer = observer;
+    this.submitters = new ZoneSubmitter[network.getGenesis().zones().size()];
+  }
+
+  public NetworkClient getNetwork() {
+    return network;
+  }
+
+  /**
+   * Queues {@code submission}. Cancelling the result stops its retries and its listener, but a copy
+   * that was sent may still take effect.
+   */
+  public Cancellable submit(Submission submission, Duration timeout, OutcomeListener listener) {
+    int zone = network.requireZone(submission.terms().sender().zone());
+    ZoneSubmitter submitter = submitters[zone];
+    if (submitter == null) {
+      submitter = new ZoneSubmitter(network, http, zone, options, observer);
+      submitters[zone] = submitter;
+    }
+    return submitter.submit(submission, timeout, listener);
+  }
+
+  /**
+   * Returns the heads of channels in any zones, in the order of {@code authorizations}. All the
+   * requests start at once, so the caller bounds the list.
+   */
+  public CompletableFuture<List<ChannelView>> readChannels(
+      List<ReadAuthorization> authorizations, Duration timeout) {
+    Map<Integer, List<Integer>> indexesByZone = new TreeMap<>();
+    for (int i = 0; i < authorizations.size(); i++) {
+      int zone = authorizations.get(i).request().channel().zone();
+      indexesByZone.computeIfAbsent(zone, _ -> new ArrayList<>()).add(i);
+    }
+    ChannelView[] views = new ChannelView[authorizations.size()];
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    indexesByZone.forEach(
+        (zone, indexes) -> {
+          for (int from = 0; from < indexes.size(); from += BatchFormat.MAX_ITEMS) {
+            List<Integer> batch =
+                indexes.subList(from, Math.min(indexes.size(), from + BatchFormat.MAX_ITEMS));
+            reads.add(
+                network
+                    .getZone(zone)
+                    .readChannels(batch.stream().map(authorizations::get).toList(), timeout)
+                    .thenAccept(answer -> storeViews(answer, batch, authorizations, views)));
+          }
+        });
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> Arrays.asList(views));
+  }
+
+  private static void storeViews(
+      List<ChannelView> answer,
+      List<Integer> indexes,
+      List<ReadAuthorization> authorizations,
+      ChannelView[] views) {
+    Ranges.require("channel count", answer.size(), indexes.size(), indexes.size());
+    for (int i = 0; i < answer.size(); i++) {
+      Address expected = authorizations.get(indexes.get(i)).request().channel();
+      ChannelView view = answer.get(i);
+      if (!view.channel().equals(expected)) {
+        throw new MalformedException("channel is " + view.channel() + ", expected " + expected);
+      }
+      views[indexes.get(i)] = view;
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.nereid.client.gateway;
+
+import java.util.List;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+
+/** Sees everything that a {@link Gateway} sends and receives, on that gateway's event loop. */
+public interface GatewayObserver {
+  GatewayObserver NONE = new GatewayObserver() {};
+
+  /** Reports a request, which may be a retry. */
+  default void onRequest(String url, List<Submission> submissions) {}
+
+  /** Reports a verified outcome or an error, including those that lead to a retry. */
+  default void onOutcome(String url, Submission submission, Outcome outcome) {}
+
+  /** Reports evidence that failed verification. The gateway ignores it and resubmits. */
+  default void onInvalidOutcome(
+      String url, Submission submission, Outcome outcome, String reason) {}
+
+  /** Reports a response that could not be decoded. The gateway resubmits. */
+  default void onMalformedResponse(String url, String reason) {}
+
+  /** Reports a broken connection, a timeout, or a request to a replica that no longer leads. */
+  default void onRequestFailure(String url, String reason) {}
+}

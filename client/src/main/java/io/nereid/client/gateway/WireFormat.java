@@ -1,0 +1,48 @@
+package io.nereid.client.gateway;
+
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.protocol.codec.Json;
+import java.util.List;
+import java.util.Map;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.api.BatchFormat.IndexedOutcome;
+
+/** The endpoint that carries submissions. */
+public enum WireFormat {
+  /** Binary batches, whose outcomes are streamed. */
+  BATCH("/v1/transfers/batch", BatchFormat.CONTENT_TYPE, BatchFormat.MAX_ITEMS),
+  /** One JSON request for each transfer. */
+  JSON("/v1/transfers", "application/json", 1);
+
+  private final String path;
+  private final String contentType;
+  private final int maxItems;
+
+  WireFormat(String path, String contentType, int maxItems) {
+    this.path = path;
+    this.contentType = contentType;
+    this.maxItems = maxItems;
+  }
+
+  int getMaxItems() {
+    return maxItems;
+  }
+
+  HttpRequest createRequest(List<Submission> submissions) {
+    byte[] body =
+        this == BATCH
+            ? BatchFormat.SUBMISSIONS.encode(submissions)
+            : Json.encode(submissions.getFirst());
+    return new HttpRequest(
+        "POST", path, Map.of(), Map.of("content-type", contentType), new Bytes(body));
+  }
+
+  IndexedOutcome decodeOutcome(byte[] frame) {
+    return this == BATCH
+        ? BatchFormat.OUTCOME.decode(frame)
+        : new IndexedOutcome(0, Json.decode(frame, Outcome.class));
+  }
+}

@@ -1,0 +1,276 @@
+package io.nereid.client.gateway;
+
+import io.nereid.protocol.api.ApiError;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.nereid.client.rpc.Backoff;
+import io.nereid.runtime.Cancellable;
+import io.nereid.client.rpc.Deadline;
+import java.util.Deque;
+import java.time.Duration;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.client.rpc.LeaderFinder;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.nereid.client.rpc.NetworkClient;
+import org.jspecify.annotations.Nullable;
+import io.nereid.protocol.api.Outcome;
+import java.util.PriorityQueue;
+import java.util.Set;
+import io.nereid.protocol.api.Submission;
+
+/** The queue and the open requests for one zone. Owned by the event loop. */
+final class ZoneSubmitter implements Exchange.Owner {
+  /**
+   * Each open request delays the next by this much. An idle zone gets a transfer at once; a busy
+   * one gets batches whose delay grows with the square root of its latency.
+   */
+  private static final long SPACING_PER_REQUEST_NANOS = 500_000;
+
+  private static final long MAX_SPACING_NANOS = 5_000_000;
+
+  /** Enough for requests that all stay open for 2 s, because a peer zone is unreachable. */
+  private static final int MAX_OPEN_REQUESTS = 1_024;
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final long SLOW_NANOS = Duration.ofMillis(150).toNanos();
+
+  /** One attempt serves the whole queue, so a short maximum adds little load. */
+  private static final Backoff BACKOFF = new Backoff(4, 40);
+
+  private final EventLoop loop;
+  private final HttpClient http;
+  private final LeaderFinder leader;
+  private final GatewayOptions options;
+  private final Exchange.Context context;
+  private final Runnable onFinish = this::countFinished;
+
+  private final Deque<QueuedTransfer> unsent = new ArrayDeque<>();
+
+  /** Older than all of {@link #unsent}, and sent first. */
+  private final PriorityQueue<QueuedTransfer> retries = new PriorityQueue<>();
+
+  /** Retried together at the next check, which keeps pipelined transfers in order. */
+  private final List<QueuedTransfer> deferred = new ArrayList<>();
+
+  private final Set<Exchange> exchanges = new LinkedHashSet<>();
+  private long nextOrdinal;
+  private int unfinishedCount;
+  private int inFlightCount;
+  private int failureCount;
+  private long lastSendTime;
+  private long resumeTime;
+  private long earliestDeadline;
+  private String lastFailure = "no response";
+  private boolean checkScheduled;
+  private boolean flushQueued;
+  private Cancellable flushTimer = () -> {};
+  private @Nullable Exchange lastFailedExchange;
+
+  ZoneSubmitter(
+      NetworkClient network,
+      HttpClient http,
+      int zone,
+      GatewayOptions options,
+      GatewayObserver observer) {
+    this.loop = network.getLoop();
+    this.http = http;
+    this.leader = network.getZone(zone).getLeaderFinder();
+    this.options = options;
+    this.context = new Exchange.Context(network, zone, options.format(), observer, this);
+    this.lastSendTime = loop.nanoTime();
+    this.resumeTime = lastSendTime;
+  }
+
+  Cancellable submit(Submission submission, Duration timeout, OutcomeListener listener) {
+    long deadline = Deadline.after(loop, timeout).nanoTime();
+    QueuedTransfer transfer =
+        new QueuedTransfer(submission, nextOrdinal++, deadline, listener, onFinish);
+    if (++unfinishedCount > options.maxUnfinished()) {
+      String message =
+          "the gateway holds " + options.maxUnfinished() + " transfers for " + leader + " already";
+      loop.execute(
+          () -> transfer.finish(new Outcome.Failed(ApiError.of(ErrorCode.OVERLOADED, message))));
+      return transfer;
+    }
+    if (unfinishedCount == 1 || deadline - earliestDeadline < 0) {
+      earliestDeadline = deadline;
+    }
+    unsent.add(transfer);
+    requestFlush();
+    scheduleCheck();
+    return transfer;
+  }
+
+  @Override
+  public void onOutcome(Exchange exchange, QueuedTransfer transfer, Outcome outcome) {
+    inFlightCount--;
+    if (outcome instanceof Outcome.Failed(ApiError error) && !error.outcomeKnown()) {
+      handleError(exchange, transfer, error);
+      return;
+    }
+    failureCount = 0;
+    if (outcome instanceof Outcome.Pending pending) {
+      lastFailure = "the transfer is pending";
+      transfer.reportPending(pending);
+      retryLater(transfer);
+    } else {
+      transfer.finish(outcome);
+    }
+  }
+
+  @Override
+  public void onUnanswered(QueuedTransfer transfer) {
+    inFlightCount--;
+    retries.add(transfer);
+  }
+
+  @Override
+  public void onClose(Exchange exchange, @Nullable String failure) {
+    exchanges.remove(exchange);
+    if (failure != null && exchange.url.equals(leader.getUrl())) {
+      lastFailure = exchange.url + ": " + failure;
+      leader.reportFailure(exchange.url);
+      pauseSending(0);
+    }
+    requestFlush();
+  }
+
+  private void handleError(Exchange exchange, QueuedTransfer transfer, ApiError error) {
+    lastFailure = error.message();
+    switch (error.code()) {
+      case OVERLOADED, NOT_LEADER, UNAVAILABLE -> {
+        retries.add(transfer);
+        // A replica that is no longer selected may have an outdated hint.
+        if (exchange != lastFailedExchange && exchange.url.equals(leader.getUrl())) {
+          lastFailedExchange = exchange;
+          leader.reportError(exchange.url, error);
+          pauseSending(error.retryAfterMillis());
+        }
+      }
+      default -> retryLater(transfer);
+    }
+  }
+
+  private void retryLater(QueuedTransfer transfer) {
+    (options.backoff() ? deferred : retries).add(transfer);
+  }
+
+  private void pauseSending(int retryAfterMillis) {
+    long now = loop.nanoTime();
+    if (options.backoff() && now - resumeTime >= 0) {
+      failureCount++;
+      resumeTime =
+          now + BACKOFF.computeDelay(failureCount, retryAfterMillis, loop.getRandom()).toNanos();
+    }
+  }
+
+  /** Flushes after the tasks that are queued already, so that their transfers share a request. */
+  private void requestFlush() {
+    if (!flushQueued && countQueued() > 0) {
+      flushQueued = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushQueued = false;
+    flushTimer.cancel();
+    while (countQueued() > 0
+        && inFlightCount < options.maxInFlight()
+        && exchanges.size() < MAX_OPEN_REQUESTS) {
+      long delay = computeSendDelay();
+      if (delay > 0) {
+        flushTimer = loop.schedule(Duration.ofNanos(delay), this::flush);
+        return;
+      }
+      sendBatch();
+    }
+  }
+
+  private long computeSendDelay() {
+    long now = loop.nanoTime();
+    long spacing =
+        countQueued() >= options.format().getMaxItems()
+            ? 0
+            : Math.min(MAX_SPACING_NANOS, exchanges.size() * SPACING_PER_REQUEST_NANOS);
+    return Math.max(resumeTime - now, lastSendTime + spacing - now);
+  }
+
+  private void sendBatch() {
+    int limit = Math.min(options.format().getMaxItems(), options.maxInFlight() - inFlightCount);
+    List<QueuedTransfer> batch = new ArrayList<>(Math.min(limit, countQueued()));
+    while (batch.size() < limit && countQueued() > 0) {
+      QueuedTransfer transfer = retries.isEmpty() ? unsent.remove() : retries.remove();
+      if (!transfer.isFinished()) {
+        batch.add(transfer);
+      }
+    }
+    if (!batch.isEmpty()) {
+      Exchange exchange = new Exchange(context, leader.getUrl(), batch);
+      exchanges.add(exchange);
+      inFlightCount += batch.size();
+      lastSendTime = loop.nanoTime();
+      exchange.send(http);
+    }
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled && (unfinishedCount > 0 || !exchanges.isEmpty())) {
+      checkScheduled = true;
+      loop.schedule(CHECK_INTERVAL, this::checkProgress);
+    }
+  }
+
+  private void checkProgress() {
+    checkScheduled = false;
+    retries.addAll(deferred);
+    deferred.clear();
+    if (unfinishedCount > 0 && loop.nanoTime() - earliestDeadline >= 0) {
+      expireTransfers();
+    }
+    for (Exchange exchange : List.copyOf(exchanges)) {
+      if (exchange.getSilenceNanos() < SLOW_NANOS) {
+        continue;
+      }
+      if (exchange.url.equals(leader.getUrl())) {
+        leader.reportSlow(exchange.url);
+      } else {
+        exchange.abort("the replica is silent, and another one is selected");
+      }
+    }
+    requestFlush();
+    scheduleCheck();
+  }
+
+  private void expireTransfers() {
+    long now = loop.nanoTime();
+    List<QueuedTransfer> transfers = new ArrayList<>(retries);
+    transfers.addAll(unsent);
+    exchanges.forEach(exchange -> transfers.addAll(exchange.transfers));
+    Outcome timeout =
+        new Outcome.Failed(
+            ApiError.of(
+                ErrorCode.UNAVAILABLE, leader + " gave no outcome in time: " + lastFailure));
+    earliestDeadline = now + Long.MAX_VALUE / 2;
+    for (QueuedTransfer transfer : transfers) {
+      if (now - transfer.deadline >= 0) {
+        transfer.finish(timeout);
+      } else if (transfer.deadline - earliestDeadline < 0) {
+        earliestDeadline = transfer.deadline;
+      }
+    }
+    retries.removeIf(QueuedTransfer::isFinished);
+    unsent.removeIf(QueuedTransfer::isFinished);
+  }
+
+  private int countQueued() {
+    return retries.size() + unsent.size();
+  }
+
+  private void countFinished() {
+    unfinishedCount--;
+  }
+}

@@ -1,0 +1,35 @@
+package io.nereid.testkit.load;
+
+import io.nereid.runtime.Cancellable;
+import io.nereid.protocol.channel.StateOpening;
+import io.nereid.protocol.channel.Transfer;
+
+/** One transfer for a payment. Its fields belong to the engine's loop unless noted. */
+final class Attempt {
+  /** Where the transfer stands, by verified evidence. */
+  enum State {
+    UNDECIDED,
+    /** Its zone has signed it, or a transfer that extends it. */
+    DEBITED,
+    /** The payment has its result, or has a new transfer. */
+    CLOSED
+  }
+
+  final Payment payment;
+  final Transfer terms;
+  final StateOpening opening;
+  State state = State.UNDECIDED;
+
+  /** Belongs to the gateway's loop. */
+  Cancellable retries = () -> {};
+
+  Attempt(Payment payment, Transfer terms, StateOpening opening) {
+    this.payment = payment;
+    this.terms = terms;
+    this.opening = opening;
+  }
+
+  boolean isOverdrawn() {
+    return opening.totals().computeBalance().signum() < 0;
+  }
+}

@@ -1,0 +1,190 @@
+package io.nereid.testkit.load;
+
+import io.nereid.protocol.api.ApiException;
+import java.util.ArrayList;
+import io.nereid.runtime.Cancellable;
+import java.util.concurrent.CompletableFuture;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.protocol.ledger.DepositOrder;
+import java.time.Duration;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.runtime.EventLoop;
+import io.nereid.client.rpc.Futures;
+import io.nereid.protocol.core.Hash;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.nereid.client.rpc.NetworkClient;
+import java.util.Optional;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.testkit.load.LoadObserver.Phase;
+
+/**
+ * Brings a shard's accounts to their initial balances. A deposit fills each zone's treasury
+ * channel, which pays what an account lacks and takes back what an earlier run left above it.
+ */
+final class Funding {
+  private static final int MAX_OUTSTANDING = 32_768;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final LoadContext context;
+  private final EventLoop loop;
+  private final AccountTable accounts;
+  private final Workload workload;
+  private final Shard shard;
+  private final int accountCount;
+  private final long startTime;
+  private final PaymentDriver driver;
+  private final CompletableFuture<Void> transfersDone = new CompletableFuture<>();
+  private int nextOrdinal;
+  private long lastResultTime;
+  private boolean refillQueued;
+
+  Funding(LoadContext context, Workload workload, Shard shard) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.accounts = context.accounts();
+    this.workload = workload;
+    this.shard = shard;
+    this.accountCount = shard.countAccounts(workload.getAccountCount());
+    this.startTime = loop.nanoTime();
+    this.driver = new PaymentDriver(context, startTime, this::handleResult);
+  }
+
+  /** The table must hold the current state of the shard's accounts. */
+  CompletableFuture<Void> run(SigningKey treasuryKey) {
+    long[] deficits = new long[context.getZoneCount()];
+    for (int ordinal = 0; ordinal < accountCount; ordinal++) {
+      int account = shard.getAccount(ordinal);
+      deficits[context.keys().getZone(account)] += Math.max(0, computeDeficit(account));
+    }
+    context.observer().onProgress(Phase.DEPOSITING, 0, deficits.length);
+    return readTreasuries()
+        .thenCompose(_ -> submitDeposits(treasuryKey, deficits))
+        .thenCompose(_ -> waitForDeposits(deficits))
+        .thenCompose(_ -> transferDeficits());
+  }
+
+  private long computeDeficit(int account) {
+    return workload.getInitialBalance(account) - accounts.getBalance(account);
+  }
+
+  private CompletableFuture<Void> readTreasuries() {
+    return new AccountReader(context)
+        .readAccounts(
+            context.getZoneCount(),
+            context.keys()::getTreasuryAccount,
+            (view, account) -> accounts.storeView(account, view),
+            _ -> {});
+  }
+
+  private long computeShortfall(long[] deficits, int zone) {
+    return deficits[zone] - accounts.getBalance(context.keys().getTreasuryAccount(zone));
+  }
+
+  private CompletableFuture<Void> submitDeposits(SigningKey treasuryKey, long[] deficits) {
+    NetworkClient network = context.getNetwork();
+    List<CompletableFuture<?>> deposits = new ArrayList<>();
+    for (int zone = 0; zone < deficits.length; zone++) {
+      if (computeShortfall(deficits, zone) > 0) {
+        DepositOrder order =
+            new DepositOrder(
+                network.getNetworkId(),
+                treasuryKey.getPublicKey(),
+                context.keys().getAddress(context.keys().getTreasuryAccount(zone)),
+                computeShortfall(deficits, zone),
+                Hash.generate(loop.getRandom()));
+        deposits.add(network.getLedger().submitUntilDone(order.sign(treasuryKey), TIMEOUT));
+      }
+    }
+    return CompletableFuture.allOf(deposits.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Boolean> waitForDeposits(long[] deficits) {
+    Deadline deadline = Deadline.after(loop, TIMEOUT);
+    return Futures.repeatUntilPresent(
+        loop,
+        () ->
+            Futures.delay(loop, POLL_INTERVAL)
+                .thenCompose(_ -> readTreasuries())
+                .thenApply(_ -> checkDeposits(deficits, deadline)));
+  }
+
+  private Optional<Boolean> checkDeposits(long[] deficits, Deadline deadline) {
+    List<Integer> waitingZones =
+        IntStream.range(0, deficits.length)
+            .filter(zone -> computeShortfall(deficits, zone) > 0)
+            .boxed()
+            .toList();
+    if (waitingZones.isEmpty()) {
+      context.observer().onProgress(Phase.DEPOSITING, deficits.length, deficits.length);
+      return Optional.of(true);
+    }
+    if (deadline.isExpired()) {
+      throw createFailure("zones " + waitingZones + " did not credit their deposits in time");
+    }
+    return Optional.empty();
+  }
+
+  private CompletableFuture<Void> transferDeficits() {
+    context.observer().onProgress(Phase.FUNDING, 0, accountCount);
+    lastResultTime = loop.nanoTime();
+    Cancellable watchdog = loop.scheduleRepeating(Duration.ofSeconds(1), this::checkProgress);
+    refill();
+    return transfersDone.whenComplete((_, _) -> watchdog.cancel());
+  }
+
+  private void refill() {
+    refillQueued = false;
+    if (transfersDone.isDone()) {
+      return;
+    }
+    while (nextOrdinal < accountCount && driver.getOutstandingCount() < MAX_OUTSTANDING) {
+      int account = shard.getAccount(nextOrdinal++);
+      int treasury = context.keys().getTreasuryAccount(context.keys().getZone(account));
+      long deficit = computeDeficit(account);
+      long offset = loop.nanoTime() - startTime;
+      if (deficit > 0) {
+        driver.offer(Payment.of(account, offset, treasury, account, deficit));
+      } else if (deficit < 0) {
+        driver.offer(Payment.of(account, offset, account, treasury, -deficit));
+      }
+    }
+    int fundedCount = nextOrdinal - driver.getOutstandingCount();
+    context.observer().onProgress(Phase.FUNDING, fundedCount, accountCount);
+    if (fundedCount == accountCount) {
+      accounts.markFunded();
+      transfersDone.complete(null);
+    }
+  }
+
+  private void handleResult(PaymentResult result) {
+    lastResultTime = loop.nanoTime();
+    if (result.status() != PaymentResult.Status.FINAL) {
+      loop.execute(
+          () ->
+              fail(
+                  "the transfer for account %d ended with %s"
+                      .formatted(result.payment().index(), result.reason())));
+    } else if (!refillQueued) {
+      refillQueued = true;
+      loop.execute(this::refill);
+    }
+  }
+
+  private void checkProgress() {
+    if (loop.nanoTime() - lastResultTime > TIMEOUT.toNanos()) {
+      fail("no transfer became final for " + TIMEOUT.toSeconds() + " s");
+    }
+  }
+
+  private void fail(String reason) {
+    if (transfersDone.completeExceptionally(createFailure(reason))) {
+      driver.abort();
+    }
+  }
+
+  private static ApiException createFailure(String reason) {
+    return new ApiException(ErrorCode.UNAVAILABLE, "funding failed: " + reason);
+  }
+}

@@ -1,0 +1,133 @@
+package io.nereid.testkit.load;
+
+import io.nereid.protocol.api.ChannelView;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.nereid.runtime.EventLoop;
+import io.nereid.client.gateway.Gateway;
+import io.nereid.protocol.core.Hash;
+import java.util.List;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.testkit.load.LoadObserver.Phase;
+
+/**
+ * Funds a workload's accounts, offers its payments in an open loop, and checks the accounts
+ * afterwards. It runs on real sockets and under simulation alike. Owned by the first gateway's
+ * event loop: call it there, one step at a time, and its futures complete there.
+ */
+public final class LoadEngine {
+  /** A payment that is not signed this long after its scheduled send is abandoned. */
+  public static final Duration PAYMENT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final LoadContext context;
+  private final Workload workload;
+  private final Shard shard;
+  private final SigningKey treasuryKey;
+
+  /**
+   * @param gateways zone {@code z} uses element {@code z mod size}; each may have its own loop
+   * @param treasuryKey the ledger account that pays the deposits
+   * @param seed selects the accounts' keys, together with {@code treasuryKey}
+   */
+  public LoadEngine(
+      List<Gateway> gateways,
+      Workload workload,
+      Shard shard,
+      SigningKey treasuryKey,
+      long seed,
+      LoadObserver observer) {
+    int zoneCount = gateways.getFirst().getNetwork().getGenesis().zones().size();
+    AccountKeys keys =
+        new AccountKeys(treasuryKey, seed, zoneCount, workload.getAccountCount(), shard);
+    this.context = new LoadContext(gateways, keys, new AccountTable(keys.getSize()), observer);
+    this.workload = workload;
+    this.shard = shard;
+    this.treasuryKey = treasuryKey;
+  }
+
+  public AccountKeys getKeys() {
+    return context.keys();
+  }
+
+  public AccountTable getAccounts() {
+    return context.accounts();
+  }
+
+  /** The first step. */
+  public CompletableFuture<Void> deriveKeys() {
+    EventLoop loop = context.getLoop();
+    int size = context.keys().getSize();
+    return ChunkedJob.run(
+        loop,
+        size,
+        (from, to) -> {
+          CompletableFuture<Void> derived = new CompletableFuture<>();
+          loop.compute(
+              () -> {
+                context.keys().derivePublicKeys(from, to);
+                return true;
+              },
+              _ -> derived.complete(null));
+          return derived;
+        },
+        count -> context.observer().onProgress(Phase.DERIVING_KEYS, count, size));
+  }
+
+  /** Gives the shard's accounts their initial balances, whatever an earlier run left in them. */
+  public CompletableFuture<Void> fundAccounts() {
+    int count = shard.countAccounts(workload.getAccountCount());
+    return new AccountReader(context)
+        .readAccounts(
+            count,
+            shard::getAccount,
+            (view, account) -> context.accounts().storeView(account, view),
+            completed -> context.observer().onProgress(Phase.READING_ACCOUNTS, completed, count))
+        .thenCompose(_ -> new Funding(context, workload, shard).run(treasuryKey));
+  }
+
+  /**
+   * Offers the shard's payments, and returns what their verified outcomes imply.
+   *
+   * @param startTime the loop's {@code nanoTime} at offset 0; the warm-up precedes it
+   * @param drainTimeout how long after the last send a payment's outcome becomes unknown
+   */
+  public CompletableFuture<ExpectedAccounts> offerLoad(long startTime, Duration drainTimeout) {
+    return new OpenLoopRun(context, workload, shard, startTime)
+        .start(drainTimeout)
+        .thenApply(
+            unknown -> ExpectedAccounts.of(getAccounts(), workload.getAccountCount(), unknown));
+  }
+
+  /**
+   * Reads every account, and reports each difference from {@code expected}, which covers all the
+   * shards, as a violation. Returns the balances that it read.
+   */
+  public CompletableFuture<long[]> checkAccounts(ExpectedAccounts expected) {
+    long[] balances = new long[workload.getAccountCount()];
+    LoadObserver observer = context.observer();
+    return new AccountReader(context)
+        .readAccounts(
+            balances.length,
+            account -> account,
+            (view, account) -> {
+              balances[account] = view.balance().toLongExact();
+              expected.listDifferences(account, view).forEach(observer::onViolation);
+              checkStateHash(account, view);
+            },
+            completed -> observer.onProgress(Phase.CHECKING_BALANCES, completed, balances.length))
+        .thenApply(_ -> balances);
+  }
+
+  private void checkStateHash(int account, ChannelView view) {
+    Hash expected = getAccounts().getStateHash(account);
+    if (!expected.equals(Hash.ZERO)
+        && view.sequence() == getAccounts().getSequence(account)
+        && !view.stateHash().equals(expected)) {
+      context
+          .observer()
+          .onViolation(
+              "account %d: state_hash is %s, expected %s"
+                  .formatted(account, view.stateHash(), expected));
+    }
+  }
+}

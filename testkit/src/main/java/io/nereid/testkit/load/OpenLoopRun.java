@@ -1,0 +1,100 @@
+package io.nereid.testkit.load;
+
+import io.nereid.runtime.Cancellable;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.nereid.runtime.EventLoop;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Offers each payment at its scheduled time, whatever is outstanding. Owned by the event loop. */
+final class OpenLoopRun {
+  /** At high rates a timer for each payment would cost more than this delay, which is measured. */
+  private static final long MIN_TICK_NANOS = 250_000;
+
+  /** After a stall, outcomes are processed between parts of the backlog. */
+  private static final int MAX_PAYMENTS_PER_TICK = 2_048;
+
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
+
+  private final LoadContext context;
+  private final EventLoop loop;
+  private final Workload workload;
+  private final Iterator<Payment> payments;
+  private final long startTime;
+  private final PaymentDriver driver;
+  private final CompletableFuture<List<UnknownPayment>> result = new CompletableFuture<>();
+  private final Cancellable progressTimer;
+  private Cancellable drainTimer = () -> {};
+  private @Nullable Payment next;
+
+  OpenLoopRun(LoadContext context, Workload workload, Shard shard, long startTime) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.workload = workload;
+    this.payments = workload.iteratePayments(shard);
+    this.startTime = startTime;
+    this.driver = new PaymentDriver(context, startTime, _ -> finishIfDrained());
+    this.progressTimer = loop.scheduleRepeating(PROGRESS_INTERVAL, this::reportProgress);
+  }
+
+  /** Completes when every payment has a result, with those whose outcome is unknown. */
+  CompletableFuture<List<UnknownPayment>> start(Duration drainTimeout) {
+    context.observer().onProgress(LoadObserver.Phase.LOAD, 0, getTotalMillis());
+    next = pollPayment();
+    offerDuePayments(drainTimeout);
+    return result;
+  }
+
+  private void offerDuePayments(Duration drainTimeout) {
+    long offset = loop.nanoTime() - startTime;
+    int count = 0;
+    while (next != null && next.offsetNanos() <= offset && count < MAX_PAYMENTS_PER_TICK) {
+      driver.offer(next);
+      next = pollPayment();
+      count++;
+    }
+    if (next == null) {
+      drainTimer = loop.schedule(drainTimeout, this::finish);
+      finishIfDrained();
+    } else {
+      long delay =
+          count == MAX_PAYMENTS_PER_TICK
+              ? 0
+              : Math.max(next.offsetNanos() - offset, count > 0 ? MIN_TICK_NANOS : 0);
+      loop.schedule(Duration.ofNanos(delay), () -> offerDuePayments(drainTimeout));
+    }
+  }
+
+  private @Nullable Payment pollPayment() {
+    return payments.hasNext() ? payments.next() : null;
+  }
+
+  private void finishIfDrained() {
+    if (next == null && driver.getOutstandingCount() == 0) {
+      loop.execute(this::finish);
+    }
+  }
+
+  private void finish() {
+    if (!result.isDone()) {
+      progressTimer.cancel();
+      drainTimer.cancel();
+      List<UnknownPayment> unknown = driver.abort();
+      context.observer().onProgress(LoadObserver.Phase.LOAD, getTotalMillis(), getTotalMillis());
+      result.complete(unknown);
+    }
+  }
+
+  private void reportProgress() {
+    long elapsed = (loop.nanoTime() - startTime) / 1_000_000 + workload.getWarmUp().toMillis();
+    if (elapsed > 0 && elapsed < getTotalMillis()) {
+      context.observer().onProgress(LoadObserver.Phase.LOAD, elapsed, getTotalMillis());
+    }
+  }
+
+  private long getTotalMillis() {
+    return workload.getWarmUp().plus(workload.getDuration()).toMillis();
+  }
+}

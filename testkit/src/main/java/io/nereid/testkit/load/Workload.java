@@ -1,0 +1,25 @@
+package io.nereid.testkit.load;
+
+import java.time.Duration;
+import java.util.Iterator;
+
+/** The accounts of a run, and its payments. Account {@code i} is in zone {@code i mod zones}. */
+public interface Workload {
+  long DEFAULT_BALANCE = 1_000_000;
+
+  int getAccountCount();
+
+  long getInitialBalance(int account);
+
+  /** Returns the length of the measured interval. */
+  Duration getDuration();
+
+  /** Returns how long the payments with negative offsets take. */
+  Duration getWarmUp();
+
+  /** Returns the payments that the accounts of {@code shard} send, in order of their offsets. */
+  Iterator<Payment> iteratePayments(Shard shard);
+
+  /** Returns the zone with the most debits and credits. */
+  int findBusiestZone();
+}
