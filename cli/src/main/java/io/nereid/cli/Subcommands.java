@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.cli.bench.BenchCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class Subcommands {
     factories.put("operator", () -> new OperatorCommand());
     // Verification.
     factories.put("audit", () -> new AuditCommand());
+    factories.put("bench", () -> new BenchCommand());
 
     return factories;
   }

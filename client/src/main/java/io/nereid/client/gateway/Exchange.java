@@ -1,31 +1,31 @@
 package io.nereid.client.gateway;
 
-import io.nereid.protocol.api.ApiError;
-import java.util.ArrayList;
-import java.util.BitSet;
-import io.nereid.runtime.Cancellable;
 import io.nereid.client.rpc.Deadline;
-import java.time.Duration;
-import io.nereid.runtime.EventLoop;
-import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.client.rpc.FrameReader;
 import io.nereid.client.rpc.Futures;
-import io.nereid.runtime.http.HttpClient;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.nereid.protocol.codec.Json;
-import java.util.List;
-import io.nereid.protocol.codec.MalformedException;
-import java.util.Map;
 import io.nereid.client.rpc.NetworkClient;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.nereid.protocol.api.Outcome;
-import io.nereid.protocol.core.Ranges;
-import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.BatchFormat.IndexedOutcome;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpClient;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, and the verification of its outcomes. Owned by the event loop. */
 final class Exchange implements HttpClient.Listener {

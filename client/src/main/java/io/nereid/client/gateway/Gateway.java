@@ -1,23 +1,23 @@
 package io.nereid.client.gateway;
 
-import io.nereid.protocol.core.Address;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.nereid.protocol.api.BatchFormat;
-import io.nereid.runtime.Cancellable;
-import io.nereid.protocol.api.ChannelView;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.nereid.runtime.http.HttpClient;
-import java.util.List;
-import io.nereid.protocol.codec.MalformedException;
-import java.util.Map;
 import io.nereid.client.rpc.NetworkClient;
-import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.http.HttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submits many owners' transfers in batches, and resubmits each until its outcome is verified or

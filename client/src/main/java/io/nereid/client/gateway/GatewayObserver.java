@@ -1,8 +1,8 @@
 package io.nereid.client.gateway;
 
-import java.util.List;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import java.util.List;
 
 /** Sees everything that a {@link Gateway} sends and receives, on that gateway's event loop. */
 public interface GatewayObserver {

@@ -1,8 +1,8 @@
 package io.nereid.client.gateway;
 
-import io.nereid.runtime.Cancellable;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.runtime.Cancellable;
 
 /** One submission, from {@link Gateway#submit} until it finishes. Ordered by submission. */
 final class QueuedTransfer implements Cancellable, Comparable<QueuedTransfer> {

@@ -1,14 +1,14 @@
 package io.nereid.client.gateway;
 
 import io.nereid.protocol.api.BatchFormat;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.protocol.codec.Json;
-import java.util.List;
-import java.util.Map;
+import io.nereid.protocol.api.BatchFormat.IndexedOutcome;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.api.BatchFormat.IndexedOutcome;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.http.HttpRequest;
+import java.util.List;
+import java.util.Map;
 
 /** The endpoint that carries submissions. */
 public enum WireFormat {

@@ -1,25 +1,25 @@
 package io.nereid.client.gateway;
 
-import io.nereid.protocol.api.ApiError;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import io.nereid.client.rpc.Backoff;
-import io.nereid.runtime.Cancellable;
 import io.nereid.client.rpc.Deadline;
-import java.util.Deque;
-import java.time.Duration;
+import io.nereid.client.rpc.LeaderFinder;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpClient;
-import io.nereid.client.rpc.LeaderFinder;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.nereid.client.rpc.NetworkClient;
-import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.api.Outcome;
 import java.util.PriorityQueue;
 import java.util.Set;
-import io.nereid.protocol.api.Submission;
+import org.jspecify.annotations.Nullable;
 
 /** The queue and the open requests for one zone. Owned by the event loop. */
 final class ZoneSubmitter implements Exchange.Owner {

@@ -4,9 +4,9 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
-import org.jspecify.annotations.Nullable;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a workload's accounts, followed by one treasury channel for each zone. They depend on
@@ -83,7 +83,8 @@ public final class AccountKeys {
   void derivePublicKeys(int from, int to) {
     for (int account = from; account < to; account++) {
       SigningKey key = getSigningKey(account);
-      if (account >= firstCachedAccount && (account >= accountCount || shard.ownsAccount(account))) {
+      if (account >= firstCachedAccount
+          && (account >= accountCount || shard.ownsAccount(account))) {
         cachedKeys[account - firstCachedAccount] = key;
       }
       Hash value = key.getPublicKey().value();

@@ -1,16 +1,16 @@
 package io.nereid.testkit.load;
 
-import java.util.Arrays;
 import io.nereid.protocol.api.ChannelView;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.nereid.runtime.EventLoop;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /** Reads accounts from their zones, with tokens that worker threads sign. */
 final class AccountReader {

@@ -1,8 +1,8 @@
 package io.nereid.testkit.load;
 
-import io.nereid.runtime.Cancellable;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.runtime.Cancellable;
 
 /** One transfer for a payment. Its fields belong to the engine's loop unless noted. */
 final class Attempt {

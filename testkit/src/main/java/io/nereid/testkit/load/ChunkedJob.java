@@ -1,9 +1,9 @@
 package io.nereid.testkit.load;
 
-import io.nereid.protocol.api.BatchFormat;
-import java.util.concurrent.CompletableFuture;
-import io.nereid.runtime.EventLoop;
 import io.nereid.client.rpc.Futures;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /** Runs asynchronous work on consecutive ranges, a bounded number at a time. */
@@ -47,10 +47,7 @@ final class ChunkedJob {
       int to = Math.min(size, from + CHUNK_SIZE);
       startedCount = to;
       Futures.observe(
-          loop,
-          work.start(from, to),
-          _ -> completeChunk(to - from),
-          result::completeExceptionally);
+          loop, work.start(from, to), _ -> completeChunk(to - from), result::completeExceptionally);
     }
   }
 

@@ -1,17 +1,17 @@
 package io.nereid.testkit.load;
 
-import java.util.ArrayList;
-import java.util.Base64;
-import java.nio.ByteBuffer;
 import io.nereid.protocol.api.ChannelView;
-import java.util.HashMap;
-import java.io.IOException;
 import io.nereid.protocol.core.Int128;
-import java.util.List;
-import java.util.Map;
 import io.nereid.protocol.core.Ranges;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;

@@ -1,22 +1,23 @@
 package io.nereid.testkit.load;
 
-import io.nereid.protocol.api.ApiException;
-import java.util.ArrayList;
-import io.nereid.runtime.Cancellable;
-import java.util.concurrent.CompletableFuture;
 import io.nereid.client.rpc.Deadline;
-import io.nereid.protocol.ledger.DepositOrder;
-import java.time.Duration;
-import io.nereid.protocol.api.ErrorCode;
-import io.nereid.runtime.EventLoop;
 import io.nereid.client.rpc.Futures;
-import io.nereid.protocol.core.Hash;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
-import java.util.Optional;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
 import io.nereid.testkit.load.LoadObserver.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Brings a shard's accounts to their initial balances. A deposit fills each zone's treasury
@@ -59,9 +60,14 @@ final class Funding {
       deficits[context.keys().getZone(account)] += Math.max(0, computeDeficit(account));
     }
     context.observer().onProgress(Phase.DEPOSITING, 0, deficits.length);
+    Duration blockInterval =
+        Duration.ofMillis(context.getNetwork().getGenesis().blockIntervalMillis());
+    // The ledger guarantees deposits 10 claims of each block.
+    Deadline deadline =
+        Deadline.after(loop, TIMEOUT.plus(blockInterval.multipliedBy(2 + deficits.length / 10)));
     return readTreasuries()
-        .thenCompose(_ -> submitDeposits(treasuryKey, deficits))
-        .thenCompose(_ -> waitForDeposits(deficits))
+        .thenCompose(_ -> submitDeposits(treasuryKey, deficits, deadline))
+        .thenCompose(_ -> waitForDeposits(deficits, deadline))
         .thenCompose(_ -> transferDeficits());
   }
 
@@ -82,8 +88,10 @@ final class Funding {
     return deficits[zone] - accounts.getBalance(context.keys().getTreasuryAccount(zone));
   }
 
-  private CompletableFuture<Void> submitDeposits(SigningKey treasuryKey, long[] deficits) {
+  private CompletableFuture<Void> submitDeposits(
+      SigningKey treasuryKey, long[] deficits, Deadline deadline) {
     NetworkClient network = context.getNetwork();
+    LedgerHttpClient ledger = network.getLedger();
     List<CompletableFuture<?>> deposits = new ArrayList<>();
     for (int zone = 0; zone < deficits.length; zone++) {
       if (computeShortfall(deficits, zone) > 0) {
@@ -94,14 +102,17 @@ final class Funding {
                 context.keys().getAddress(context.keys().getTreasuryAccount(zone)),
                 computeShortfall(deficits, zone),
                 Hash.generate(loop.getRandom()));
-        deposits.add(network.getLedger().submitUntilDone(order.sign(treasuryKey), TIMEOUT));
+        deposits.add(
+            ledger.submitUntilFound(
+                order.sign(treasuryKey),
+                timeout -> ledger.findDeposit(order.computeId(), timeout),
+                deadline));
       }
     }
     return CompletableFuture.allOf(deposits.toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Boolean> waitForDeposits(long[] deficits) {
-    Deadline deadline = Deadline.after(loop, TIMEOUT);
+  private CompletableFuture<Boolean> waitForDeposits(long[] deficits, Deadline deadline) {
     return Futures.repeatUntilPresent(
         loop,
         () ->

@@ -1,10 +1,10 @@
 package io.nereid.testkit.load;
 
-import java.util.Arrays;
-import java.time.Duration;
 import io.nereid.protocol.core.Genesis;
-import java.util.Iterator;
 import io.nereid.protocol.core.Ranges;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -54,7 +54,9 @@ public record GeneratedWorkload(
   @Override
   public long getInitialBalance(int account) {
     double paymentsPerSecond =
-        account < shoppers ? (rate - hotSendRate) / shoppers : account == shoppers ? hotSendRate : 0;
+        account < shoppers
+            ? (rate - hotSendRate) / shoppers
+            : account == shoppers ? hotSendRate : 0;
     double meanSpending = paymentsPerSecond * warmUp.plus(duration).toMillis() / 1e3 * MEAN_AMOUNT;
     return DEFAULT_BALANCE * (1 + (long) (2 * meanSpending / DEFAULT_BALANCE));
   }

@@ -1,9 +1,9 @@
 package io.nereid.testkit.load;
 
-import io.nereid.runtime.EventLoop;
 import io.nereid.client.gateway.Gateway;
-import java.util.List;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.runtime.EventLoop;
+import java.util.List;
 
 /**
  * What the parts of a {@link LoadEngine} share.

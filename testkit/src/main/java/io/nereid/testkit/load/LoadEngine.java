@@ -1,14 +1,14 @@
 package io.nereid.testkit.load;
 
-import io.nereid.protocol.api.ChannelView;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.nereid.runtime.EventLoop;
 import io.nereid.client.gateway.Gateway;
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.Hash;
-import java.util.List;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.EventLoop;
 import io.nereid.testkit.load.LoadObserver.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Funds a workload's accounts, offers its payments in an open loop, and checks the accounts

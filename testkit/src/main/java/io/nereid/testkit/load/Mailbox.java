@@ -1,9 +1,9 @@
 package io.nereid.testkit.load;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import io.nereid.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Passes items from one event loop to another in order, with one task for many items. */
 final class Mailbox<T> {

@@ -1,11 +1,11 @@
 package io.nereid.testkit.load;
 
 import io.nereid.runtime.Cancellable;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.nereid.runtime.EventLoop;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Offers each payment at its scheduled time, whatever is outstanding. Owned by the event loop. */

@@ -1,6 +1,5 @@
 package io.nereid.testkit.load;
 
-
 /**
  * One payment of a workload, between two account indexes.
  *

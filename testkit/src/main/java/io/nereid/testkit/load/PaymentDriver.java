@@ -1,28 +1,28 @@
 package io.nereid.testkit.load;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.channel.StateOpening;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.runtime.EventLoop;
+import io.nereid.testkit.load.PaymentResult.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.Deque;
-import io.nereid.runtime.EventLoop;
-import io.nereid.protocol.core.Hash;
 import java.util.HashMap;
-import io.nereid.protocol.core.Int128;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.nereid.protocol.api.Outcome;
 import java.util.Set;
 import java.util.SplittableRandom;
-import io.nereid.protocol.channel.StateOpening;
-import io.nereid.protocol.channel.Totals;
-import io.nereid.protocol.channel.Transfer;
-import io.nereid.testkit.load.PaymentResult.Status;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns payments into each sender's chain of pipelined transfers, and keeps the {@link
@@ -264,7 +264,8 @@ final class PaymentDriver {
       missedIncome.merge(payment.recipient(), payment.amount(), Long::sum);
       loop.execute(() -> advanceSender(payment.recipient()));
     }
-    PaymentResult result = new PaymentResult(payment, status, reason, getAgeNanos(payment), outcome);
+    PaymentResult result =
+        new PaymentResult(payment, status, reason, getAgeNanos(payment), outcome);
     context.observer().onFinished(result);
     resultListener.accept(result);
   }

@@ -1,7 +1,7 @@
 package io.nereid.testkit.load;
 
-import org.jspecify.annotations.Nullable;
 import io.nereid.protocol.api.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a payment ended.

@@ -1,19 +1,19 @@
 package io.nereid.testkit.load;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.Deque;
-import java.time.Duration;
-import io.nereid.runtime.EventLoop;
 import io.nereid.client.gateway.Gateway;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.api.Outcome;
 import io.nereid.client.gateway.OutcomeListener;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.api.Submission;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs transfers on worker threads, passes them to their zones' gateways in the order of {@link

@@ -1,13 +1,13 @@
 package io.nereid.testkit.load;
 
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Ranges;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.time.Duration;
-import io.nereid.protocol.core.Genesis;
-import java.util.stream.IntStream;
 import java.util.Iterator;
 import java.util.List;
-import io.nereid.protocol.core.Ranges;
+import java.util.stream.IntStream;
 
 /**
  * A recorded workload. It is replayed sequentially first, which tells each row how much income from

@@ -1,6 +1,5 @@
 package io.nereid.testkit.load;
 
-
 /**
  * A payment that may or may not have reached its recipient.
  *

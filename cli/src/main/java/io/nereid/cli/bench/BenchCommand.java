@@ -1,0 +1,186 @@
+package io.nereid.cli.bench;
+
+import io.nereid.cli.CommandException;
+import io.nereid.cli.Output;
+import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.gateway.WireFormat;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.testkit.bench.BenchOptions;
+import io.nereid.testkit.bench.BenchReport;
+import io.nereid.testkit.bench.BenchTarget;
+import io.nereid.testkit.bench.Benchmark;
+import io.nereid.testkit.load.ProgressPrinter;
+import io.nereid.testkit.load.Shard;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code nereid bench}. */
+@Command(
+    name = "bench",
+    description = {
+      "Measures a cluster under open-loop load, and checks every receipt and balance.",
+      "It starts its own cluster with production defaults unless it is given one."
+    },
+    sortOptions = false,
+    subcommands = BenchMergeCommand.class)
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class BenchCommand implements Callable<Integer> {
+  private static final String KILL_LEADER = "kill-leader";
+
+  /** One event loop serves this many zones by default. */
+  private static final int ZONES_PER_LOOP = 8;
+
+  @Mixin private WorkloadOptions workloadOptions;
+  @Mixin private TargetOptions targetOptions;
+  @Mixin private ReportOptions reportOptions;
+  @Mixin private Output output;
+
+  @Option(
+      names = "--results",
+      paramLabel = "FILE",
+      description = "Write each payment's outcome and latency as CSV.")
+  private @Nullable Path resultsFile;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "NAME",
+      description = "kill-leader: kill the busiest zone's leader halfway. It stays down.")
+  private @Nullable String fault;
+
+  @Option(
+      names = "--watchtowers",
+      paramLabel = "N",
+      description = "Watchtowers of a new cluster (default: 3).")
+  private @Nullable Integer watchtowerCount;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Keep the new cluster's files here (default: a temporary directory).")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--api",
+      paramLabel = "NAME",
+      description = "batch (default), or json for one JSON request a payment.")
+  private WireFormat api = WireFormat.BATCH;
+
+  @Option(names = "--no-backoff", description = "Retry and poll without delay, to test overload.")
+  private boolean noBackoff;
+
+  @Option(
+      names = "--event-loops",
+      paramLabel = "N",
+      description = "The generator's event loops (default: one for every 8 zones).")
+  private @Nullable Integer loopCount;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      description = "Offer part I (from 0) of N of the load. Needs --start-at and --report.")
+  private String shardText = "0/1";
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "Start the load at this time: Unix seconds, or like 2027-01-31T12:00:00Z.")
+  private @Nullable String startAtText;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    reportOptions.checkFiles();
+    ReportOptions.requireWritable("--results", resultsFile);
+    ProgressPrinter progress = ReportOptions.createProgressPrinter(output);
+    BenchTarget target = targetOptions.openTarget();
+    BenchReport report;
+    if (target == null) {
+      report = runOnNewCluster(createOptions(null), progress);
+    } else {
+      try (LocalCluster _ = target.cluster()) {
+        report = new Benchmark(target, createOptions(target), progress).run();
+      }
+    }
+    return reportOptions.publishReport(report, output);
+  }
+
+  private BenchReport runOnNewCluster(BenchOptions options, ProgressPrinter progress)
+      throws IOException, InterruptedException {
+    ClusterOptions clusterOptions = ClusterOptions.ofZones(workloadOptions.getZoneCount());
+    if (watchtowerCount != null) {
+      clusterOptions = clusterOptions.withWatchtowers(watchtowerCount);
+    }
+    try (ScratchDirectory directory = ScratchDirectory.open(dataDirectory, "nereid-bench-")) {
+      progress.printLine("Starting a cluster in " + directory.getPath());
+      try (LocalCluster cluster = directory.startCluster(clusterOptions)) {
+        BenchTarget target = BenchTarget.of(cluster);
+        if (target.getZoneCount() != clusterOptions.zoneCount()) {
+          throw new CommandException(
+              "--zones is %d, but the cluster in --data-dir has %d"
+                  .formatted(clusterOptions.zoneCount(), target.getZoneCount()));
+        }
+        return new Benchmark(target, options, progress).run();
+      }
+    }
+  }
+
+  /** {@code target} is null if the command starts its own cluster. */
+  private BenchOptions createOptions(@Nullable BenchTarget target) throws IOException {
+    if (fault != null && !fault.equals(KILL_LEADER)) {
+      throw new CommandException("--fault is '" + fault + "', expected " + KILL_LEADER);
+    }
+    if (fault != null && target != null && target.cluster() == null) {
+      throw new CommandException("--fault needs a cluster on this machine, not --client");
+    }
+    if (target != null && (watchtowerCount != null || dataDirectory != null)) {
+      throw new CommandException("--watchtowers and --data-dir apply only to a new cluster");
+    }
+    Shard shard = Shard.parse(shardText);
+    if (shard.count() > 1) {
+      checkShardOptions(target);
+    }
+    int zoneCount = target == null ? workloadOptions.getZoneCount() : target.getZoneCount();
+    int loops = Objects.requireNonNullElse(loopCount, Math.ceilDiv(zoneCount, ZONES_PER_LOOP));
+    GatewayOptions gateway = GatewayOptions.DEFAULT.withFormat(api);
+    return new BenchOptions(
+        workloadOptions.createWorkload(zoneCount),
+        workloadOptions.getSeed(),
+        noBackoff ? gateway.withoutBackoff() : gateway,
+        shard,
+        startAtText == null ? null : parseStartTime(startAtText),
+        (int) Ranges.require("--event-loops", loops, 1, zoneCount),
+        fault != null,
+        resultsFile,
+        reportOptions.balancesFile);
+  }
+
+  private void checkShardOptions(@Nullable BenchTarget target) {
+    if (target == null || startAtText == null || reportOptions.reportFile == null) {
+      throw new CommandException("--shard needs --start-at, --report, and --client or --cluster");
+    }
+    if (workloadOptions.isTrace() || resultsFile != null || reportOptions.balancesFile != null) {
+      throw new CommandException(
+          "--shard excludes --trace, --results and --balances; 'bench merge' writes balances");
+    }
+  }
+
+  private static Instant parseStartTime(String text) {
+    try {
+      return text.matches("\\d{1,12}")
+          ? Instant.ofEpochSecond(Long.parseLong(text))
+          : Instant.parse(text);
+    } catch (DateTimeParseException e) {
+      throw new CommandException(
+          "--start-at is '" + text + "', expected Unix seconds or like 2027-01-31T12:00:00Z");
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.nereid.cli.bench;
+
+import io.nereid.testkit.bench.BenchReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Formats a benchmark's report for people. */
+final class ReportText {
+  private final List<String> lines = new ArrayList<>();
+
+  private ReportText() {}
+
+  static String formatReport(BenchReport report) {
+    ReportText text = new ReportText();
+    text.addPayments(report);
+    text.addResources(report);
+    text.addChecks(report);
+    return String.join("\n", text.lines);
+  }
+
+  private void addPayments(BenchReport report) {
+    BenchReport.Settings settings = report.settings();
+    addLine(
+        "Run",
+        "%d zones, %,d accounts, %.1f s after %.1f s of warm-up, %s API",
+        settings.zones(),
+        settings.accounts(),
+        settings.seconds(),
+        settings.warmupSeconds(),
+        settings.api());
+    addLine(
+        "Payments",
+        "%,d offered, %,d final (%,.0f/s), %,d abandoned, %,d unknown",
+        report.offered(),
+        report.finalCount(),
+        report.finalPerSecond(),
+        report.abandoned(),
+        report.unknown());
+    if (!report.reasons().isEmpty()) {
+      addLine("Not final", "%s, of which %,d were funded", report.reasons(), report.misses());
+    }
+    addLine("Latency", "%s", formatPercentiles(report.latencyMs()));
+    addLine("Stall", "%.0f ms at most", report.longestStallMs());
+    report.faults().forEach(fault -> addLine("Fault", "%s", fault));
+  }
+
+  private void addResources(BenchReport report) {
+    Double serverCpu = report.serverCpuUsPerPayment();
+    if (report.servers() != null && serverCpu != null) {
+      addLine(
+          "Servers",
+          "%.1f us of CPU a payment, %.2f times one signature verification (%.1f us)",
+          serverCpu,
+          serverCpu / report.signatureVerifyUs(),
+          report.signatureVerifyUs());
+      report
+          .servers()
+          .forEach(
+              (role, usage) ->
+                  addLine(
+                      "  " + role,
+                      "%.1f us, %.1f cores, %.0f bytes on disk a payment, peak RSS %s MiB",
+                      usage.cpuUsPerPayment(),
+                      usage.cpuCores(),
+                      usage.diskBytesPerPayment(),
+                      Objects.toString(usage.peakRssMib(), "?")));
+    }
+    for (BenchReport.Generator generator : report.generators()) {
+      addLine(
+          "Generator",
+          "%.1f us, %.1f cores, %,d requests, %,d resubmissions, lateness p99 %.1f ms",
+          generator.cpuUsPerPayment(),
+          generator.cpuCores(),
+          generator.requests(),
+          generator.resubmissions(),
+          generator.latenessMs().p99());
+    }
+  }
+
+  private void addChecks(BenchReport report) {
+    BenchReport.Audit audit = report.audit();
+    if (audit != null) {
+      addLine(
+          "Audit",
+          "%d of %d verified, p50 %.1f ms, max %.1f ms, cut at most %d blocks old",
+          audit.verified(),
+          audit.requested(),
+          audit.latencyMs().p50(),
+          audit.latencyMs().max(),
+          audit.maxAgeBlocks());
+    }
+    report.violations().forEach(violation -> addLine("VIOLATION", "%s", violation));
+    if (report.shardState() != null) {
+      addLine("Checks", "run 'nereid bench merge' on all the shards' reports to check balances");
+    } else if (report.violations().isEmpty()) {
+      addLine("Checks", "every receipt verifies and every balance is right");
+    }
+  }
+
+  private static String formatPercentiles(BenchReport.Percentiles values) {
+    return String.format(
+        Locale.ROOT,
+        "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms",
+        values.p50(),
+        values.p99(),
+        values.p999(),
+        values.max());
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void addLine(String label, String format, Object... arguments) {
+    lines.add(String.format("%-13s", label) + String.format(Locale.ROOT, format, arguments));
+  }
+}

@@ -1,0 +1,119 @@
+package io.nereid.cli.bench;
+
+import io.nereid.cli.CommandException;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.testkit.load.AccountTable;
+import io.nereid.testkit.load.GeneratedWorkload;
+import io.nereid.testkit.load.TraceReader;
+import io.nereid.testkit.load.TraceWorkload;
+import io.nereid.testkit.load.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe a load, for every command that offers one. */
+public final class WorkloadOptions {
+  private static final int DEFAULT_ZONES = 4;
+  private static final int DEFAULT_SHOPPERS = 97_000;
+  private static final int DEFAULT_MERCHANTS = 3_000;
+
+  @Option(names = "--zones", paramLabel = "N", description = "Zones (default: 4).")
+  private @Nullable Integer zones;
+
+  @Option(names = "--shoppers", paramLabel = "N", description = "Shoppers (default: 97000).")
+  private @Nullable Integer shoppers;
+
+  @Option(names = "--merchants", paramLabel = "N", description = "Merchants (default: 3000).")
+  private @Nullable Integer merchants;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Payments a second (default: 10000).")
+  private double rate = 10_000;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "Measured seconds (default: 60).")
+  private double seconds = 60;
+
+  @Option(
+      names = "--hot-rate",
+      paramLabel = "N",
+      description = "Payments a second to one merchant, as part of --rate.")
+  private double hotRate;
+
+  @Option(
+      names = "--hot-send-rate",
+      paramLabel = "N",
+      description = "Payments a second sent by that merchant, as part of --rate.")
+  private double hotSendRate;
+
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "N",
+      description = "Unmeasured load before the measured interval (default: 0).")
+  private double warmupSeconds;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Selects the payments and the accounts (default: 1).")
+  private long seed = 1;
+
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description =
+          "Replay a CSV file with the header offset_us,sender,recipient,amount instead of"
+              + " generating payments.")
+  private @Nullable Path traceFile;
+
+  public long getSeed() {
+    return seed;
+  }
+
+  public boolean isTrace() {
+    return traceFile != null;
+  }
+
+  /** Returns the zone count of a new cluster. */
+  public int getZoneCount() {
+    return Objects.requireNonNullElse(zones, DEFAULT_ZONES);
+  }
+
+  /** Returns the workload for a cluster of {@code zoneCount} zones. */
+  public Workload createWorkload(int zoneCount) throws IOException {
+    if (zones != null && zones != zoneCount) {
+      throw new CommandException("--zones is " + zones + ", but the cluster has " + zoneCount);
+    }
+    int shopperCount = Objects.requireNonNullElse(shoppers, DEFAULT_SHOPPERS);
+    int merchantCount = Objects.requireNonNullElse(merchants, DEFAULT_MERCHANTS);
+    if (traceFile == null) {
+      return new GeneratedWorkload(
+          zoneCount,
+          shopperCount,
+          merchantCount,
+          rate,
+          hotRate,
+          hotSendRate,
+          toDuration("--warmup-seconds", warmupSeconds, 0),
+          toDuration("--seconds", seconds, 0.001),
+          seed);
+    }
+    if (warmupSeconds != 0) {
+      throw new CommandException(
+          "--warmup-seconds is " + warmupSeconds + ", but a --trace has no warm-up");
+    }
+    Ranges.require("shoppers", shopperCount, 0, AccountTable.MAX_ACCOUNTS);
+    Ranges.require("merchants", merchantCount, 0, (long) AccountTable.MAX_ACCOUNTS - shopperCount);
+    int accountCount = shopperCount + merchantCount;
+    return new TraceWorkload(
+        TraceReader.readRows(traceFile, accountCount), zoneCount, accountCount);
+  }
+
+  private static Duration toDuration(String option, double value, double min) {
+    if (!(value >= min && value <= 1_000_000)) {
+      throw new CommandException(option + " is " + value + ", expected " + min + " to 1000000");
+    }
+    return Duration.ofMillis(Math.round(value * 1e3));
+  }
+}

@@ -1,0 +1,27 @@
+package io.nereid.testkit.bench;
+
+import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.testkit.load.Shard;
+import io.nereid.testkit.load.Workload;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a benchmark.
+ *
+ * @param seed selects the accounts' keys
+ * @param startAt when the warm-up starts; null for as soon as the accounts are funded
+ * @param loopCount the generator's event loops
+ * @param killLeader whether to kill the busiest zone's leader halfway
+ */
+public record BenchOptions(
+    Workload workload,
+    long seed,
+    GatewayOptions gateway,
+    Shard shard,
+    @Nullable Instant startAt,
+    int loopCount,
+    boolean killLeader,
+    @Nullable Path resultsFile,
+    @Nullable Path balancesFile) {}

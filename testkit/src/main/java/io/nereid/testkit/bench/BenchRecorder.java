@@ -1,0 +1,100 @@
+package io.nereid.testkit.bench;
+
+import io.nereid.client.gateway.GatewayObserver;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.testkit.load.LoadObserver;
+import io.nereid.testkit.load.Payment;
+import io.nereid.testkit.load.PaymentResult;
+import io.nereid.testkit.load.ProgressPrinter;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Measures a run. Its {@link GatewayObserver} methods are called on several threads. */
+final class BenchRecorder implements LoadObserver, GatewayObserver {
+  final Tally tally = new Tally();
+  final Violations violations = new Violations();
+  final Histogram lateness = Histograms.create();
+  private final StallDetector stalls;
+  private final @Nullable ResultTable results;
+  private final ProgressPrinter progress;
+  private final LongAdder requestCount = new LongAdder();
+  private final LongAdder sentCount = new LongAdder();
+  private long signedCount;
+  private volatile boolean loadStarted;
+
+  BenchRecorder(int zoneCount, @Nullable ResultTable results, ProgressPrinter progress) {
+    this.stalls = new StallDetector(zoneCount);
+    this.results = results;
+    this.progress = progress;
+  }
+
+  long getRequestCount() {
+    return requestCount.sum();
+  }
+
+  long countResubmissions() {
+    return Math.max(0, sentCount.sum() - signedCount);
+  }
+
+  @Override
+  public void onProgress(Phase phase, long completed, long total) {
+    loadStarted |= phase == Phase.LOAD;
+    progress.printProgress(phase, completed, total);
+  }
+
+  @Override
+  public void onOffered(Payment payment, long latenessNanos) {
+    if (loadStarted) {
+      stalls.recordOffer(payment);
+      if (payment.offsetNanos() >= 0) {
+        Histograms.recordNanos(lateness, latenessNanos);
+      }
+    }
+  }
+
+  @Override
+  public void onSigned(Payment payment, Submission submission) {
+    signedCount += loadStarted ? 1 : 0;
+  }
+
+  @Override
+  public void onFinished(PaymentResult result) {
+    if (!loadStarted) {
+      return;
+    }
+    tally.recordStall(stalls.recordResult(result));
+    if (result.payment().offsetNanos() >= 0) {
+      tally.recordResult(result);
+      if (results != null) {
+        results.recordResult(result);
+      }
+    }
+  }
+
+  @Override
+  public void onViolation(String description) {
+    violations.add(description);
+  }
+
+  @Override
+  public void onRequest(String url, List<Submission> submissions) {
+    if (loadStarted) {
+      requestCount.increment();
+      sentCount.add(submissions.size());
+    }
+  }
+
+  @Override
+  public void onInvalidOutcome(String url, Submission submission, Outcome outcome, String reason) {
+    violations.add(
+        url + " gave invalid evidence for transfer " + submission.transfer().id() + ": " + reason);
+  }
+
+  @Override
+  public void onMalformedResponse(String url, String reason) {
+    violations.add(url + " gave a malformed response: " + reason);
+  }
+}

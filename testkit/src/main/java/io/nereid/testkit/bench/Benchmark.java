@@ -1,0 +1,248 @@
+package io.nereid.testkit.bench;
+
+import io.nereid.cluster.LocalCluster;
+import io.nereid.crypto.Ed25519;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.load.ExpectedAccounts;
+import io.nereid.testkit.load.GeneratedWorkload;
+import io.nereid.testkit.load.LoadEngine;
+import io.nereid.testkit.load.LoadRuntime;
+import io.nereid.testkit.load.PaymentResult;
+import io.nereid.testkit.load.ProgressPrinter;
+import io.nereid.testkit.load.Workload;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One run: funds the accounts, offers the load, checks the balances and reports. */
+public final class Benchmark {
+  private static final long SAMPLE_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration START_DELAY = Duration.ofMillis(50);
+
+  private final BenchTarget target;
+  private final BenchOptions options;
+  private final Workload workload;
+  private final ProgressPrinter progress;
+  private final @Nullable ResultTable results;
+  private final BenchRecorder recorder;
+  private final List<String> faults = new ArrayList<>();
+
+  public Benchmark(BenchTarget target, BenchOptions options, ProgressPrinter progress) {
+    this.target = target;
+    this.options = options;
+    this.workload = options.workload();
+    this.progress = progress;
+    this.results = options.resultsFile() == null ? null : new ResultTable();
+    this.recorder = new BenchRecorder(target.getZoneCount(), results, progress);
+  }
+
+  /** What the measured interval yields. */
+  private record Measurement(
+      ExpectedAccounts expected,
+      @Nullable Map<String, BenchReport.RoleUsage> servers,
+      BenchReport.@Nullable Audit audit,
+      BenchReport.Generator generator) {}
+
+  public BenchReport run() throws IOException, InterruptedException {
+    Ed25519.startBatchWarmUp();
+    try (LoadRuntime runtime =
+        new LoadRuntime(target.config(), options.loopCount(), options.gateway(), recorder)) {
+      long fundingStartTime = System.nanoTime();
+      LoadEngine engine =
+          new LoadEngine(
+              runtime.getGateways(),
+              workload,
+              options.shard(),
+              target.treasuryKey(),
+              options.seed(),
+              recorder);
+      runtime.run(engine::deriveKeys);
+      runtime.run(engine::fundAccounts);
+      double fundingSeconds = (System.nanoTime() - fundingStartTime) / 1e9;
+      Ed25519.awaitBatchWarmUp();
+
+      Measurement measurement = measureLoad(runtime, engine, fundingSeconds);
+      if (results != null) {
+        results.write(Objects.requireNonNull(options.resultsFile()));
+      }
+      if (options.shard().count() == 1) {
+        checkAccounts(
+            runtime, engine, measurement.expected, recorder.violations, options.balancesFile());
+      }
+      return createReport(measurement);
+    }
+  }
+
+  /** Accounts that cannot be read are a violation, so that the rest of the report survives. */
+  static void checkAccounts(
+      LoadRuntime runtime,
+      LoadEngine engine,
+      ExpectedAccounts expected,
+      Violations violations,
+      @Nullable Path balancesFile)
+      throws IOException {
+    long[] balances;
+    try {
+      balances = runtime.run(() -> engine.checkAccounts(expected));
+    } catch (ApiException | MalformedException e) {
+      violations.add("the accounts could not be read back: " + e.getMessage());
+      return;
+    }
+    if (balancesFile != null) {
+      try (BufferedWriter out = Files.newBufferedWriter(balancesFile)) {
+        out.write("account,balance\n");
+        for (int account = 0; account < balances.length; account++) {
+          out.write(account + "," + balances[account] + "\n");
+        }
+      }
+    }
+  }
+
+  private Measurement measureLoad(LoadRuntime runtime, LoadEngine engine, double fundingSeconds)
+      throws IOException, InterruptedException {
+    // One shard's requests are enough for the whole network.
+    AuditPoller auditPoller =
+        options.shard().index() == 0
+            ? new AuditPoller(runtime.startClient("audit"), recorder.violations)
+            : null;
+    long startTime = System.nanoTime() + computeStartDelay().plus(workload.getWarmUp()).toNanos();
+    CompletableFuture<ExpectedAccounts> load =
+        runtime.start(() -> engine.offerLoad(startTime, LoadEngine.PAYMENT_TIMEOUT));
+
+    runtime.waitUntil(load, startTime);
+    Duration initialCpuTime = getOwnCpuTime();
+    LocalCluster cluster = options.shard().count() == 1 ? target.cluster() : null;
+    ResourceMonitor monitor = cluster == null ? null : new ResourceMonitor(cluster);
+    if (auditPoller != null) {
+      auditPoller.start();
+    }
+    if (options.killLeader()) {
+      superviseLoad(runtime, load, monitor, startTime + workload.getDuration().toNanos() / 2);
+      killLeader(Objects.requireNonNull(target.cluster()), startTime);
+    }
+    superviseLoad(runtime, load, monitor, startTime + Long.MAX_VALUE / 2);
+
+    ExpectedAccounts expected = runtime.await(load);
+    double cpuNanos = (double) getOwnCpuTime().minus(initialCpuTime).toNanos();
+    BenchReport.Generator generator =
+        new BenchReport.Generator(
+            options.shard().index(),
+            Runtime.getRuntime().availableProcessors(),
+            options.loopCount(),
+            BenchReport.round(cpuNanos / (System.nanoTime() - startTime)),
+            BenchReport.round(cpuNanos / 1e3 / Math.max(1, recorder.tally.countOffered())),
+            ResourceMonitor.readPeakRssMib(ProcessHandle.current().pid()).orElse(null),
+            Histograms.summarize(recorder.lateness),
+            recorder.getRequestCount(),
+            recorder.countResubmissions(),
+            BenchReport.round(fundingSeconds));
+    return new Measurement(
+        expected,
+        monitor == null
+            ? null
+            : monitor.summarize(recorder.tally.getCount(PaymentResult.Status.FINAL)),
+        auditPoller == null ? null : runtime.await(auditPoller.stop()),
+        generator);
+  }
+
+  private Duration computeStartDelay() {
+    Instant startAt = options.startAt();
+    if (startAt == null) {
+      return START_DELAY;
+    }
+    Duration delay = Duration.between(Instant.now(), startAt);
+    if (delay.isNegative()) {
+      throw new IllegalArgumentException(
+          "funding ended %d ms after the start time %s; choose a later one"
+              .formatted(-delay.toMillis(), startAt));
+    }
+    progress.printLine("Waiting " + delay.toSeconds() + " s for the start time " + startAt);
+    return delay;
+  }
+
+  /** Samples memory until {@code load} is done or until {@code endTime}. */
+  private static void superviseLoad(
+      LoadRuntime runtime,
+      CompletableFuture<?> load,
+      @Nullable ResourceMonitor monitor,
+      long endTime) {
+    for (long now = System.nanoTime();
+        !load.isDone() && now - endTime < 0;
+        now = System.nanoTime()) {
+      runtime.waitUntil(load, now + Math.min(SAMPLE_PERIOD_NANOS, endTime - now));
+      if (monitor != null) {
+        monitor.sampleMemory();
+      }
+    }
+  }
+
+  private void killLeader(LocalCluster cluster, long startTime) {
+    NodeId leader = cluster.waitForLeader(workload.findBusiestZone());
+    long offsetMillis = (System.nanoTime() - startTime) / 1_000_000;
+    cluster.kill(leader);
+    faults.add("kill-leader " + leader + " at " + offsetMillis + " ms");
+    progress.printLine("Killed " + leader + ", the leader of the busiest zone");
+  }
+
+  private BenchReport createReport(Measurement measurement) throws IOException {
+    BenchReport.ShardState shardState =
+        options.shard().count() == 1
+            ? null
+            : new BenchReport.ShardState(
+                options.shard().index(),
+                Objects.requireNonNull(options.startAt()).toEpochMilli(),
+                recorder.tally.encode(),
+                measurement.expected.encode());
+    return BenchReport.of(
+        recorder.tally,
+        new BenchReport.Details(
+            describeSettings(),
+            SignatureTimer.measureVerifyMicros(),
+            recorder.violations.toList(),
+            faults,
+            measurement.audit,
+            measurement.servers,
+            List.of(measurement.generator),
+            shardState));
+  }
+
+  private BenchReport.Settings describeSettings() {
+    GeneratedWorkload generated = workload instanceof GeneratedWorkload value ? value : null;
+    long watchtowerCount =
+        target.config().topology().nodes().stream()
+            .filter(node -> node.name().role() == NodeId.Role.WATCHTOWER)
+            .count();
+    return new BenchReport.Settings(
+        target.config().genesis().computeNetworkId().toString(),
+        target.getZoneCount(),
+        (int) watchtowerCount,
+        workload.getAccountCount(),
+        generated == null ? null : generated.shoppers(),
+        generated == null ? null : generated.rate(),
+        generated == null ? null : generated.hotRate(),
+        generated == null ? null : generated.hotSendRate(),
+        workload.getDuration().toNanos() / 1e9,
+        workload.getWarmUp().toNanos() / 1e9,
+        workload.getInitialBalance(0),
+        options.seed(),
+        options.gateway().format().name().toLowerCase(Locale.ROOT),
+        options.gateway().backoff(),
+        options.shard().count());
+  }
+
+  private static Duration getOwnCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+}

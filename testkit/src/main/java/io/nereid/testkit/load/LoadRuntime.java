@@ -1,0 +1,93 @@
+package io.nereid.testkit.load;
+
+import io.nereid.client.gateway.Gateway;
+import io.nereid.client.gateway.GatewayObserver;
+import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.netty.NettyEventLoop;
+import io.nereid.runtime.netty.NettyHttpClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The event loops and gateways of a load generator on real sockets. */
+public final class LoadRuntime implements AutoCloseable {
+  private final ClientConfig config;
+  private final List<NettyEventLoop> loops = new ArrayList<>();
+  private final List<Gateway> gateways = new ArrayList<>();
+  private final CompletableFuture<Void> loopFailure = new CompletableFuture<>();
+
+  /** Starts {@code loopCount} gateways, each with its own loop. The first loop runs the engine. */
+  public LoadRuntime(
+      ClientConfig config, int loopCount, GatewayOptions options, GatewayObserver observer) {
+    this.config = config;
+    int cores = Runtime.getRuntime().availableProcessors();
+    for (int i = 0; i < loopCount; i++) {
+      // The first loop's workers also derive keys and sign.
+      int workerCount = i == 0 ? cores : Math.ceilDiv(cores, 2 * loopCount);
+      gateways.add(startGateway("load-" + i, workerCount, options, observer));
+    }
+  }
+
+  public List<Gateway> getGateways() {
+    return List.copyOf(gateways);
+  }
+
+  /** Returns a client on a new loop, for work that must not delay the load. */
+  public NetworkClient startClient(String name) {
+    return startGateway(name, 1, GatewayOptions.DEFAULT, GatewayObserver.NONE).getNetwork();
+  }
+
+  /** Starts {@code step} on the engine's loop. */
+  public <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> step) {
+    return loops.getFirst().call(step);
+  }
+
+  /** Runs {@code step} on the engine's loop and waits for its result. */
+  public <T> T run(Supplier<CompletableFuture<T>> step) {
+    return await(start(step));
+  }
+
+  /** Waits for {@code future}, and throws its exception or that of any loop. */
+  public <T> T await(CompletableFuture<T> future) {
+    try {
+      CompletableFuture.anyOf(loopFailure, future).join();
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /**
+   * Like {@link #await}, but returns at {@code endTime}, a {@link System#nanoTime}, at the latest.
+   */
+  public void waitUntil(CompletableFuture<?> future, long endTime) {
+    await(
+        future
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, endTime - System.nanoTime(), TimeUnit.NANOSECONDS));
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(NettyEventLoop::close);
+  }
+
+  private Gateway startGateway(
+      String name, int workerCount, GatewayOptions options, GatewayObserver observer) {
+    NettyEventLoop loop =
+        NettyEventLoop.start(name, workerCount, loopFailure::completeExceptionally);
+    loops.add(loop);
+    return loop.call(
+        () -> {
+          NettyHttpClient http = new NettyHttpClient(loop, config.caCertificate());
+          NetworkClient network =
+              new NetworkClient(loop, http, config.genesis(), config.topology());
+          return new Gateway(network, http, options, observer);
+        });
+  }
+}
