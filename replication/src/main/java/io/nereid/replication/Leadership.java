@@ -62,6 +62,12 @@ final class Leadership {
     return unappliedProposals.remove();
   }
 
+  /** Returns whether the followers have synced far more than this replica, whose disk is slow. */
+  boolean isDiskLagging() {
+    long durableIndex = Math.max(store.getDurableIndex(), store.getBaseIndex());
+    return store.countBytes(durableIndex, store.getCommitIndex()) >= MAX_UNSYNCED_BYTES / 2;
+  }
+
   /** Appends and sends whatever can go now. */
   void advance() {
     while (!transferring

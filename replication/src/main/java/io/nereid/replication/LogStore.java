@@ -162,7 +162,7 @@ final class LogStore {
   /** Appends to {@code file} in the background, and passes on the longer, durable file. */
   void writeChunks(
       SnapshotFile file, ReplicatedLog.Snapshot source, Consumer<SnapshotFile> callback) {
-    runBlocking(() -> file.append(disk, source), callback);
+    runBlocking(() -> file.append(disk, source), () -> {}, callback);
   }
 
   /** Makes this replica's own {@code file} current, and drops the entries up to an index. */
@@ -231,25 +231,23 @@ final class LogStore {
 
   private <T> void runRead(Supplier<T> read, Consumer<T> callback) {
     activeReadCount++;
-    List<T> result = new ArrayList<>(1);
-    loop.runBlocking(
-        () -> result.add(read.get()),
-        () -> {
-          if (--activeReadCount == 0) {
-            tasksAfterReads.forEach(Runnable::run);
-            tasksAfterReads.clear();
-          }
-          if (!closed) {
-            callback.accept(result.getFirst());
-          }
-        });
+    runBlocking(read, this::finishRead, callback);
   }
 
-  private <T> void runBlocking(Supplier<T> work, Consumer<T> callback) {
+  private void finishRead() {
+    if (--activeReadCount == 0) {
+      tasksAfterReads.forEach(Runnable::run);
+      tasksAfterReads.clear();
+    }
+  }
+
+  /** Runs {@code cleanup} after {@code work}, and then {@code callback} unless closed. */
+  private <T> void runBlocking(Supplier<T> work, Runnable cleanup, Consumer<T> callback) {
     List<T> result = new ArrayList<>(1);
     loop.runBlocking(
         () -> result.add(work.get()),
         () -> {
+          cleanup.run();
           if (!closed) {
             callback.accept(result.getFirst());
           }

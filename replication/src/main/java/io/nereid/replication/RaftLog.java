@@ -162,6 +162,9 @@ public final class RaftLog implements ReplicatedLog {
     download.tick();
     if (leadership != null && leadership.isCurrent()) {
       leadership.tick();
+      if (leadership.isDiskLagging()) {
+        transferLeadership(() -> {});
+      }
     }
     advance();
   }

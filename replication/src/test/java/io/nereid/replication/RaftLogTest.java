@@ -141,6 +141,23 @@ class RaftLogTest extends RunningGroupFixture {
     assertThat(leaders).containsExactly(leader.getNodeId());
   }
 
+  @Test
+  void transfersLeadershipWhenTheLeadersDiskStalls() {
+    group.commandBytes = 400_000;
+    leader.getDrive().setLatency(STALLED);
+    group.waitForCommands(60);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void doesNotVoteBeforeTheVoteIsSynced() {
+    group.stopLoad();
+    otherFollower.getDrive().setLatency(STALLED);
+    leader.crash();
+    runMillis(5000);
+    assertThat(group.hosts).noneMatch(group::isLeading);
+  }
+
   private List<NodeId> requestTransfer() {
     List<NodeId> leaders = new ArrayList<>();
     ReplicatedLog log = group.getReplica(leader).log;

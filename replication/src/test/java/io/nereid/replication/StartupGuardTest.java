@@ -27,6 +27,15 @@ class StartupGuardTest extends RunningGroupFixture {
   }
 
   @Test
+  void answersAProbeOnlyAfterASync() {
+    leader.getDrive().setLatency(Duration.ofDays(1));
+    group.waitForCommands(10);
+    follower.restart();
+    runMillis(300);
+    assertThat(group.isCaughtUp(follower)).isFalse();
+  }
+
+  @Test
   void doesNotElectALogThatLacksAForgottenCommit() {
     network.isolate(otherFollower);
     group.waitForCommands(10);
