@@ -63,6 +63,7 @@ public final class RaftLogBenchmark {
   private void run(int seconds) {
     Arrays.setAll(replicas, index -> new Replica(index, "disk-" + index));
     connectReplicas();
+    Arrays.stream(replicas).forEach(Replica::startLog);
     measureMillis(() -> findLeader().isPresent());
     Replica leader = findLeader().orElseThrow();
     sendLoad(leader, WARM_UP_SECONDS);
@@ -97,6 +98,7 @@ public final class RaftLogBenchmark {
     Replica replica = new Replica(index, diskName);
     replicas[index] = replica;
     connectReplicas();
+    replica.startLog();
     measureMillis(() -> replica.loop.call(replica.log::isCaughtUp));
     return (System.nanoTime() - startNanos) / 1_000_000;
   }
@@ -136,7 +138,8 @@ public final class RaftLogBenchmark {
     final NettyEventLoop loop = NettyEventLoop.start("replica", 1, Throwable::printStackTrace);
     final NettyNetwork network;
     final Topology.Node address;
-    final ReplicatedLog log;
+    final Environment env;
+    ReplicatedLog log;
     volatile boolean leading;
     int snapshotCount;
 
@@ -149,7 +152,10 @@ public final class RaftLogBenchmark {
       int port = network.listen(new InetSocketAddress("127.0.0.1", 0)).getPort();
       address = new Topology.Node(node, "127.0.0.1", port, "");
       Disk disk = new LocalDisk(directory).openDirectory(diskName);
-      var env = new Environment(loop, network, disk, new Router(), new PrometheusMetrics());
+      env = new Environment(loop, network, disk, new Router(), new PrometheusMetrics());
+    }
+
+    void startLog() {
       log = loop.call(() -> RaftLog.start(env, 0, 0, this, policy));
     }
 

@@ -154,8 +154,9 @@ class RaftLogTest extends RunningGroupFixture {
     group.stopLoad();
     otherFollower.getDrive().setLatency(STALLED);
     leader.crash();
+    List<Message.Append> appends = recordMessages(Message.Append.class);
     runMillis(5000);
-    assertThat(group.hosts).noneMatch(group::isLeading);
+    assertThat(appends).as("messages from an elected leader").isEmpty();
   }
 
   private List<NodeId> requestTransfer() {

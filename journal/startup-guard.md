@@ -1,0 +1,68 @@
+# The start-up guard
+
+## Problem
+
+Raft assumes that a disk never forgets. A replica that returns with an old or empty disk can vote twice in a term, or help to elect a
+log without an entry that it acknowledged. It cannot tell an old disk from a current one. In an earlier comparison, all four Raft
+libraries lost acknowledged entries this way.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Trust the disk | 65 of 300 fault schedules fail, and replicas diverge. |
+| Guard only an empty disk | Not built: it misses a restored backup. |
+| Rejoin under a new name | Not built: it needs a membership change, and the operator must know that the disk is old. |
+| Probe both peers after every start | Chosen. 0 of 50,000 schedules fail. |
+
+The price is availability: a replica that restarts while another is down waits for it. A new cluster needs all three replicas.
+
+## Rules
+
+1. A replica takes no part in Raft until both peers have answered its probe. A peer answers even while it waits itself, so a first
+   start and a restart of all three need no special case.
+2. A probed leader sets the prober's match index to 0. The peer syncs, then reports its term and last log position.
+3. The prober stores the highest term with a vote for itself, so it votes for nobody else up to that term.
+4. Until it has caught up, it neither asks for nor grants a vote for a log behind either report. It keeps probing, because an
+   uncommitted entry in a report can vanish from every log.
+5. It has caught up once it has applied the leader's commit index and an entry of the current term, and its synced log is not behind
+   the reports.
+
+A corrupt log or snapshot is renamed to `corrupt-*` with a warning, and the replica starts as if its disk were empty. Corruption found
+while running stops the node, and the next start sets it aside.
+
+## Messages in flight
+
+An acknowledgement sent before the restart may arrive after the probe. The first idea was to tag messages with the sender's random
+incarnation. That fails on paper: a delayed probe of the old incarnation makes its messages valid again, and a counter on the disk cannot
+order incarnations when the disk is what was lost.
+
+So the receiver chooses a token, replaces it whenever the probing incarnation changes, and reveals it only in the reply. A stale probe
+invalidates the live session for one round trip, but never revives a dead one.
+
+## Evidence
+
+`FaultSchedule` injects 40 faults per seed under load: crashes, power loss (also of all three, and inside disk operations), pauses,
+partitions, loss, duplication, reordering, slow disks, leadership transfers, and old, empty or corrupt disks. Every applied command is
+checked against every other replica's. Commits must resume with one replica cut off, and all three must catch up after healing.
+The 50,000 seeds took 79 s on 10 threads. `RandomFaultTest` shows the failure without the guard by emptying probe replies in the network.
+
+Each rule was then removed from the code, one at a time:
+
+| Removed | Random seeds that fail, of 2,000 | A directed test fails |
+| --- | --- | --- |
+| The log position check (rule 4) | 458 | yes |
+| A follower syncs before it acknowledges | 23 | yes |
+| The leader counts only its synced entries | 13 | yes |
+| The term and vote (rule 3) | 0 | yes |
+| The match index reset (rule 2) | 0 | yes |
+| Token replacement | 0 | yes |
+| The sync before a probe reply | 0 | yes, added after this experiment |
+| The sync before a vote | 0 | yes, added after this experiment |
+
+Random schedules miss five of the eight, so the 50,000 seeds say little about those rules. The directed tests in `StartupGuardTest` and
+`RaftLogTest` are what protects them.
+
+## Limit
+
+If a second replica loses its disk before the first has caught up, committed entries can be lost, and the guard does not detect it.
