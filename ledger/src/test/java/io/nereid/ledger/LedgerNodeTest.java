@@ -106,20 +106,27 @@ class LedgerNodeTest {
       return results.getFirst();
     }
 
-    HttpResponse send(String method, String path, Map<String, String> query, byte[] body) {
+    void startRequest(
+        String method,
+        String path,
+        Map<String, String> query,
+        byte[] body,
+        Consumer<HttpResponse> callback) {
       HttpRequest request = new HttpRequest(method, path, query, Map.of(), new Bytes(body));
-      return await(
-          callback ->
-              wallet
-                  .getHttpClient()
-                  .fetch(
-                      topology.getNode(NodeId.LEDGER).url(),
-                      request,
-                      TIMEOUT,
-                      callback,
-                      failure -> {
-                        throw new AssertionError(failure);
-                      }));
+      wallet
+          .getHttpClient()
+          .fetch(
+              topology.getNode(NodeId.LEDGER).url(),
+              request,
+              TIMEOUT,
+              callback,
+              failure -> {
+                throw new AssertionError(failure);
+              });
+    }
+
+    HttpResponse send(String method, String path, Map<String, String> query, byte[] body) {
+      return await(callback -> startRequest(method, path, query, body, callback));
     }
 
     <T> T get(String path, Class<T> type) {
@@ -360,6 +367,31 @@ class LedgerNodeTest {
             .toList();
     assertThat(IntStream.range(1, times.size()))
         .allMatch(index -> times.get(index) - times.get(index - 1) >= INTERVAL.toMillis());
+  }
+
+  @Test
+  void httpFloodIsShedWithoutSheddingANodesClaim() {
+    Cluster cluster = new Cluster(1);
+    Claim invalid = new Claim.Challenge(alice, null, null, null);
+    byte[] batch =
+        ClaimBatchFormat.CLAIMS.encode(Collections.nCopies(ClaimBatchFormat.MAX_CLAIMS, invalid));
+    int requestCount = 200;
+    List<Integer> statuses = new ArrayList<>();
+    List<ClaimResult> nodeResults = new ArrayList<>();
+    // The pause makes all the requests arrive together.
+    cluster.ledger.pause();
+    for (int i = 0; i < requestCount; i++) {
+      cluster.startRequest(
+          "POST", "/v1/claims/batch", Map.of(), batch, response -> statuses.add(response.status()));
+    }
+    cluster.simulation.runFor(INTERVAL);
+    cluster.client.submit(List.of(fixture.signDeposit(alice, 1)), nodeResults::addAll);
+    cluster.simulation.runFor(INTERVAL);
+    cluster.ledger.resume();
+    cluster.waitForBlocks(3);
+
+    assertThat(statuses).hasSize(requestCount).containsOnly(200, 429);
+    assertThat(nodeResults).containsExactly(ClaimResult.QUEUED);
   }
 
   @Test
