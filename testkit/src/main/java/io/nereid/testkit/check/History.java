@@ -1,0 +1,235 @@
+package io.nereid.testkit.check;
+
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.channel.CreditOpening;
+import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.Countersignature;
+import io.nereid.protocol.evidence.CreditEvidence;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.testkit.check.TransferTable.Flag;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The compact record of what clients have learned. It passes each new fact to the invariants. */
+final class History {
+  static final long NOT_HEALED = Long.MAX_VALUE;
+
+  final Genesis genesis;
+  final Hash networkId;
+  final LongSupplier clockMillis;
+  final Violations violations = new Violations();
+  final TransferTable transfers = new TransferTable();
+  final Map<Address, ChannelRecord> channels = new LinkedHashMap<>();
+  final long[] releasedHeights;
+  final TimelyResolution resolution = new TimelyResolution(this);
+  private final List<Invariant> invariants;
+
+  KeyRegistry registry;
+  @Nullable LedgerHead newestHead;
+  long ledgerBlockCount;
+  long finalCount;
+  Int128 withdrawalsSigned = Int128.ZERO;
+
+  /** When the last fault ended. */
+  long healedAt;
+
+  History(Genesis genesis, LongSupplier clockMillis) {
+    this.genesis = genesis;
+    this.networkId = genesis.computeNetworkId();
+    this.clockMillis = clockMillis;
+    this.releasedHeights = new long[genesis.zones().size()];
+    this.registry = KeyRegistry.fromGenesis(genesis);
+    this.healedAt = clockMillis.getAsLong();
+    this.invariants =
+        List.of(
+            new Finality(this),
+            new LinearizableReads(this),
+            new NoEquivocation(this),
+            new Solvency(this),
+            new Conservation(this),
+            new GaplessChains(this),
+            new ReadYourWrites(this),
+            new AbandonedNeverApplied(this),
+            new KnownErrorHasNoEffect(this),
+            resolution,
+            new ExactExits(this));
+  }
+
+  ChannelRecord getChannel(Address address) {
+    return channels.computeIfAbsent(address, ChannelRecord::new);
+  }
+
+  boolean isSealed(int zone) {
+    return newestHead != null && newestHead.getZone(zone).isSealed();
+  }
+
+  void notifyInvariants(Consumer<Invariant> hook) {
+    invariants.forEach(hook);
+  }
+
+  void addSubmission(SignedTransfer transfer) {
+    Hash id = transfer.id();
+    Transfer terms = transfer.terms();
+    if (!transfers.addFlag(id, Flag.SUBMITTED)
+        || transfers.hasFlag(id, Flag.DEBITED)
+        || transfers.hasFlag(id, Flag.ABANDONED)) {
+      return;
+    }
+    getChannel(terms.sender()).undecided.put(id, terms);
+    notifyInvariants(it -> it.onSubmitted(id));
+    if (transfers.hasFlag(terms.priorStateHash(), Flag.ABANDONED_STATE)) {
+      addAbandonment(id, terms);
+    }
+  }
+
+  void addHeader(BlockHeader header) {
+    releasedHeights[header.zone()] = Math.max(releasedHeights[header.zone()], header.height());
+    notifyInvariants(it -> it.onHeaderSigned(header));
+    notifyInvariants(it -> it.onHeaderReleased(header));
+  }
+
+  void addDebit(DebitEvidence debit) {
+    Hash id = debit.transfer().id();
+    Transfer terms = debit.terms();
+    addHeader(debit.inclusion().header());
+    ChannelRecord sender = getChannel(terms.sender());
+    sender.sequence = Math.max(sender.sequence, terms.sequence());
+    sender.undecided.remove(id);
+    if (addFlag(id, Flag.DEBITED)) {
+      sender.debitIds.merge(terms.sequence(), id);
+      sender.spent = sender.spent.add(terms.amount());
+      if (terms.isWithdrawal()) {
+        withdrawalsSigned = withdrawalsSigned.add(terms.amount());
+        // A withdrawal has no third signature.
+        addFlag(id, Flag.FINAL);
+      } else {
+        ChannelRecord recipient = getChannel(terms.recipient());
+        recipient.debitedIncome = recipient.debitedIncome.add(terms.amount());
+      }
+    }
+    notifyInvariants(it -> it.onDebitSigned(debit.inclusion().header(), debit.transfer()));
+    notifyInvariants(it -> it.onDebit(debit));
+  }
+
+  void addOpening(Transfer terms, Totals totals) {
+    ChannelRecord sender = getChannel(terms.sender());
+    sender.totals = sender.totals.merge(totals);
+    notifyInvariants(it -> it.onStateOpened(terms, totals));
+  }
+
+  void addCountersignature(SignedTransfer transfer, Countersignature credit) {
+    addHeader(credit.inclusion().header());
+    if (addFlag(transfer.id(), Flag.FINAL)) {
+      finalCount++;
+      ChannelRecord recipient = getChannel(transfer.terms().recipient());
+      recipient.finalIncome = recipient.finalIncome.add(transfer.terms().amount());
+    }
+    notifyInvariants(it -> it.onCountersigned(transfer.id(), credit.creditStateHash()));
+  }
+
+  void addCredit(CreditEvidence credit) {
+    CreditState state = credit.state();
+    CreditOpening opening = state.opening();
+    addHeader(credit.inclusion().header());
+    mergeHeads(
+        state.channel(), opening.stateSequence(), opening.creditSequence(), opening.totals());
+    notifyInvariants(it -> it.onCreditSigned(credit.inclusion().header(), state));
+    notifyInvariants(it -> it.onCredit(state));
+    Hash hash = state.computeHash();
+    notifyInvariants(it -> it.onCountersigned(state.sourceId(), hash));
+  }
+
+  void addView(ReadStart start, ChannelView view) {
+    int zone = start.channel().zone();
+    releasedHeights[zone] = Math.max(releasedHeights[zone], view.blockHeight());
+    mergeHeads(start.channel(), view.sequence(), view.creditSequence(), view.totals());
+    notifyInvariants(it -> it.onStateHead(start, view.sequence()));
+    notifyInvariants(it -> it.onCreditHead(start, view.creditSequence()));
+    notifyInvariants(it -> it.onView(start, view));
+  }
+
+  void mergeHeads(Address address, long sequence, long creditSequence, Totals totals) {
+    ChannelRecord channel = getChannel(address);
+    channel.sequence = Math.max(channel.sequence, sequence);
+    channel.creditSequence = Math.max(channel.creditSequence, creditSequence);
+    channel.totals = channel.totals.merge(totals);
+  }
+
+  /** Abandons the transfer, and every submitted one that was pipelined on it. */
+  void addAbandonment(Hash id, Transfer terms) {
+    Map<Hash, Transfer> undecided = getChannel(terms.sender()).undecided;
+    abandonTransfer(id, terms);
+    undecided.entrySet().stream()
+        .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().sequence()))
+        .toList()
+        .forEach(
+            entry -> {
+              if (transfers.hasFlag(entry.getValue().priorStateHash(), Flag.ABANDONED_STATE)) {
+                abandonTransfer(entry.getKey(), entry.getValue());
+              }
+            });
+  }
+
+  void addLedgerHead(LedgerHead head) {
+    if (newestHead == null || head.getHeight() > newestHead.getHeight()) {
+      newestHead = head;
+      registry = head.toRegistry();
+    }
+    notifyInvariants(it -> it.onLedgerHead(head));
+  }
+
+  void addLedgerBlock(LedgerBlock block) {
+    ledgerBlockCount++;
+    for (LedgerEvent event : block.events()) {
+      switch (event) {
+        case LedgerEvent.Credited credited -> {
+          ChannelRecord channel = getChannel(credited.channel());
+          channel.deposited = channel.deposited.add(credited.amount());
+          if (credited.reclaimed() != null) {
+            addFlag(credited.sourceId(), Flag.RECLAIMED);
+          }
+        }
+        case LedgerEvent.ExitUpdated exit -> getChannel(exit.channel()).exiting = true;
+        case LedgerEvent.ExitPaid payout -> {
+          ChannelRecord channel = getChannel(payout.channel());
+          channel.exitPayouts = channel.exitPayouts.add(payout.amount());
+        }
+        case LedgerEvent.BooksSettled _, LedgerEvent.WithdrawalAccepted _ -> {}
+      }
+    }
+    notifyInvariants(it -> it.onLedgerBlock(block));
+  }
+
+  /** Returns true if the flag is new. */
+  boolean addFlag(Hash id, Flag flag) {
+    boolean isNew = transfers.addFlag(id, flag);
+    if (isNew) {
+      notifyInvariants(it -> it.onTransferChanged(id));
+    }
+    return isNew;
+  }
+
+  private void abandonTransfer(Hash id, Transfer terms) {
+    getChannel(terms.sender()).undecided.remove(id);
+    transfers.addFlag(terms.nextStateHash(), Flag.ABANDONED_STATE);
+    addFlag(id, Flag.ABANDONED);
+  }
+}
