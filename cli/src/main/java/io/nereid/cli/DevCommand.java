@@ -27,9 +27,9 @@ import picocli.CommandLine.Spec;
     name = "dev",
     description = "Runs a local cluster until interrupted, or resumes the one in --data-dir.")
 @SuppressWarnings("NullAway.Init")
-final class DevCommand implements Callable<Integer> {
+public final class DevCommand implements Callable<Integer> {
   /** Where commands look for a cluster by default. */
-  static final String DEFAULT_DIRECTORY = ".nereid/dev";
+  public static final String DEFAULT_DIRECTORY = ".nereid/dev";
 
   private static final int DEFAULT_CHALLENGE_WINDOW = 60;
   private static final Duration WATCH_PERIOD = Duration.ofMillis(500);

@@ -29,7 +29,7 @@ public final class Main {
   /** Returns the parser for {@code arguments}, with only the subcommand that they name, if any. */
   public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(CommandSpec.forAnnotatedObject(new Main()));
-    Map<String, Supplier<Object>> subcommands = Subcommands.listFactories();
+    Map<String, Supplier<Object>> subcommands = Subcommands.listFactories(arguments);
     if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
       subcommands.keySet().retainAll(List.of(arguments[0]));
     }

@@ -1,6 +1,10 @@
 package io.nereid.cli;
 
 import io.nereid.cli.bench.BenchCommand;
+import io.nereid.cli.wallet.DemoCommand;
+import io.nereid.cli.wallet.ListenCommand;
+import io.nereid.cli.wallet.ReceiptCommand;
+import io.nereid.cli.wallet.WalletCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -10,12 +14,16 @@ final class Subcommands {
   private Subcommands() {}
 
   /** Returns factories, since picocli's reflection on every command would slow each start. */
-  static Map<String, Supplier<Object>> listFactories() {
+  static Map<String, Supplier<Object>> listFactories(String... arguments) {
     Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
     // Development.
+    factories.put("demo", () -> new DemoCommand());
     factories.put("dev", () -> new DevCommand());
 
     // Wallets and merchants.
+    factories.put("wallet", () -> WalletCommand.create(arguments.length > 1 ? arguments[1] : ""));
+    factories.put("listen", () -> new ListenCommand());
+    factories.put("receipt", () -> new ReceiptCommand());
 
     // Operations.
     factories.put("init", () -> new InitCommand());

@@ -1,0 +1,97 @@
+package io.nereid.cli.wallet;
+
+import io.nereid.cli.CommandException;
+import io.nereid.cli.Output;
+import io.nereid.client.Wallet;
+import io.nereid.client.store.KeyFile;
+import io.nereid.client.wallet.EvidenceBackup;
+import io.nereid.client.wallet.EvidenceSource;
+import io.nereid.protocol.core.Address;
+import io.nereid.runtime.config.JsonFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code nereid wallet export}. */
+@Command(
+    description =
+        "Backs up the key, the latest evidence, or both. Only their owner can read the files.")
+@SuppressWarnings("NullAway.Init")
+final class ExportCommand implements Callable<Integer> {
+  private record Result(
+      Address address,
+      @Nullable String keyFile,
+      @Nullable String evidenceFile,
+      @Nullable EvidenceSource evidenceSource) {}
+
+  @Mixin Output output;
+  @Mixin WalletOptions options;
+
+  @Option(
+      names = "--key",
+      paramLabel = "FILE",
+      description = "A copy of the key, encrypted as it is in the wallet.")
+  @Nullable Path keyFile;
+
+  @Option(
+      names = "--evidence",
+      paramLabel = "FILE",
+      description = "What an exit needs if the zone and its watchtowers are lost.")
+  @Nullable Path evidenceFile;
+
+  @Override
+  public Integer call() {
+    if (keyFile == null && evidenceFile == null) {
+      throw new CommandException("give --key FILE, --evidence FILE or both");
+    }
+    KeyFile key = options.getDirectory().readKeyFile();
+    List<String> lines = new ArrayList<>();
+    if (keyFile != null) {
+      if (Files.exists(keyFile) && !KeyFile.read(keyFile).address().equals(key.address())) {
+        throw new CommandException(keyFile + " holds another wallet's key, and was not replaced");
+      }
+      key.write(keyFile);
+      lines.add(
+          "Wrote the "
+              + (key.encryptedSeed() == null ? "unencrypted" : "encrypted")
+              + " key to "
+              + keyFile
+              + ".");
+    }
+    EvidenceSource source = null;
+    if (evidenceFile != null) {
+      try (Wallet wallet = options.open()) {
+        if (Files.exists(evidenceFile)) {
+          // This fails for any other file, and keeps a backup that is later than the wallet.
+          wallet.importEvidence(JsonFiles.read(evidenceFile, EvidenceBackup.class));
+        }
+        source = wallet.refreshEvidence();
+        JsonFiles.writeSecret(evidenceFile, wallet.exportEvidence());
+      }
+      lines.add("Wrote the evidence to " + evidenceFile + ". " + describeSource(source));
+    }
+    output.printResult(
+        new Result(
+            key.address(),
+            Objects.toString(keyFile, null),
+            Objects.toString(evidenceFile, null),
+            source),
+        String.join("\n", lines));
+    return 0;
+  }
+
+  static String describeSource(EvidenceSource source) {
+    return switch (source) {
+      case ZONE -> "The zone confirmed that it is the latest.";
+      case WATCHTOWERS -> "The zone did not answer; it is the latest that the watchtowers have.";
+      case WALLET -> "No server answered; it is the latest in the wallet's own files.";
+    };
+  }
+}

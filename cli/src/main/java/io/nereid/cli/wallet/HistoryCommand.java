@@ -1,0 +1,133 @@
+package io.nereid.cli.wallet;
+
+import io.nereid.cli.CommandException;
+import io.nereid.cli.Output;
+import io.nereid.client.Amounts;
+import io.nereid.client.ChannelViewer;
+import io.nereid.client.Connection;
+import io.nereid.client.HistoryEntry;
+import io.nereid.client.rpc.Chain;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code nereid wallet history}. */
+@Command(
+    description =
+        "Lists verified payments: the latest, a page from a sequence, or those with a reference.")
+@SuppressWarnings("NullAway.Init")
+final class HistoryCommand implements Callable<Integer> {
+  private static final int MAX_LIMIT = 100_000;
+
+  /** A chain, by the direction of its money. */
+  enum Direction {
+    SENT,
+    RECEIVED
+  }
+
+  private record Result(Address address, String currency, List<HistoryEntry> entries) {}
+
+  @Mixin Output output;
+  @Mixin WalletOptions options;
+  @Mixin ReadOptions read;
+
+  @Option(
+      names = "--chain",
+      paramLabel = "CHAIN",
+      description = "'sent' or 'received'. Default: both.")
+  @Nullable Direction direction;
+
+  @Option(
+      names = "--from",
+      paramLabel = "SEQUENCE",
+      description = "The first element of each chain, from 1. Default: show the latest.")
+  @Nullable Long fromSequence;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      defaultValue = "20",
+      description = "Per chain. Default: ${DEFAULT-VALUE}.")
+  int limit;
+
+  @Option(
+      names = {"-r", "--reference"},
+      paramLabel = "TEXT",
+      description = "Only the payments with this reference.")
+  @Nullable String reference;
+
+  @Option(
+      names = "--watchtowers",
+      description = "Read from the watchtowers, which outlive the zone.")
+  boolean watchtowers;
+
+  @Override
+  public Integer call() {
+    Ranges.require("--limit", limit, 1, MAX_LIMIT);
+    if (reference != null && fromSequence != null) {
+      throw new CommandException("--reference excludes --from");
+    }
+    try (Connection connection = options.connect()) {
+      ChannelViewer zone = read.createViewer(options, connection);
+      ChannelViewer viewer = watchtowers ? zone.withWatchtowers() : zone;
+      Amounts amounts = viewer.getAmounts();
+      ChannelEvidence heads = viewer.getEvidence();
+      List<HistoryEntry> entries = new ArrayList<>();
+      HistoryEntry.merge(
+          select(viewer, Chain.STATES, direction == Direction.RECEIVED ? null : heads.state()),
+          select(viewer, Chain.CREDITS, direction == Direction.SENT ? null : heads.credit()),
+          state -> entries.add(HistoryEntry.fromState(state, amounts)),
+          credit -> entries.add(HistoryEntry.fromCredit(credit, amounts)));
+      output.printResult(
+          new Result(viewer.getAddress(), amounts.currency().code(), entries),
+          entries.isEmpty()
+              ? "No payments."
+              : entries.stream()
+                  .map(entry -> formatEntry(entry, amounts))
+                  .collect(Collectors.joining("\n")));
+    }
+    return 0;
+  }
+
+  static String formatEntry(HistoryEntry entry, Amounts amounts) {
+    String status =
+        entry.status() == StateRecord.Status.PENDING
+                || entry.status() == StateRecord.Status.RECLAIMED
+            ? " (" + Terminal.toLowerCase(entry.status()) + ")"
+            : "";
+    return "%-24s %-16s %6d %16s  %s  %s%s"
+        .formatted(
+            entry.time(),
+            Terminal.toLowerCase(entry.type()),
+            entry.sequence(),
+            amounts.format(entry.amount()),
+            Objects.toString(entry.counterparty(), ""),
+            Terminal.sanitize(entry.reference()),
+            status)
+        .stripTrailing();
+  }
+
+  private <R> Iterator<R> select(ChannelViewer viewer, Chain<R> chain, @Nullable R head) {
+    if (head == null) {
+      return Collections.emptyIterator();
+    }
+    if (reference != null) {
+      return viewer.findByReference(chain, reference, limit).iterator();
+    }
+    long headSequence = chain.getLink(head).sequence();
+    long from = fromSequence != null ? fromSequence : Math.max(1, headSequence - limit + 1);
+    return viewer.iterate(chain, from, Math.min(headSequence, from + limit - 1));
+  }
+}

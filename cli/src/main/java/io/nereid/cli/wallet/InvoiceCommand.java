@@ -1,0 +1,89 @@
+package io.nereid.cli.wallet;
+
+import io.nereid.cli.Output;
+import io.nereid.client.Amounts;
+import io.nereid.client.merchant.QrCode;
+import io.nereid.protocol.api.Invoice;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code nereid wallet invoice}. */
+@Command(
+    description =
+        "Signs a payment request, and prints its URI. Find its payment with 'history --reference'.")
+@SuppressWarnings("NullAway.Init")
+final class InvoiceCommand implements Callable<Integer> {
+  private record Result(
+      String uri, String reference, String decimalAmount, String currency, Invoice invoice) {}
+
+  @Mixin Output output;
+  @Mixin WalletOptions options;
+
+  @Parameters(paramLabel = "AMOUNT", description = "Such as 12.50.")
+  String amountText;
+
+  @Option(
+      names = {"-r", "--reference"},
+      paramLabel = "TEXT",
+      required = true,
+      description = "Unique to this invoice, such as the order number.")
+  String reference;
+
+  @Option(
+      names = "--description",
+      paramLabel = "TEXT",
+      defaultValue = "",
+      description = "Shown to the payer.")
+  String description;
+
+  @Option(
+      names = "--expires-in",
+      paramLabel = "DURATION",
+      defaultValue = "1h",
+      description = "Default: ${DEFAULT-VALUE}.")
+  Duration lifetime;
+
+  @Option(names = "--qr", description = "Also draw the QR code on standard error.")
+  boolean drawQrCode;
+
+  @Option(
+      names = "--qr-file",
+      paramLabel = "FILE",
+      description = "Write the QR code as a PNG image.")
+  @Nullable Path qrFile;
+
+  @Override
+  public Integer call() throws IOException {
+    Amounts amounts = options.readAmounts();
+    long amount = amounts.parse(amountText);
+    Invoice invoice =
+        options.unlock().signInvoice(amount, reference, description, Instant.now().plus(lifetime));
+    if (qrFile != null) {
+      try (OutputStream out = Files.newOutputStream(qrFile)) {
+        new QrCode(invoice).writePng(out);
+      }
+    }
+    if (drawQrCode) {
+      output.printProgress(new QrCode(invoice).toTerminalText());
+    }
+    output.printResult(
+        new Result(
+            invoice.toUri(),
+            reference,
+            amounts.toDecimal(amount),
+            amounts.currency().code(),
+            invoice),
+        invoice.toUri());
+    return 0;
+  }
+}

@@ -1,0 +1,92 @@
+package io.nereid.cli.wallet;
+
+import io.nereid.cli.CommandException;
+import io.nereid.cli.Output;
+import io.nereid.client.Amounts;
+import io.nereid.client.Wallet;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.core.Address;
+import io.nereid.runtime.config.JsonFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code nereid wallet pay}. */
+@Command(description = "Pays an address or an invoice, once per recipient and reference.")
+@SuppressWarnings("NullAway.Init")
+final class PayCommand implements Callable<Integer> {
+  @Mixin Output output;
+  @Mixin WalletOptions options;
+  @Mixin ReferenceOption reference;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "RECIPIENT",
+      description = "An address, or an invoice's URI.")
+  String recipient;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "AMOUNT",
+      description = "Such as 12.50. With an invoice, the amount that it must have.")
+  @Nullable String amountText;
+
+  @Option(names = "--receipt", paramLabel = "FILE", description = "Write the receipt there.")
+  @Nullable Path receiptFile;
+
+  @Override
+  public Integer call() {
+    Amounts amounts = options.readAmounts();
+    if (receiptFile != null && !Files.isDirectory(receiptFile.resolveSibling("."))) {
+      throw new CommandException("the directory of --receipt " + receiptFile + " does not exist");
+    }
+    PaymentResult result = recipient.contains(":") ? payInvoice(amounts) : payAddress(amounts);
+    int exitCode = PaymentReport.fromResult(result, amounts).print(output);
+    if (receiptFile != null && result.toReceipt().isPresent()) {
+      JsonFiles.write(receiptFile, result.toReceipt().get());
+    }
+    return exitCode;
+  }
+
+  private PaymentResult payAddress(Amounts amounts) {
+    Address address = Address.parse(recipient);
+    if (amountText == null) {
+      throw new CommandException("AMOUNT is missing");
+    }
+    long amount = amounts.parse(amountText);
+    try (Wallet wallet = options.open()) {
+      return wallet.pay(address, amount, reference.getOrGenerate(output));
+    }
+  }
+
+  private PaymentResult payInvoice(Amounts amounts) {
+    Invoice invoice = Invoice.parseUri(recipient);
+    invoice.verify(options.getDirectory().readKeyFile().networkId());
+    Invoice.Terms terms = invoice.terms();
+    if (reference.reference != null) {
+      throw new CommandException("--reference does not apply to an invoice, which has its own");
+    }
+    if (amountText == null) {
+      Terminal.confirm(
+          Terminal.sanitize(
+              "Pay %s to %s for '%s'?"
+                  .formatted(
+                      amounts.format(terms.amount()),
+                      terms.merchant(),
+                      terms.description().isEmpty() ? terms.reference() : terms.description())));
+    } else if (amounts.parse(amountText) != terms.amount()) {
+      throw new CommandException(
+          "the invoice is for " + amounts.format(terms.amount()) + ", not " + amountText);
+    }
+    try (Wallet wallet = options.open()) {
+      return wallet.pay(invoice);
+    }
+  }
+}

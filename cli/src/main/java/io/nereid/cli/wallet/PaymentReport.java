@@ -1,0 +1,87 @@
+package io.nereid.cli.wallet;
+
+import io.nereid.cli.Output;
+import io.nereid.client.Amounts;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** The result of {@code pay}, {@code refund} and {@code withdraw}. */
+record PaymentReport(
+    PaymentResult.Status status,
+    @Nullable AbandonReason reason,
+    @Nullable String message,
+    boolean duplicate,
+    Address recipient,
+    long amount,
+    String decimalAmount,
+    String currency,
+    String reference,
+    @Nullable Hash transferId,
+    @Nullable Long sequence,
+    @Nullable Receipt receipt) {
+  static PaymentReport fromResult(PaymentResult result, Amounts amounts) {
+    Payment payment = result.payment();
+    DebitEvidence debit = result.debit();
+    return new PaymentReport(
+        result.status(),
+        result.reason(),
+        result.message(),
+        result.duplicate(),
+        payment.recipient(),
+        payment.amount(),
+        amounts.toDecimal(payment.amount()),
+        amounts.currency().code(),
+        payment.reference(),
+        debit == null ? null : debit.transfer().id(),
+        debit == null ? null : debit.terms().sequence(),
+        result.toReceipt().orElse(null));
+  }
+
+  static int getExitCode(PaymentResult.Status status) {
+    return switch (status) {
+      case FINAL -> 0;
+      case ABANDONED, RECLAIMED -> 1;
+      case PENDING -> 3;
+      case UNKNOWN -> 4;
+    };
+  }
+
+  /** Prints the report, and returns the command's exit code. */
+  int print(Output output) {
+    String summary =
+        "%s %s to %s\n  reference  %s%s"
+            .formatted(
+                decimalAmount,
+                currency,
+                recipient,
+                Terminal.sanitize(reference),
+                transferId == null ? "" : "\n  transfer   " + transferId);
+    output.printResult(
+        this,
+        switch (status) {
+          case FINAL -> (duplicate ? "Final (paid earlier, not again): " : "Final: ") + summary;
+          case PENDING ->
+              "Pending: "
+                  + summary
+                  + "\nThe money has left irrevocably. Repeat with the same reference to confirm its arrival.";
+          case ABANDONED -> "Abandoned: " + summary + "\nNothing was paid: " + message + ".";
+          case UNKNOWN ->
+              "Unknown: "
+                  + summary
+                  + "\nIt may have been paid ("
+                  + message
+                  + "). Repeat with the same reference to find out.";
+          case RECLAIMED ->
+              "Reclaimed: "
+                  + summary
+                  + "\nThe recipient's zone was sealed, and the money came back.";
+        });
+    return getExitCode(status);
+  }
+}

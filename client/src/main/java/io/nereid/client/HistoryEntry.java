@@ -1,0 +1,112 @@
+package io.nereid.client;
+
+import io.nereid.client.rpc.Chain;
+import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.StateRecord;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An element of either chain, as people and their programs read it.
+ *
+ * @param sequence its position in the state chain if it is outgoing, else in the credit chain
+ * @param time when the channel's zone signed it, in ISO 8601
+ * @param id the id of the transfer or the deposit
+ * @param amount in minor units; negative if it is outgoing
+ * @param refundedPaymentId the payment that a refund's reference names
+ */
+public record HistoryEntry(
+    Type type,
+    long sequence,
+    String time,
+    Hash id,
+    @Nullable Address counterparty,
+    String reference,
+    long amount,
+    String decimalAmount,
+    StateRecord.Status status,
+    @Nullable Hash refundedPaymentId) {
+  /** The kinds of element. */
+  public enum Type {
+    PAYMENT_SENT,
+    REFUND_SENT,
+    WITHDRAWAL,
+    PAYMENT_RECEIVED,
+    REFUND_RECEIVED,
+    DEPOSIT,
+    RECLAIM
+  }
+
+  public static HistoryEntry fromState(StateRecord record, Amounts amounts) {
+    Transfer terms = record.terms();
+    Hash refunded = findRefundedPayment(terms.reference());
+    Type sent = refunded == null ? Type.PAYMENT_SENT : Type.REFUND_SENT;
+    return new HistoryEntry(
+        terms.isWithdrawal() ? Type.WITHDRAWAL : sent,
+        terms.sequence(),
+        Instant.ofEpochMilli(Chain.STATES.getTime(record)).toString(),
+        record.state().debit().transfer().id(),
+        terms.recipient(),
+        terms.reference(),
+        -terms.amount(),
+        amounts.toDecimal(-terms.amount()),
+        record.status(),
+        refunded);
+  }
+
+  public static HistoryEntry fromCredit(CreditRecord record, Amounts amounts) {
+    CreditState state = record.credit().state();
+    String reference = Chain.CREDITS.getReference(record);
+    Hash refunded = findRefundedPayment(reference);
+    Type type =
+        switch (record.source()) {
+          case PAYMENT -> refunded == null ? Type.PAYMENT_RECEIVED : Type.REFUND_RECEIVED;
+          case DEPOSIT -> Type.DEPOSIT;
+          case RECLAIM -> Type.RECLAIM;
+        };
+    return new HistoryEntry(
+        type,
+        record.getCreditSequence(),
+        Instant.ofEpochMilli(Chain.CREDITS.getTime(record)).toString(),
+        state.sourceId(),
+        record.debit() == null ? null : record.debit().terms().sender(),
+        reference,
+        state.amount(),
+        amounts.toDecimal(state.amount()),
+        StateRecord.Status.FINAL,
+        refunded);
+  }
+
+  /** Passes the elements of both chains to the consumers, in the order of the zone's signatures. */
+  public static void merge(
+      Iterator<StateRecord> states,
+      Iterator<CreditRecord> credits,
+      Consumer<StateRecord> onState,
+      Consumer<CreditRecord> onCredit) {
+    StateRecord state = states.hasNext() ? states.next() : null;
+    CreditRecord credit = credits.hasNext() ? credits.next() : null;
+    while (state != null || credit != null) {
+      // A credit names the head of the state chain at its signature.
+      if (state != null
+          && (credit == null
+              || state.terms().sequence() <= credit.credit().state().opening().stateSequence())) {
+        onState.accept(state);
+        state = states.hasNext() ? states.next() : null;
+      } else {
+        onCredit.accept(credit);
+        credit = credits.hasNext() ? credits.next() : null;
+      }
+    }
+  }
+
+  private static @Nullable Hash findRefundedPayment(String reference) {
+    return RefundReference.parse(reference).map(RefundReference::paymentId).orElse(null);
+  }
+}

@@ -1,0 +1,193 @@
+package io.nereid.client.merchant;
+
+import io.nereid.client.Amounts;
+import io.nereid.client.merchant.PayoutHeader.Column;
+import io.nereid.client.wallet.Payment;
+import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.Ranges;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a CSV file of payouts, as spreadsheets save it. One invalid row rejects the whole file. */
+public final class PayoutFile {
+  public static final int MAX_ROWS = 1_000_000;
+
+  private static final long MAX_FILE_BYTES = 512L << 20;
+  private static final int MAX_REPORTED_ERRORS = 20;
+
+  /**
+   * How to read a file.
+   *
+   * @param batchName gives a reference to each row that has none: this name for a recipient's first
+   *     such row, then {@code NAME/2} and so on. Sorting the file does not change the set of keys.
+   */
+  public record Options(
+      Amounts amounts,
+      Amounts.DecimalSeparator decimalSeparator,
+      Charset charset,
+      @Nullable String batchName) {}
+
+  private final Options options;
+  private final PayoutHeader header;
+  private final List<PayoutRow> rows = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
+  private final Map<Payment.Key, Long> linesByKey = new HashMap<>();
+  private final Map<Address, Integer> unnamedCounts = new HashMap<>();
+  private Int128 total = Int128.ZERO;
+
+  private PayoutFile(Options options, PayoutHeader header) {
+    this.options = options;
+    this.header = header;
+  }
+
+  public static List<PayoutRow> read(Path file, Options options) throws IOException {
+    Ranges.require("the size of " + file, Files.size(file), 0, MAX_FILE_BYTES);
+    try (BufferedReader in = Files.newBufferedReader(file, options.charset)) {
+      return new PayoutFile(options, findHeader(in, options)).readRows(in);
+    } catch (CharacterCodingException e) {
+      throw new MalformedException(
+          file
+              + " is not "
+              + options.charset
+              + " text; save it as CSV UTF-8, or name its encoding");
+    } catch (MalformedException e) {
+      throw new MalformedException(file + ": " + e.getMessage());
+    }
+  }
+
+  private static PayoutHeader findHeader(BufferedReader in, Options options) throws IOException {
+    String line;
+    for (int number = 1;
+        number <= PayoutHeader.MAX_LINES_SEARCHED && (line = in.readLine()) != null;
+        number++) {
+      Optional<PayoutHeader> header =
+          PayoutHeader.parse(line, number, options.amounts.currency().code());
+      if (header.isPresent()) {
+        return header.get();
+      }
+      if (line.toLowerCase(Locale.ROOT).matches(".*nrd1[a-z2-7]{64}.*\\d.*")
+          && !line.contains(":")) {
+        break; // Skipping a row above the header would lose a payout.
+      }
+    }
+    throw new MalformedException(
+        "no header row with the columns 'recipient' and 'amount' (in %s) precedes the payouts"
+            .formatted(options.amounts.currency().code()));
+  }
+
+  private List<PayoutRow> readRows(BufferedReader in) throws IOException {
+    if (options.batchName == null && !header.columns().containsKey(Column.REFERENCE)) {
+      throw new MalformedException(
+          "there is no 'reference' column; add one or give a batch name, so that a rerun pays nobody twice");
+    }
+    try (CSVParser parser = CSVParser.parse(in, PayoutHeader.createFormat(header.delimiter()))) {
+      for (CSVRecord record : parser) {
+        long line = header.lineNumber() + parser.getCurrentLineNumber();
+        try {
+          readRow(record.toList(), line);
+        } catch (MalformedException e) {
+          errors.add("line " + line + ": " + e.getMessage());
+        }
+        Ranges.require("row count", rows.size(), 0, MAX_ROWS);
+        if (errors.size() == MAX_REPORTED_ERRORS) {
+          errors.add("later lines were not checked");
+          break;
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    if (!errors.isEmpty()) {
+      throw new MalformedException(String.join("\n  ", errors));
+    }
+    Ranges.require("row count", rows.size(), 1, MAX_ROWS);
+    return rows;
+  }
+
+  private void readRow(List<String> cells, long line) {
+    if (cells.stream().allMatch(cell -> PayoutHeader.trimCell(cell).isEmpty())) {
+      return;
+    }
+    // An unquoted 1,234.50 shifts every later cell, and would pay 1.
+    if (cells.stream().skip(header.cellCount()).anyMatch(cell -> !cell.isBlank())) {
+      throw new MalformedException(
+          "the row has %d cells, but the header has %d; quote each cell that contains '%s'"
+              .formatted(cells.size(), header.cellCount(), header.delimiter()));
+    }
+    String currency = header.getCell(cells, Column.CURRENCY);
+    if (!currency.isEmpty() && !currency.equalsIgnoreCase(options.amounts.currency().code())) {
+      throw new MalformedException(
+          "currency is '" + currency + "', expected " + options.amounts.currency().code());
+    }
+    String recipientText = header.getCell(cells, Column.RECIPIENT);
+    if (isTotalRow(cells, recipientText)) {
+      checkTotal(parseAmount(cells));
+      return;
+    }
+    Address recipient = Address.parse(recipientText);
+    Payment payment =
+        new Payment(
+            recipient,
+            parseAmount(cells),
+            chooseReference(header.getCell(cells, Column.REFERENCE), recipient));
+    RefundReference.requireUnreserved(payment.reference());
+    Long earlierLine = linesByKey.putIfAbsent(payment.toKey(), line);
+    if (earlierLine != null) {
+      throw new MalformedException(
+          "line %d has the same recipient and reference '%s'"
+              .formatted(earlierLine, payment.reference()));
+    }
+    rows.add(new PayoutRow(line, payment));
+    total = total.add(payment.amount());
+  }
+
+  private static boolean isTotalRow(List<String> cells, String recipientText) {
+    return recipientText.length() < "grand total: ".length()
+        && cells.stream()
+            .anyMatch(cell -> PayoutHeader.trimCell(cell).matches("(?i)(grand )?(total|sum):?"));
+  }
+
+  private void checkTotal(long stated) {
+    if (errors.isEmpty() && !total.equals(Int128.of(stated))) {
+      throw new MalformedException(
+          "the total is %s, but the rows above it sum to %s"
+              .formatted(options.amounts.format(stated), options.amounts.format(total)));
+    }
+  }
+
+  private long parseAmount(List<String> cells) {
+    return options.amounts.parse(header.getCell(cells, Column.AMOUNT), options.decimalSeparator);
+  }
+
+  private String chooseReference(String cell, Address recipient) {
+    if (cell.matches("\\d([.,]\\d+)?E\\+\\d+")) {
+      throw new MalformedException(
+          "reference '" + cell + "' was rounded by a spreadsheet; format the column as text");
+    }
+    if (!cell.isEmpty()) {
+      return cell;
+    }
+    if (options.batchName == null) {
+      throw new MalformedException("reference is empty; fill it in or give a batch name");
+    }
+    int occurrence = unnamedCounts.merge(recipient, 1, Integer::sum);
+    return occurrence == 1 ? options.batchName : options.batchName + "/" + occurrence;
+  }
+}

@@ -1,0 +1,95 @@
+package io.nereid.client.merchant;
+
+import io.nereid.protocol.codec.MalformedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+
+/** Where a payout file's table starts, its delimiter, and the index of each known column. */
+record PayoutHeader(
+    int lineNumber, char delimiter, Map<PayoutHeader.Column, Integer> columns, int cellCount) {
+  /** A title, notes and empty rows may precede the header. */
+  static final int MAX_LINES_SEARCHED = 50;
+
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+
+  /** The known columns, with the headings that name them, in lower case and without punctuation. */
+  enum Column {
+    RECIPIENT("(recipient|payee)(address)?|address|to"),
+    AMOUNT("amount"),
+    REFERENCE("(payment)?(reference|ref)"),
+    CURRENCY("currency");
+
+    private final String headings;
+
+    Column(String headings) {
+      this.headings = headings;
+    }
+  }
+
+  /** Returns the header if {@code line} names a recipient and an amount under some delimiter. */
+  static Optional<PayoutHeader> parse(String line, int lineNumber, String currencyCode) {
+    for (char delimiter : DELIMITERS) {
+      List<String> cells = splitLine(line, delimiter);
+      Map<Column, Integer> columns = new EnumMap<>(Column.class);
+      String repeated = null;
+      for (int i = 0; i < cells.size(); i++) {
+        String heading =
+            cells
+                .get(i)
+                .toUpperCase(Locale.ROOT)
+                .replaceAll("[^A-Z]", "")
+                .replaceFirst(currencyCode + "$", "")
+                .toLowerCase(Locale.ROOT);
+        for (Column column : Column.values()) {
+          if (heading.matches(column.headings) && columns.put(column, i) != null) {
+            repeated =
+                "line %d: more than one column could be the %s, such as '%s'"
+                    .formatted(lineNumber, CsvWriter.toCell(column), cells.get(i));
+          }
+        }
+      }
+      if (columns.containsKey(Column.RECIPIENT) && columns.containsKey(Column.AMOUNT)) {
+        if (repeated != null) {
+          throw new MalformedException(repeated);
+        }
+        return Optional.of(new PayoutHeader(lineNumber, delimiter, columns, cells.size()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  static CSVFormat createFormat(char delimiter) {
+    return CSVFormat.EXCEL
+        .builder()
+        .setDelimiter(delimiter)
+        .setIgnoreSurroundingSpaces(true)
+        .setLenientEof(false)
+        .setTrailingData(false)
+        .get();
+  }
+
+  /** Returns the trimmed cell, which is empty if the row or the file has no such column. */
+  String getCell(List<String> row, Column column) {
+    Integer index = columns.get(column);
+    return index == null || index >= row.size() ? "" : trimCell(row.get(index));
+  }
+
+  static String trimCell(String cell) {
+    return cell.replace('\u00a0', ' ').strip();
+  }
+
+  private static List<String> splitLine(String line, char delimiter) {
+    try (CSVParser parser = CSVParser.parse(line, createFormat(delimiter))) {
+      return parser.stream().findFirst().map(record -> record.toList()).orElse(List.of());
+    } catch (IOException | UncheckedIOException e) {
+      return List.of(); // The quotes do not fit this delimiter.
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.nereid.client.merchant;
+
+import io.nereid.client.Amounts;
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.DebitEvidence;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pays the rows of a payout file through the wallet's pipeline. It keeps no state of its own: the
+ * wallet pays each reference once, so running the file again resumes it. Owned by the event loop.
+ */
+public final class PayoutRun {
+  private static final int MAX_OPEN_PAYMENTS = 2_048;
+
+  /** The outcome of one row. {@code message} is empty unless it is abandoned or unknown. */
+  public record RowResult(
+      PayoutRow row, Status status, boolean duplicate, @Nullable Hash transferId, String message) {}
+
+  private final AsyncWallet wallet;
+  private final List<PayoutRow> rows;
+  private final Duration timeout;
+  private final IntConsumer progress;
+  private final RowResult[] results;
+  private final CompletableFuture<List<RowResult>> done = new CompletableFuture<>();
+  private int startedCount;
+  private int finishedCount;
+  private boolean zoneSilent;
+
+  private PayoutRun(
+      AsyncWallet wallet, List<PayoutRow> rows, Duration timeout, IntConsumer progress) {
+    this.wallet = wallet;
+    this.rows = rows;
+    this.timeout = timeout;
+    this.progress = progress;
+    this.results = new RowResult[rows.size()];
+  }
+
+  /**
+   * Returns the results in the order of {@code rows}. Once the zone has been silent for {@code
+   * timeout}, no later row is started, and the list ends there.
+   *
+   * @param progress receives the number of finished rows
+   */
+  public static CompletableFuture<List<RowResult>> start(
+      AsyncWallet wallet, List<PayoutRow> rows, Duration timeout, IntConsumer progress) {
+    PayoutRun run = new PayoutRun(wallet, rows, timeout, progress);
+    run.startPayments();
+    return run.done;
+  }
+
+  public static void writeCsv(List<RowResult> results, Amounts amounts, Writer out) {
+    CsvWriter csv = new CsvWriter(out);
+    csv.writeRow(
+        "line",
+        "recipient",
+        "amount",
+        "reference",
+        "status",
+        "already_paid",
+        "transfer_id",
+        "message");
+    for (RowResult result : results) {
+      Payment payment = result.row.payment();
+      csv.writeRow(
+          result.row.line(),
+          payment.recipient(),
+          amounts.toDecimal(payment.amount()),
+          CsvWriter.protectText(payment.reference()),
+          CsvWriter.toCell(result.status),
+          result.duplicate,
+          CsvWriter.toCell(result.transferId),
+          CsvWriter.protectText(result.message));
+    }
+  }
+
+  private void startPayments() {
+    while (!zoneSilent
+        && !done.isDone()
+        && startedCount < rows.size()
+        && startedCount - finishedCount < MAX_OPEN_PAYMENTS) {
+      int index = startedCount++;
+      try {
+        Futures.observe(
+            wallet.getNetwork().getLoop(),
+            wallet.pay(rows.get(index).payment(), timeout),
+            result -> finishRow(index, result),
+            done::completeExceptionally);
+      } catch (MalformedException | ApiException e) {
+        done.completeExceptionally(e);
+      }
+    }
+    if (finishedCount == startedCount) {
+      done.complete(Arrays.asList(results).subList(0, finishedCount));
+    }
+  }
+
+  private void finishRow(int index, PaymentResult result) {
+    DebitEvidence debit = result.debit();
+    results[index] =
+        new RowResult(
+            rows.get(index),
+            result.status(),
+            result.duplicate(),
+            debit == null ? null : debit.transfer().id(),
+            Objects.requireNonNullElse(result.message(), ""));
+    zoneSilent |= result.status() == Status.UNKNOWN || result.reason() == AbandonReason.TIMEOUT;
+    progress.accept(++finishedCount);
+    startPayments();
+  }
+}

@@ -1,0 +1,57 @@
+package io.nereid.client.merchant;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.http.HttpRequest;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** A merchant's URL, and the secret that signs the requests to it. */
+public record WebhookEndpoint(URI url, WebhookSecret secret) {
+  public WebhookEndpoint {
+    if (url.getHost() == null
+        || url.getUserInfo() != null
+        || !String.valueOf(url.getScheme()).matches("https?")) {
+      throw new IllegalArgumentException(
+          "the webhook URL is '" + url + "', expected http[s]://HOST[:PORT][/PATH]");
+    }
+  }
+
+  String getBaseUrl() {
+    return url.getScheme() + "://" + url.getRawAuthority();
+  }
+
+  HttpRequest createRequest(WebhookEvent event, long timeMillis) {
+    byte[] body = Json.encode(event);
+    long timestamp = TimeUnit.MILLISECONDS.toSeconds(timeMillis);
+    Map<String, String> headers = new TreeMap<>();
+    headers.put("content-type", "application/json");
+    headers.put("webhook-id", event.id());
+    headers.put("webhook-timestamp", Long.toString(timestamp));
+    headers.put("webhook-signature", secret.sign(event.id(), timestamp, body));
+    return new HttpRequest(
+        "POST",
+        url.getPath().isEmpty() ? "/" : url.getPath(),
+        parseQuery(),
+        headers,
+        new Bytes(body));
+  }
+
+  private Map<String, String> parseQuery() {
+    Map<String, String> query = new LinkedHashMap<>();
+    if (url.getRawQuery() != null) {
+      for (String parameter : url.getRawQuery().split("&", -1)) {
+        String[] parts = parameter.split("=", 2);
+        query.put(
+            URLDecoder.decode(parts[0], StandardCharsets.UTF_8),
+            parts.length == 1 ? "" : URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
+      }
+    }
+    return query;
+  }
+}

@@ -1,0 +1,33 @@
+package io.nereid.client.merchant;
+
+import io.nereid.client.Amounts;
+import io.nereid.client.HistoryEntry;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a webhook: one credit of the channel {@code address}.
+ *
+ * @param id the same in every delivery of the credit, so that the receiver can drop duplicates
+ * @param receipt present for a payment or a refund
+ */
+public record WebhookEvent(
+    String id,
+    HistoryEntry.Type type,
+    Address address,
+    String currency,
+    HistoryEntry data,
+    @Nullable Receipt receipt) {
+  static WebhookEvent fromCredit(CreditRecord record, Amounts amounts) {
+    HistoryEntry entry = HistoryEntry.fromCredit(record, amounts);
+    return new WebhookEvent(
+        "evt_" + entry.id(),
+        entry.type(),
+        record.credit().state().channel(),
+        amounts.currency().code(),
+        entry,
+        record.toReceipt());
+  }
+}

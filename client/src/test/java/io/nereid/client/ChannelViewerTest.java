@@ -1,0 +1,117 @@
+package io.nereid.client;
+
+import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.CreditEvidence;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChannelViewerTest {
+  private final SimulatedCluster cluster = TestWallet.startCluster(4);
+  private final Simulation simulation = cluster.getSimulation();
+  private final TestWallet alice = new TestWallet(cluster, 0).fund(10_000);
+  private final TestWallet shop = new TestWallet(cluster, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void subscriptionHasNoGapOrDuplicateAcrossLeaderChange(boolean pause) {
+    List<Long> sequences = new ArrayList<>();
+    ChannelViewer.Subscription<CreditRecord> subscription =
+        shop.getViewer().subscribe(Chain.CREDITS, 1);
+    assertThat(subscription.poll(Duration.ofSeconds(1))).isEmpty();
+
+    for (int round = 1; round <= 3; round++) {
+      // The second round overflows the buffer of a consumer that does not poll.
+      int expectedCount = sequences.size() + (round == 2 ? 1_200 : 50);
+      List<CompletableFuture<PaymentResult>> started =
+          alice.startPayments(shop, round + "-", expectedCount - sequences.size());
+      if (round == 2) {
+        alice.joinAll(started);
+      } else if (round == 3) {
+        alice.join(started.getFirst());
+        Host leader = simulation.getHost(cluster.waitForLeader(1));
+        (pause ? (Runnable) leader::pause : (Runnable) leader::crash).run();
+      }
+      while (sequences.size() < expectedCount) {
+        List<CreditRecord> credits = subscription.poll(Duration.ofSeconds(10));
+        assertThat(credits).isNotEmpty();
+        credits.forEach(credit -> sequences.add(credit.getCreditSequence()));
+      }
+    }
+
+    assertThat(sequences)
+        .isEqualTo(java.util.stream.LongStream.rangeClosed(1, 1_300).boxed().toList());
+    assertThat(subscription.getCursor()).isEqualTo(1_301);
+  }
+
+  @Test
+  void delegateReadsUntilExpiry() {
+    alice.pay(shop, 5, "order");
+    TestWallet accountant = new TestWallet(cluster, 0);
+    Instant expiry =
+        Instant.ofEpochMilli(shop.getHost().getLoop().currentTimeMillis()).plusSeconds(5);
+    Delegation delegation = shop.getSigner().signDelegation(accountant.getAddress().key(), expiry);
+    ChannelViewer viewer =
+        new ChannelViewer(
+            accountant,
+            ReadCredentials.ofDelegate(delegation, accountant.getSigner().key()),
+            TIMEOUT);
+
+    assertThat(viewer.getBalance().balance()).isEqualTo(5);
+    assertThat(viewer.findByReference(Chain.CREDITS, "order", 10)).hasSize(1);
+    assertThat(viewer.findByReference(Chain.CREDITS, "other", 10)).isEmpty();
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThatThrownBy(viewer::getBalance).hasMessageContaining("delegation");
+  }
+
+  @Test
+  void rejectsGapsForeignRecordsAndForgedAmounts() {
+    alice.joinAll(alice.startPayments(shop, "p", 3));
+    ChannelReader reader = shop.getCore().getReader();
+    List<CreditRecord> credits = shop.getViewer().readPage(Chain.CREDITS, 1, 10).records();
+    CreditState state = credits.getFirst().credit().state();
+    CreditRecord forged =
+        new CreditRecord(
+            new CreditEvidence(
+                new CreditState(state.channel(), state.sourceId(), 1_000, state.opening()),
+                credits.getFirst().credit().inclusion()),
+            CreditRecord.Source.DEPOSIT,
+            null);
+
+    assertThatThrownBy(
+            () ->
+                reader.requireConsecutive(
+                    Chain.CREDITS, List.of(credits.get(0), credits.get(2)), 1, null))
+        .hasMessageContaining("sequence 3, expected 2");
+    assertThatThrownBy(
+            () -> reader.requireConsecutive(Chain.CREDITS, credits.subList(1, 3), 2, Hash.ZERO))
+        .hasMessageContaining("prior hash");
+    assertThatThrownBy(
+            () -> shop.join(reader.verifyEvidence(alice.getViewer().getEvidence(), TIMEOUT)))
+        .hasMessageContaining("is of channel");
+    assertThatThrownBy(
+            () -> shop.join(reader.verifyEvidence(new ChannelEvidence(null, forged), TIMEOUT)))
+        .isInstanceOf(VerificationException.class);
+  }
+}

@@ -1,0 +1,152 @@
+package io.nereid.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** A wallet process on a simulated cluster, with the blocking calls that tests need. */
+public final class TestWallet implements Connection {
+  public static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final SimulatedCluster cluster;
+  private final int zone;
+  private final SigningKey key;
+  private final Host host;
+  private NetworkClient network;
+  private AsyncWallet wallet;
+
+  public static SimulatedCluster startCluster(long seed) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            new Simulation(seed), SimulatedCluster.Options.ofZones(2).withChallengeWindow(40));
+    cluster.waitForLeader(0);
+    cluster.waitForLeader(1);
+    return cluster;
+  }
+
+  public TestWallet(SimulatedCluster cluster, int zone) {
+    this(cluster, zone, SigningKey.generate(cluster.getSimulation().getRandom()));
+  }
+
+  private TestWallet(SimulatedCluster cluster, int zone, SigningKey key) {
+    this.cluster = cluster;
+    this.zone = zone;
+    this.key = key;
+    Simulation simulation = cluster.getSimulation();
+    this.host =
+        simulation.addClient(
+            "wallet-" + simulation.listHosts().size(),
+            started -> {
+              network =
+                  new NetworkClient(
+                      started.getLoop(),
+                      started.getHttpClient(),
+                      cluster.getGenesis(),
+                      cluster.getTopology());
+              wallet =
+                  new AsyncWallet(network, started.getDisk().openDirectory("store"), zone, key);
+            });
+  }
+
+  /** Returns a wallet that has this one's key and nothing else. */
+  public TestWallet restoreFromKey() {
+    return new TestWallet(cluster, zone, key);
+  }
+
+  public TestWallet fund(long amount) {
+    String reference = Payment.generateReference(cluster.getSimulation().getRandom());
+    assertThat(join(wallet.deposit(cluster.getTreasuryKey(), amount, reference, TIMEOUT)).status())
+        .isEqualTo(PaymentResult.Status.FINAL);
+    return this;
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  public AsyncWallet getCore() {
+    return wallet;
+  }
+
+  public Address getAddress() {
+    return wallet.getAddress();
+  }
+
+  public Signer getSigner() {
+    return new Signer(network.getNetworkId(), getAddress(), key);
+  }
+
+  public ChannelViewer getViewer() {
+    return new ChannelViewer(this, getSigner().toCredentials(), TIMEOUT);
+  }
+
+  public CompletableFuture<PaymentResult> startPayment(
+      TestWallet recipient, long amount, String reference) {
+    return wallet.pay(new Payment(recipient.getAddress(), amount, reference), TIMEOUT);
+  }
+
+  public PaymentResult pay(TestWallet recipient, long amount, String reference) {
+    return join(startPayment(recipient, amount, reference));
+  }
+
+  /** Starts {@code count} payments of 1, whose references are {@code prefix} and their index. */
+  public List<CompletableFuture<PaymentResult>> startPayments(
+      TestWallet recipient, String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> startPayment(recipient, 1, prefix + i)).toList();
+  }
+
+  public List<PaymentResult> joinAll(List<CompletableFuture<PaymentResult>> results) {
+    return results.stream().map(this::join).toList();
+  }
+
+  public long getBalance() {
+    return join(wallet.getBalance(TIMEOUT)).balance();
+  }
+
+  public long getLedgerBalance() {
+    return join(network.getLedger().getAccount(key.getPublicKey(), TIMEOUT)).balance();
+  }
+
+  @Override
+  public NetworkClient getNetwork() {
+    return network;
+  }
+
+  @Override
+  public HttpClient getExternalHttpClient() {
+    return host.getHttpClient();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
+    return operation.get();
+  }
+
+  @Override
+  public <T> T join(CompletableFuture<T> result) {
+    cluster.getSimulation().runUntil(result::isDone, Duration.ofMinutes(2));
+    if (result.isCompletedExceptionally()) {
+      throw (RuntimeException) result.exceptionNow();
+    }
+    return result.join();
+  }
+
+  @Override
+  public void close() {
+    host.crash();
+  }
+}

@@ -1,0 +1,259 @@
+package io.nereid.client.merchant;
+
+import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.DecodeHintType;
+import com.google.zxing.RGBLuminanceSource;
+import com.google.zxing.common.HybridBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
+import io.nereid.client.ChannelViewer;
+import io.nereid.client.TestWallet;
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Simulation;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.StringWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import javax.imageio.ImageIO;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class MerchantTest {
+  private final SimulatedCluster cluster = TestWallet.startCluster(5);
+  private final Simulation simulation = cluster.getSimulation();
+  private final TestWallet alice = new TestWallet(cluster, 0).fund(10_000);
+  private final TestWallet shop = new TestWallet(cluster, 1).fund(50_000);
+
+  @Test
+  void scannedInvoiceIsPaidOnceAndNotAfterExpiry() throws Exception {
+    Invoice invoice =
+        shop.getSigner().signInvoice(700, "order-1", "Two teas", getTime().plusSeconds(5));
+    Invoice unpaid = shop.getSigner().signInvoice(800, "order-2", "", getTime().plusSeconds(5));
+    Invoice scanned = Invoice.parseUri(scanQrCode(invoice));
+
+    assertThat(alice.join(alice.getCore().payInvoice(scanned, TIMEOUT)).status())
+        .isEqualTo(Status.FINAL);
+    simulation.runFor(Duration.ofSeconds(6));
+    TestWallet restored = alice.restoreFromKey();
+    assertThat(restored.join(restored.getCore().payInvoice(scanned, TIMEOUT)).duplicate()).isTrue();
+    assertThat(alice.join(alice.getCore().payInvoice(unpaid, TIMEOUT)).reason())
+        .isEqualTo(AbandonReason.INVOICE_EXPIRED);
+    assertThatThrownBy(
+            () ->
+                alice
+                    .getCore()
+                    .payInvoice(new Invoice(unpaid.terms(), invoice.signature()), TIMEOUT))
+        .isInstanceOf(VerificationException.class);
+    assertThat(shop.getViewer().findByReference(Chain.CREDITS, "order-1", 10)).hasSize(1);
+    assertThat(alice.getBalance()).isEqualTo(9_300);
+  }
+
+  @Test
+  void refundsNeverExceedPaymentAcrossCopies() {
+    Receipt receipt = alice.pay(shop, 1_000, "order").toReceipt().orElseThrow();
+    TestWallet copy = shop.restoreFromKey();
+    List<CompletableFuture<PaymentResult>> started = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      started.add(shop.getCore().refund(receipt, 300, "a" + i, TIMEOUT));
+      started.add(copy.getCore().refund(receipt, 300, "b" + i, TIMEOUT));
+    }
+
+    List<PaymentResult> results = shop.joinAll(started);
+    assertThat(results).filteredOn(result -> result.status() == Status.FINAL).hasSize(3);
+    assertThat(results)
+        .filteredOn(result -> result.reason() == AbandonReason.REFUND_EXCEEDS_PAYMENT)
+        .hasSize(5);
+
+    TestWallet restored = shop.restoreFromKey();
+    assertThat(restored.join(restored.getCore().refund(receipt, 101, "c", TIMEOUT)).reason())
+        .isEqualTo(AbandonReason.REFUND_EXCEEDS_PAYMENT);
+    assertThat(restored.join(restored.getCore().refund(receipt, 100, "c", TIMEOUT)).status())
+        .isEqualTo(Status.FINAL);
+    assertThat(shop.join(shop.getCore().refund(receipt, 100, "c", TIMEOUT)).duplicate()).isTrue();
+    assertThat(alice.getBalance()).isEqualTo(10_000);
+    assertThatThrownBy(
+            () -> shop.startPayment(alice, 1, "refund:" + receipt.debit().transfer().id() + ":d"))
+        .hasMessageContaining("reserved");
+  }
+
+  @Test
+  void statementReconcilesWithinItsRange() {
+    alice.pay(shop, 100, "before");
+    shop.pay(alice, 30, "before");
+    simulation.runFor(Duration.ofSeconds(1));
+    Instant from = getTime();
+    Receipt receipt = alice.pay(shop, 500, "=SUM(A1:A9)").toReceipt().orElseThrow();
+    shop.join(shop.getCore().refund(receipt, 200, "cup", TIMEOUT));
+    alice.pay(shop, 7, "00123");
+    simulation.runFor(Duration.ofSeconds(1));
+    Instant to = getTime();
+    alice.pay(shop, 9, "after");
+    simulation.runFor(Duration.ofSeconds(1));
+    ChannelViewer viewer = shop.getViewer();
+
+    StringWriter csv = new StringWriter();
+    Statement.write(viewer, from, to, new CsvStatementSink(csv, viewer.getAmounts()));
+    StringWriter json = new StringWriter();
+    Statement.write(viewer.withWatchtowers(), Instant.EPOCH, null, new JsonStatementSink(json));
+
+    assertThat(
+            csv.toString()
+                .lines()
+                .skip(1)
+                .map(line -> line.split(",", -1))
+                .map(
+                    cells ->
+                        String.join(
+                            " ", cells[1], cells[5].replaceAll(":.{64}", ""), cells[7], cells[8])))
+        .containsExactly(
+            "opening_balance   500.70",
+            "payment_received '=SUM(A1:A9) 5.00 505.70",
+            "refund_sent refund:cup -2.00 503.70",
+            "payment_received '00123 0.07 503.77",
+            "closing_balance   503.77");
+    JsonNode document = Json.MAPPER.readTree(json.toString());
+    assertThat(document.at("/rows/3/reference").asString()).isEqualTo("=SUM(A1:A9)");
+    assertThat(document.at("/rows").size()).isEqualTo(7);
+    assertThat(document.at("/closing/balance").asString())
+        .isEqualTo(Long.toString(shop.getBalance()));
+  }
+
+  @Test
+  void payoutsResumeAfterPowerLoss() {
+    List<PayoutRow> rows =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> new PayoutRow(i + 2, new Payment(alice.getAddress(), 2, "row" + i)))
+            .toList();
+    int[] finished = new int[1];
+    PayoutRun.start(shop.getCore(), rows, TIMEOUT, count -> finished[0] = count);
+    simulation.runUntil(() -> finished[0] > 100, TIMEOUT);
+    shop.getHost().losePower();
+    shop.getHost().start();
+
+    PayoutPlan plan = shop.join(PayoutPlan.compute(shop.getCore(), rows, TIMEOUT));
+    List<PayoutRun.RowResult> results =
+        shop.join(PayoutRun.start(shop.getCore(), rows, TIMEOUT, _ -> {}));
+
+    assertThat(plan.alreadyPaidCount()).isBetween(101, 999);
+    assertThat(results).hasSize(1_000).allMatch(result -> result.status() == Status.FINAL);
+    assertThat(results).filteredOn(PayoutRun.RowResult::duplicate).hasSize(plan.alreadyPaidCount());
+    assertThat(alice.getBalance()).isEqualTo(12_000);
+
+    List<PayoutRow> edited =
+        List.of(
+            new PayoutRow(2, new Payment(alice.getAddress(), 3, "row0")),
+            new PayoutRow(3, new Payment(alice.getAddress(), 48_001, "new")));
+    assertThat(shop.join(PayoutPlan.compute(shop.getCore(), edited, TIMEOUT)).problems())
+        .containsExactly(
+            "line 2: reference 'row0' was already paid with 0.02 EUR, not 0.03 EUR",
+            "the unpaid rows need 480.01 EUR, but the balance is 480.00 EUR");
+  }
+
+  @Test
+  void webhooksRetryResumeAndReplay() {
+    WebhookSecret secret = WebhookSecret.generate(simulation.getRandom());
+    List<Long> accepted = new ArrayList<>();
+    int[] requestCount = new int[1];
+    simulation.addNode(
+        new Topology.Node(NodeId.ofWatchtower(99), "merchant", 1, "http://merchant"),
+        env ->
+            env.router()
+                .addRoute(
+                    "POST",
+                    "/hooks",
+                    (exchange, _) -> {
+                      Map<String, String> headers = exchange.getRequest().headers();
+                      WebhookEvent event =
+                          WebhookSecret.parse(secret.encode())
+                              .verify(
+                                  headers.get("webhook-id"),
+                                  headers.get("webhook-timestamp"),
+                                  headers.get("webhook-signature"),
+                                  exchange.getRequest().body().array(),
+                                  getTime());
+                      boolean accept = ++requestCount[0] % 3 != 1;
+                      if (accept) {
+                        accepted.add(event.data().sequence());
+                      }
+                      exchange.respond(accept ? 204 : 500, Map.of(), new byte[0]);
+                    }));
+    WebhookEndpoint endpoint = new WebhookEndpoint(URI.create("http://merchant/hooks"), secret);
+
+    createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
+    alice.joinAll(alice.startPayments(shop, "a", 3));
+    simulation.runFor(Duration.ofSeconds(5));
+    shop.getHost().losePower();
+    alice.joinAll(alice.startPayments(shop, "b", 2));
+    shop.getHost().start();
+    createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
+    simulation.runFor(Duration.ofSeconds(5));
+    shop.join(createForwarder(endpoint).replay(2, 3));
+
+    assertThat(accepted).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 2L, 3L);
+    byte[] body = {'{', '}'};
+    long now = getTime().getEpochSecond();
+    assertThatThrownBy(
+            () ->
+                secret.verify(
+                    "other", Long.toString(now), secret.sign("id", now, body), body, getTime()))
+        .hasMessageContaining("invalid signature");
+    assertThatThrownBy(
+            () -> secret.verify("id", "1000", secret.sign("id", 1_000, body), body, getTime()))
+        .hasMessageContaining("webhook-timestamp");
+  }
+
+  private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {
+    return new WebhookForwarder(
+        shop.getNetwork(),
+        shop.getSigner().toCredentials(),
+        shop.getExternalHttpClient(),
+        endpoint,
+        new WebhookForwarder.Listener() {
+          @Override
+          public void onDelivered(WebhookEvent event) {}
+
+          @Override
+          public void onRetry(String failure) {}
+        });
+  }
+
+  private Instant getTime() {
+    return Instant.ofEpochMilli(cluster.getClientHost().getLoop().currentTimeMillis());
+  }
+
+  private static String scanQrCode(Invoice invoice) throws Exception {
+    ByteArrayOutputStream png = new ByteArrayOutputStream();
+    new QrCode(invoice).writePng(png);
+    BufferedImage image = ImageIO.read(new ByteArrayInputStream(png.toByteArray()));
+    int size = image.getWidth();
+    RGBLuminanceSource pixels =
+        new RGBLuminanceSource(size, size, image.getRGB(0, 0, size, size, null, 0, size));
+    return new QRCodeReader()
+        .decode(
+            new BinaryBitmap(new HybridBinarizer(pixels)),
+            Map.of(DecodeHintType.PURE_BARCODE, true))
+        .getText();
+  }
+}

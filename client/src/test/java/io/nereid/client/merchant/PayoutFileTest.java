@@ -1,0 +1,91 @@
+package io.nereid.client.merchant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.client.Amounts;
+import io.nereid.client.wallet.Payment;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PayoutFileTest {
+  private static final Address FIRST =
+      new Address(0, new SigningKey(new Hash(1, 0, 0, 0)).getPublicKey());
+  private static final Address SECOND =
+      new Address(1, new SigningKey(new Hash(2, 0, 0, 0)).getPublicKey());
+
+  @TempDir Path directory;
+
+  private List<Payment> readPayments(String content, String batchName) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("payouts.csv"),
+            content.replace("@1", FIRST.toString()).replace("@2", SECOND.toString()));
+    Amounts amounts = new Amounts(new Genesis.Currency("EUR", 2));
+    return PayoutFile.read(
+            file,
+            new PayoutFile.Options(
+                amounts, Amounts.DecimalSeparator.UNKNOWN, StandardCharsets.UTF_8, batchName))
+        .stream()
+        .map(PayoutRow::payment)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "recipient,amount,reference\n@1,1234.50,a\n@2,7,b",
+        "\uFEFFRecipient;Amount (EUR);Reference\r\n@1;1.234,50;a\r\n@2;7,00;b\r\n;;\r\n",
+        "sep=;\nJanuary payouts\n\nName;REF;Payee address;Amount\n\"Doe; J\";a;@1;1 234,5\n\nRoe;b;@2;7 EUR\nTotal;;;1241,50",
+        "to\tamount\treference\tcurrency\r @1 \t\u20ac1,234.50\t a \teur\r@2\t7\tb\tEUR\r",
+        "\"recipient\", \"amount\", \"reference\",\n@1, \"1,234.50\", a,\n@2, 7, b,\n"
+      })
+  void readsFileAsSpreadsheetsSaveIt(String content) throws IOException {
+    assertThat(readPayments(content, null))
+        .containsExactly(new Payment(FIRST, 123_450, "a"), new Payment(SECOND, 700, "b"));
+  }
+
+  @Test
+  void derivesReferencesFromBatchName() throws IOException {
+    assertThat(readPayments("recipient,amount\n@1,1\n@2,2\n@1,3", "jan"))
+        .extracting(Payment::reference)
+        .containsExactly("jan", "jan", "jan/2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '`',
+      value = {
+        "recipient;amount;reference/@1;1,234;a            # line 2: amount '1,234' is ambiguous",
+        "recipient,amount,reference/@1,1,234.50,a         # line 2: the row has 4 cells",
+        "recipient,amount,reference/@1,1,a//@1,2,a        # line 4: line 2 has the same recipient",
+        "recipient,amount,reference/nrd1x,1,a             # line 2: address is 'nrd1x'",
+        "recipient,amount,reference/@1,-5,a               # line 2: amount is '-5'",
+        "recipient,amount,reference/@1,5,1.23457E+15      # rounded by a spreadsheet",
+        "recipient,amount,reference,currency/@1,5,a,USD   # currency is 'USD'",
+        "recipient,amount,reference/@1,5,a/Total,6,       # the total is 6.00 EUR",
+        "recipient,amount,amount,reference/@1,5,6,a       # more than one column could be the amount",
+        "recipient,amount/@1,5                            # no 'reference' column",
+        "@1,5,a/recipient,amount,reference/@2,5,a         # no header row",
+        "recipient,amount,reference                       # row count is 0"
+      })
+  void rejectsFileAndNamesCause(String lines, String expectedMessage) {
+    assertThatThrownBy(() -> readPayments(lines.replace('/', '\n'), null))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+}
