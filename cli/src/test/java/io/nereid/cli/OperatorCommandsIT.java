@@ -1,0 +1,105 @@
+package io.nereid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.net.NodeId;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+/** {@code nereid audit} and {@code nereid operator} on real processes. */
+@Timeout(300)
+class OperatorCommandsIT {
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            ClusterOptions.ofZones(1).withBlockInterval(Duration.ofMillis(200)).withChallengeWindow(3_600));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void savesAProofThatVerifiesOfflineUntilItIsChanged() throws IOException {
+    Path proof = directory.resolve("proof.json");
+    JsonNode fetched = runCommand(0, "audit", "--fresh", "--output", proof.toString());
+    String[] offline = {
+      "audit", "--proof", proof.toString(), "--genesis", cluster.getManifest().genesis()
+    };
+
+    assertThat(fetched.get("verified").asBoolean()).isTrue();
+    assertThat(runCommand(0, offline)).isEqualTo(fetched);
+    assertThat(runCommand(0, "audit", "--epoch", "1").at("/audit/epoch").asString()).isEqualTo("1");
+    Files.writeString(proof, Files.readString(proof).replaceFirst("(\"pool\" *: *\")", "$11"));
+    assertThat(runCommand(1, offline).at("/error/message").asString()).contains("the audit failed");
+  }
+
+  @Test
+  void topsUpABondOncePerNonce() {
+    JsonNode first = runCommand(0, "operator", "top-up-bond", "--zone", "0", "12.50");
+    String nonce = first.get("nonce").asString();
+
+    long initial = cluster.getClientConfig().genesis().zones().getFirst().bond();
+    assertThat(first.get("bond").asString()).isEqualTo(Long.toString(initial + 1_250));
+    assertThat(runCommand(0, "operator", "top-up-bond", "--zone", "0", "--nonce", nonce, "12.50"))
+        .isEqualTo(first);
+  }
+
+  @Test
+  void registersThePreparedKey() {
+    JsonNode prepared = runCommand(0, "operator", "rotate-key", "--zone", "0", "--prepare");
+    JsonNode registered = runCommand(0, "operator", "rotate-key", "--zone", "0");
+
+    assertThat(registered.get("key")).isEqualTo(prepared.get("key"));
+    assertThat(runCommand(0, "audit", "--fresh").at("/audit/zones_without_checkpoint")).isEmpty();
+  }
+
+  @Test
+  void replacesANodeOnlyWhileItsPeersAreReady() {
+    NodeId watchtower = NodeId.ofWatchtower(0);
+    cluster.waitUntilReady();
+    cluster.kill(watchtower);
+
+    assertThat(runCommand(1, "operator", "replace", "watchtower-1").at("/error/message").asString())
+        .contains("[watchtower-0] are not ready");
+    runCommand(0, "operator", "replace", "watchtower-0");
+    cluster.start(watchtower);
+    cluster.waitUntilReady();
+  }
+
+  private static JsonNode runCommand(int expectedExitCode, String... command) {
+    String[] arguments =
+        Stream.concat(
+                Stream.of(command),
+                Stream.of("--cluster", cluster.getManifestFile().toString(), "--json"))
+            .toArray(String[]::new);
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments);
+    assertThat(exitCode).as(err.toString()).isEqualTo(expectedExitCode);
+    return Json.MAPPER.readTree(out.toString());
+  }
+}

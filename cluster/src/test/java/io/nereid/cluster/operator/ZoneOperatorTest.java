@@ -1,0 +1,295 @@
+package io.nereid.cluster.operator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.audit.AuditResult;
+import io.nereid.protocol.audit.AuditVerifier;
+import org.junit.jupiter.api.BeforeEach;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.runtime.Cancellable;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.core.Hash;
+import java.util.HashMap;
+import io.nereid.simulator.Host;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.protocol.core.Int128;
+import java.util.List;
+import java.util.Map;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.simulator.Simulation;
+import org.junit.jupiter.api.Test;
+import io.nereid.protocol.api.WatchtowerStatus;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.peer.watchtower.ReleaseTopics;
+
+/** The operator's procedures on a simulated network. */
+class ZoneOperatorTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final long DEPOSIT = 10_000;
+
+  private final Simulation simulation = new Simulation(3);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(2));
+  private final Host host = cluster.getClientHost();
+  private final NetworkClient network =
+      new NetworkClient(
+          host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology());
+  private final ZoneOperator operator =
+      new ZoneOperator(network, cluster.getOperatorKey(), 0, _ -> {});
+  private final Map<Integer, SigningKey> keys = new HashMap<>();
+  private final AsyncWallet alice = createWallet("alice", 0);
+  private final AsyncWallet carol = createWallet("carol", 1);
+  private int paymentCount;
+
+  @BeforeEach
+  void fundAndPay() {
+    cluster.deposit(alice.getAddress(), DEPOSIT);
+    assertThat(cluster.await(startPayment()).status()).isEqualTo(PaymentResult.Status.FINAL);
+  }
+
+  @Test
+  void rebuildsAZoneThatLostEveryDisk() {
+    Receipt oldReceipt = cluster.await(startPayment()).toReceipt().orElseThrow();
+    for (Host replica : cluster.listReplicas(0)) {
+      replica.losePower();
+      replica.getDrive().wipe();
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+    long outageEpoch = cluster.await(new AuditClient(network).fetchNewest(TIMEOUT)).epoch();
+
+    assertThat(replaceKey(null).getGeneration()).isEqualTo(1);
+    cluster.listReplicas(0).forEach(Host::start);
+
+    assertZoneServes(1);
+    cluster.await(network.verifyReceipt(oldReceipt, TIMEOUT));
+    AuditResult duringOutage =
+        verifyProof(new AuditClient(network).fetchEpoch(outageEpoch, TIMEOUT));
+    assertThat(duringOutage.zonesWithoutCheckpoint()).isEmpty();
+  }
+
+  @Test
+  void rotatesTheKeyTwiceWhilePaymentsAreInFlight() {
+    List<CompletableFuture<PaymentResult>> payments = new ArrayList<>();
+    Cancellable load =
+        host.getLoop().scheduleRepeating(Duration.ofMillis(25), () -> payments.add(startPayment()));
+    for (int generation = 1; generation <= 2; generation++) {
+      replaceKey(null);
+      cluster.await(operator.waitForLeader(generation, TIMEOUT));
+    }
+    load.cancel();
+
+    List<PaymentResult.Status> statuses =
+        payments.stream().map(cluster::await).map(PaymentResult::status).toList();
+    assertThat(statuses).isSubsetOf(PaymentResult.Status.FINAL, PaymentResult.Status.ABANDONED);
+    paymentCount -= Collections.frequency(statuses, PaymentResult.Status.ABANDONED);
+    assertZoneServes(2);
+  }
+
+  @Test
+  void fencesOldReplicasThatWereOnlyCutOff() {
+    List<Host> others =
+        new ArrayList<>(List.of(simulation.getHost(NodeId.LEDGER)));
+    others.addAll(cluster.listReplicas(1));
+    simulation.getNetwork().partition(cluster.listReplicas(0), others);
+    SigningKey withheld = SigningKey.generate(simulation.getRandom());
+    long cutHeight =
+        cluster
+            .await(operator.replaceKey(_ -> withheld.getPublicKey(), null, TIMEOUT))
+            .keys()
+            .getLast()
+            .cutHeight();
+
+    // The old leader reaches its watchtowers, and has not heard of the new key.
+    Payment sameZone = new Payment(createWallet("bob", 0).getAddress(), 5, "fenced");
+    assertThat(cluster.await(alice.pay(sameZone, Duration.ofSeconds(5))).status())
+        .isEqualTo(PaymentResult.Status.UNKNOWN);
+    assertThatThrownBy(() -> cluster.await(alice.getBalance(Duration.ofSeconds(3))))
+        .hasMessageContaining("did not answer");
+    for (NodeId watchtower : cluster.getTopology().getWatchtowers(0)) {
+      assertThat(readReport(watchtower).storedHeight()).isEqualTo(cutHeight);
+    }
+  }
+
+  @Test
+  void awaitsEveryWatchtowerUnlessOneIsNamedAsLost() {
+    cluster.listWatchtowers(0).getFirst().crash();
+    cluster.await(startPayment());
+
+    assertThatThrownBy(() -> replaceKey(null)).hasMessageContaining("watchtower-0 does not answer");
+    assertThat(cluster.await(operator.readAccount(TIMEOUT)).keys().getLast().retired()).isFalse();
+    assertThatThrownBy(() -> replaceKey(NodeId.ofWatchtower(7)))
+        .hasMessageContaining("watchtower-7, expected one of");
+
+    replaceKey(NodeId.ofWatchtower(0));
+    assertZoneServes(1);
+  }
+
+  @Test
+  void resumesAfterTheRetirement() {
+    cluster.submitClaim(
+        new OperatorOrder(network.getNetworkId(), 0, new OperatorOrder.RetireKey(0))
+            .sign(cluster.getOperatorKey()));
+    cluster.listWatchtowers(0).getFirst().restart();
+
+    assertThat(replaceKey(null).getGeneration()).isEqualTo(1);
+    assertZoneServes(1);
+  }
+
+  @Test
+  void provesEquivocationAndRebuildsOnTheHonestChain() {
+    // One watchtower gets a long fork, while the other two release an honest payment.
+    NodeId victim = cluster.getTopology().getWatchtowers(0).getFirst();
+    NodeId leader = cluster.waitForLeader(0);
+    NodeId thief = NodeId.ofReplica(0, (leader.index() + 1) % 3);
+    List<Host> honest = new ArrayList<>(cluster.listWatchtowers(0).subList(1, 3));
+    honest.add(simulation.getHost(leader));
+    simulation.getNetwork().partition(List.of(simulation.getHost(victim)), honest);
+    simulation.runFor(Duration.ofMillis(50));
+    List<SignedBlock> fork = signFork(readReport(victim), 200);
+    fork.forEach(block -> sendBlock(thief, victim, block));
+    cluster.await(startPayment());
+    assertThat(readReport(victim).storedHeight()).isEqualTo(fork.getLast().header().height());
+
+    sendBlock(thief, cluster.getTopology().getWatchtowers(0).getLast(), fork.getFirst());
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.await(operator.readAccount(TIMEOUT)).keys().getLast().retired()).isTrue();
+
+    assertThat(replaceKey(null).keys().getLast().cutHeight())
+        .isLessThan(fork.getLast().header().height());
+    simulation.getNetwork().heal();
+    assertZoneServes(1);
+    assertThat(readReport(victim).releasedHeight()).isGreaterThan(fork.getFirst().header().height());
+  }
+
+  @Test
+  void topsUpABondOncePerNonce() {
+    Int128 initial = cluster.await(operator.readAccount(TIMEOUT)).bond();
+    Hash nonce = Hash.generate(simulation.getRandom());
+    for (int run = 0; run < 2; run++) {
+      assertThat(cluster.await(operator.topUpBond(700, nonce, TIMEOUT)).bond())
+          .isEqualTo(initial.add(700));
+    }
+    ZoneOperator impostor = new ZoneOperator(network, cluster.getTreasuryKey(), 0, _ -> {});
+    assertThatThrownBy(() -> cluster.await(impostor.topUpBond(1, nonce, TIMEOUT)))
+        .hasMessageContaining("signature is not valid");
+  }
+
+  @Test
+  void listsThePeersThatAReplacementWouldLack() {
+    NodeId replica = NodeId.ofReplica(0, 0);
+    NodeId watchtower = NodeId.ofWatchtower(0);
+    simulation.getHost(replica).crash();
+    simulation.getHost(watchtower).crash();
+
+    assertThat(listUnreadyPeers(replica)).isEmpty();
+    assertThat(listUnreadyPeers(watchtower)).isEmpty();
+    assertThat(listUnreadyPeers(NodeId.ofReplica(0, 1))).containsExactly(replica);
+    assertThat(listUnreadyPeers(NodeId.ofWatchtower(2))).containsExactly(watchtower);
+  }
+
+  private List<NodeId> listUnreadyPeers(NodeId node) {
+    return cluster.await(NodeReplacement.listUnreadyPeers(network, node));
+  }
+
+  /** Checks that the zone kept every payment, makes new ones, and passes the audit. */
+  private void assertZoneServes(int generation) {
+    assertThat(cluster.await(operator.waitForLeader(generation, TIMEOUT)).generation())
+        .isEqualTo(generation);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.await(startPayment()).status()).isEqualTo(PaymentResult.Status.FINAL);
+    assertThat(cluster.await(alice.getBalance(TIMEOUT)).balance()).isEqualTo(DEPOSIT - paymentCount);
+    assertThat(cluster.await(carol.getBalance(TIMEOUT)).balance()).isEqualTo(paymentCount);
+    assertThat(verifyProof(new AuditClient(network).fetchNext(TIMEOUT)).liabilities().titles())
+        .isEqualTo(Int128.of(DEPOSIT));
+    assertThat(cluster.await(operator.readAccount(TIMEOUT)).unacknowledgedSince()).isZero();
+  }
+
+  private AuditResult verifyProof(CompletableFuture<AuditProof> proof) {
+    return new AuditVerifier(cluster.getGenesis()).verify(cluster.await(proof));
+  }
+
+  private ZoneAccount replaceKey(NodeId lostWatchtower) {
+    return cluster.await(operator.replaceKey(this::prepareKey, lostWatchtower, TIMEOUT));
+  }
+
+  private PublicKey prepareKey(int generation) {
+    SigningKey key = keys.computeIfAbsent(generation, _ -> SigningKey.generate(simulation.getRandom()));
+    cluster.installZoneKey(0, generation, key);
+    return key.getPublicKey();
+  }
+
+  /** Signs blocks that extend {@code head} and hold one refusal each. */
+  private List<SignedBlock> signFork(WatchtowerStatus.Zone head, int blockCount) {
+    AuditProof audit = cluster.await(new AuditClient(network).fetchNext(TIMEOUT));
+    Books books = audit.zones().getFirst().position().getBooks(2);
+    List<Entry> entries = List.of(new Entry.Refusal(Hash.ZERO, 0, RefusalReason.EXPIRED));
+    List<SignedBlock> blocks = new ArrayList<>();
+    Hash priorHash = head.storedHash();
+    while (blocks.size() < blockCount) {
+      BlockHeader header =
+          new BlockHeader(
+              network.getNetworkId(),
+              0,
+              0,
+              head.storedHeight() + blocks.size() + 1,
+              priorHash,
+              audit.epoch(),
+              audit.epoch(),
+              host.getLoop().currentTimeMillis(),
+              1,
+              ProvenBlock.buildTree(entries).getRoot(),
+              books.computeHash());
+      blocks.add(new SignedBlock(header.sign(cluster.getZoneKey(0, 0)), entries));
+      priorHash = header.computeHash();
+    }
+    return blocks;
+  }
+
+  private void sendBlock(NodeId replica, NodeId watchtower, SignedBlock block) {
+    simulation
+        .getHost(replica)
+        .getEnvironment()
+        .network()
+        .send(watchtower, ReleaseTopics.BLOCKS, block);
+    simulation.runFor(Duration.ofMillis(1));
+  }
+
+  private WatchtowerStatus.Zone readReport(NodeId watchtower) {
+    return cluster
+        .fetch(watchtower, HttpRequest.ofGet("/v1/status"))
+        .decodeJson(WatchtowerStatus.class)
+        .findZone(0);
+  }
+
+  private CompletableFuture<PaymentResult> startPayment() {
+    paymentCount++;
+    String reference = Hash.generate(simulation.getRandom()).toString();
+    return alice.pay(new Payment(carol.getAddress(), 1, reference), TIMEOUT);
+  }
+
+  private AsyncWallet createWallet(String name, int zone) {
+    return new AsyncWallet(
+        network,
+        host.getDisk().openDirectory(name),
+        zone,
+        SigningKey.generate(simulation.getRandom()));
+  }
+}
