@@ -231,6 +231,24 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/AuditProof' } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/zones/{zone}/hashes/{height}:
+    get:
+      operationId: getBlockHash
+      tags: [watchtower]
+      description: >-
+        Read the hash of a stored block, released or not. A rebuild uses it to detect a fork.
+      parameters:
+        - { name: zone, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - { name: height, in: path, required: true, schema: { type: integer, minimum: 1 } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: { height: { type: string }, hash: { type: string } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/ledger/head:
     get:
       operationId: getLedgerHead
@@ -395,7 +413,7 @@ paths:
       operationId: getStatus
       tags: [zone, watchtower, ledger]
       description: >-
-        Read the node's state. A replica answers with ReplicaStatus and the ledger with LedgerStatus.
+        Read the node's state. A replica answers with ReplicaStatus, a watchtower with WatchtowerStatus and the ledger with LedgerStatus.
       responses:
         '200':
           description: Success

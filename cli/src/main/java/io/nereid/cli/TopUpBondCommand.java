@@ -5,6 +5,9 @@ import io.nereid.client.Connection;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.KeyFiles;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -37,6 +40,12 @@ final class TopUpBondCommand implements Callable<Integer> {
       description = "The nonce of an interrupted run, so that the top-up happens once.")
   @Nullable String nonceText;
 
+  @Option(
+      names = "--fund-from",
+      paramLabel = "KEY_FILE",
+      description = "First move AMOUNT from this key's ledger account, such as the treasury's.")
+  @Nullable Path sourceKeyFile;
+
   @Option(names = "--timeout", defaultValue = "1m", description = "Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
@@ -48,6 +57,10 @@ final class TopUpBondCommand implements Callable<Integer> {
       Hash nonce = nonceText == null ? Hash.generate(new SecureRandom()) : Hash.parse(nonceText);
       ZoneOperator operator = options.createOperator(connection, zone, output);
       output.printProgress("If this run is interrupted, repeat it with --nonce " + nonce);
+      if (sourceKeyFile != null) {
+        SigningKey sourceKey = KeyFiles.read(sourceKeyFile);
+        connection.await(() -> operator.fundAccount(sourceKey, amount, nonce, timeout));
+      }
       Int128 bond = connection.await(() -> operator.topUpBond(amount, nonce, timeout)).bond();
       output.printResult(
           new Result(zone, amount, nonce, bond),

@@ -1,22 +1,23 @@
 package io.nereid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.nereid.protocol.codec.Json;
-import io.nereid.runtime.net.NodeId;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** {@code nereid audit} and {@code nereid operator} on real processes. */
@@ -30,7 +31,9 @@ class OperatorCommandsIT {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            ClusterOptions.ofZones(1).withBlockInterval(Duration.ofMillis(200)).withChallengeWindow(3_600));
+            ClusterOptions.ofZones(1)
+                .withBlockInterval(Duration.ofMillis(200))
+                .withChallengeWindow(3_600));
   }
 
   @AfterAll
@@ -55,12 +58,16 @@ class OperatorCommandsIT {
 
   @Test
   void topsUpABondOncePerNonce() {
-    JsonNode first = runCommand(0, "operator", "top-up-bond", "--zone", "0", "12.50");
+    runCommand(1, "operator", "top-up-bond", "--zone", "0", "12.50");
+    String funding = "--fund-from=" + cluster.getDeployment().getTreasuryKeyFile();
+    JsonNode first = runCommand(0, "operator", "top-up-bond", "--zone", "0", funding, "12.50");
     String nonce = first.get("nonce").asString();
 
     long initial = cluster.getClientConfig().genesis().zones().getFirst().bond();
     assertThat(first.get("bond").asString()).isEqualTo(Long.toString(initial + 1_250));
-    assertThat(runCommand(0, "operator", "top-up-bond", "--zone", "0", "--nonce", nonce, "12.50"))
+    assertThat(
+            runCommand(
+                0, "operator", "top-up-bond", "--zone", "0", funding, "--nonce", nonce, "12.50"))
         .isEqualTo(first);
   }
 

@@ -19,6 +19,7 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.channel.SignedTransfer;
@@ -93,6 +94,7 @@ class JsonSchemaTest {
             CreditPage.class,
             TitleProof.class,
             ReplicaStatus.class,
+            WatchtowerStatus.class,
             Claim.class,
             ClaimResult.class,
             LedgerBlockPage.class,

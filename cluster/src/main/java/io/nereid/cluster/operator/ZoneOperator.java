@@ -7,10 +7,12 @@ import io.nereid.cluster.ClusterException;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.WatchtowerStatus;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
@@ -48,6 +50,17 @@ public final class ZoneOperator {
 
   public CompletableFuture<ZoneAccount> readAccount(Duration timeout) {
     return ledger.getHead(timeout).thenApply(head -> head.getZone(zone));
+  }
+
+  /**
+   * Moves {@code amount} from {@code sourceKey}'s ledger account to the operator's, once per nonce.
+   */
+  public CompletableFuture<?> fundAccount(
+      SigningKey sourceKey, long amount, Hash nonce, Duration timeout) {
+    Address account = Address.ofLedgerAccount(operatorKey.getPublicKey());
+    DepositOrder order =
+        new DepositOrder(network.getNetworkId(), sourceKey.getPublicKey(), account, amount, nonce);
+    return executeClaim(order.sign(sourceKey), Deadline.after(network.getLoop(), timeout));
   }
 
   /** Adds {@code amount} to the bond, once per {@code nonce}, from the operator's account. */
@@ -124,10 +137,16 @@ public final class ZoneOperator {
         deadline);
   }
 
-  /** Submits the order until the ledger reflects it, since the ledger's queue is not durable. */
   private CompletableFuture<ZoneAccount> executeOrder(
       OperatorOrder.Action action, Deadline deadline) {
-    Claim claim = new OperatorOrder(network.getNetworkId(), zone, action).sign(operatorKey);
+    return executeClaim(
+        new OperatorOrder(network.getNetworkId(), zone, action).sign(operatorKey), deadline);
+  }
+
+  /**
+   * Submits {@code claim} until the ledger reflects it, since the ledger's queue is not durable.
+   */
+  private CompletableFuture<ZoneAccount> executeClaim(Claim claim, Deadline deadline) {
     return ledger
         .pollUntilFound(
             timeout ->

@@ -1,44 +1,45 @@
 package io.nereid.cluster.operator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import io.nereid.protocol.audit.AuditProof;
-import io.nereid.protocol.audit.AuditResult;
-import io.nereid.protocol.audit.AuditVerifier;
-import org.junit.jupiter.api.BeforeEach;
-import io.nereid.protocol.block.BlockHeader;
-import io.nereid.protocol.block.Books;
-import io.nereid.runtime.Cancellable;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.nereid.protocol.block.Entry;
-import io.nereid.protocol.core.Hash;
-import java.util.HashMap;
-import io.nereid.simulator.Host;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.protocol.core.Int128;
-import java.util.List;
-import java.util.Map;
-import io.nereid.runtime.net.NodeId;
-import io.nereid.protocol.ledger.OperatorOrder;
-import io.nereid.protocol.evidence.ProvenBlock;
-import io.nereid.protocol.core.PublicKey;
-import io.nereid.protocol.evidence.Receipt;
-import io.nereid.protocol.block.RefusalReason;
-import io.nereid.protocol.block.SignedBlock;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.simulator.Simulation;
-import org.junit.jupiter.api.Test;
-import io.nereid.protocol.api.WatchtowerStatus;
-import io.nereid.protocol.ledger.ZoneAccount;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.api.WatchtowerStatus;
+import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.audit.AuditResult;
+import io.nereid.protocol.audit.AuditVerifier;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The operator's procedures on a simulated network. */
 class ZoneOperatorTest {
@@ -105,8 +106,7 @@ class ZoneOperatorTest {
 
   @Test
   void fencesOldReplicasThatWereOnlyCutOff() {
-    List<Host> others =
-        new ArrayList<>(List.of(simulation.getHost(NodeId.LEDGER)));
+    List<Host> others = new ArrayList<>(List.of(simulation.getHost(NodeId.LEDGER)));
     others.addAll(cluster.listReplicas(1));
     simulation.getNetwork().partition(cluster.listReplicas(0), others);
     SigningKey withheld = SigningKey.generate(simulation.getRandom());
@@ -176,7 +176,8 @@ class ZoneOperatorTest {
         .isLessThan(fork.getLast().header().height());
     simulation.getNetwork().heal();
     assertZoneServes(1);
-    assertThat(readReport(victim).releasedHeight()).isGreaterThan(fork.getFirst().header().height());
+    assertThat(readReport(victim).releasedHeight())
+        .isGreaterThan(fork.getFirst().header().height());
   }
 
   @Test
@@ -215,7 +216,8 @@ class ZoneOperatorTest {
         .isEqualTo(generation);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(cluster.await(startPayment()).status()).isEqualTo(PaymentResult.Status.FINAL);
-    assertThat(cluster.await(alice.getBalance(TIMEOUT)).balance()).isEqualTo(DEPOSIT - paymentCount);
+    assertThat(cluster.await(alice.getBalance(TIMEOUT)).balance())
+        .isEqualTo(DEPOSIT - paymentCount);
     assertThat(cluster.await(carol.getBalance(TIMEOUT)).balance()).isEqualTo(paymentCount);
     assertThat(verifyProof(new AuditClient(network).fetchNext(TIMEOUT)).liabilities().titles())
         .isEqualTo(Int128.of(DEPOSIT));
@@ -231,7 +233,8 @@ class ZoneOperatorTest {
   }
 
   private PublicKey prepareKey(int generation) {
-    SigningKey key = keys.computeIfAbsent(generation, _ -> SigningKey.generate(simulation.getRandom()));
+    SigningKey key =
+        keys.computeIfAbsent(generation, _ -> SigningKey.generate(simulation.getRandom()));
     cluster.installZoneKey(0, generation, key);
     return key.getPublicKey();
   }
