@@ -37,6 +37,7 @@ public final class TraceReader {
   private final Path file;
   private final int accountLimit;
   private final int[] columnIndexes = new int[COLUMNS.size()];
+  private int columnCount;
   private long headerLine;
   private long line;
 
@@ -83,6 +84,7 @@ public final class TraceReader {
         List<String> expected = COLUMNS.stream().map(TraceReader::normalizeName).toList();
         if (names.containsAll(expected)) {
           line = headerLine;
+          columnCount = names.size();
           Arrays.setAll(columnIndexes, column -> names.indexOf(expected.get(column)));
           if (names.stream().filter(expected::contains).count() > expected.size()) {
             throw createError("the header '" + text + "' repeats a column");
@@ -104,6 +106,11 @@ public final class TraceReader {
   }
 
   private TraceWorkload.Row parseRow(CSVRecord record) {
+    // An unquoted thousands separator would otherwise cut the amount short.
+    if (record.size() > columnCount
+        && !record.stream().skip(columnCount).allMatch(String::isBlank)) {
+      throw createError("the row has a value after the last column: " + record.toList());
+    }
     TraceWorkload.Row row =
         new TraceWorkload.Row(
             parseInteger(record, 0, 0, MAX_OFFSET_MICROS),

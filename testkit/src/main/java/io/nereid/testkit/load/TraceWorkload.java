@@ -29,10 +29,6 @@ public final class TraceWorkload implements Workload {
     this.payments = replayPayments(schedulePayments(rows));
   }
 
-  public int getRowCount() {
-    return payments.size();
-  }
-
   @Override
   public int getAccountCount() {
     return accountCount;

@@ -1,0 +1,130 @@
+package io.nereid.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.cli.Main;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.protocol.codec.Json;
+import io.nereid.testkit.load.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+@SuppressWarnings("NullAway.Init") // JUnit injects the directory.
+class BenchCommandIT {
+  @TempDir Path directory;
+
+  private record Execution(int exitCode, String out, String err) {
+    JsonNode readReport() {
+      assertThat(exitCode).as(out + err).isZero();
+      return Json.MAPPER.readTree(out);
+    }
+  }
+
+  @Test
+  void losesNoPaymentWhenTheLeaderIsKilled() throws IOException {
+    JsonNode report =
+        runCommand(
+                "bench --json --zones 2 --shoppers 200 --merchants 10 --rate 100 --hot-rate 30"
+                    + " --hot-send-rate 10 --seconds 6 --fault kill-leader --balances DIR/balances.csv")
+            .readReport();
+
+    assertThat(report.get("faults").get(0).asString()).startsWith("kill-leader zone-0-");
+    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.get("unknown").longValue()).isZero();
+    assertThat(report.get("final").longValue()).isPositive();
+    // While the zone has no leader, its peer may refuse payments to it.
+    assertThat(report.get("reasons").propertyNames()).isSubsetOf("link_down");
+    assertThat(report.get("server_cpu_us_per_payment").doubleValue()).isPositive();
+    assertThat(report.at("/audit/verified").intValue()).isPositive();
+    assertThat(
+            Files.readAllLines(directory.resolve("balances.csv")).stream()
+                .skip(1)
+                .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(',') + 1)))
+                .sum())
+        .isEqualTo(210 * Workload.DEFAULT_BALANCE);
+  }
+
+  @Test
+  void replaysATraceAndThenMergesShardsOnOneCluster() throws IOException {
+    Files.writeString(
+        directory.resolve("trace.csv"),
+        "offset_us,sender,recipient,amount\n0,0,1,600000\n1,1,2,1600000\n2,1,0,1\n3,2,1,5\n");
+    ClusterOptions options = ClusterOptions.ofZones(1).withBlockInterval(Duration.ofMillis(200));
+    try (LocalCluster _ = LocalCluster.start(directory.resolve("cluster"), options)) {
+      runCommand(
+              "bench --json --cluster DIR/cluster/cluster.json --shoppers 2 --merchants 1 --trace"
+                  + " DIR/trace.csv --results DIR/results.csv --balances DIR/balances.csv")
+          .readReport();
+      assertThat(Files.readString(directory.resolve("results.csv")))
+          .matches(
+              "row,outcome,latency_us\n0,final,\\d+\n1,final,\\d+\n2,abandoned,\\d+\n3,final,\\d+\n");
+      assertThat(directory.resolve("balances.csv"))
+          .hasContent("account,balance\n0,400000\n1,5\n2,2599995\n");
+
+      String target =
+          " --json --client DIR/cluster/client.json --treasury-key DIR/cluster/operator/treasury.key";
+      String shardCommand =
+          "bench --shoppers 50 --merchants 5 --rate 100 --seconds 2 --start-at "
+              + Instant.now().plusSeconds(10)
+              + target;
+      CompletableFuture<Execution> firstShard =
+          CompletableFuture.supplyAsync(
+              () -> runCommand(shardCommand + " --shard 0/2 --report DIR/0.json"));
+      long offered =
+          runCommand(shardCommand + " --shard 1/2 --report DIR/1.json")
+                  .readReport()
+                  .get("offered")
+                  .longValue()
+              + firstShard.join().readReport().get("offered").longValue();
+
+      JsonNode merged = runCommand("bench merge DIR/0.json DIR/1.json" + target).readReport();
+      assertThat(merged.get("final").longValue()).isPositive().isEqualTo(offered);
+      assertThat(merged.get("violations")).isEmpty();
+      assertThat(runCommand("bench merge DIR/1.json" + target).err)
+          .contains("shards [0] are missing");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bench --fault flood,                    --fault is 'flood'",
+    "bench --rate 0,                         rate is 0.0",
+    "bench --shard 0/2,                      --shard needs",
+    "bench --trace t.csv --warmup-seconds 1, --trace has no warm-up",
+    "bench --report DIR/absent/report.json,  cannot be written"
+  })
+  void rejectsBadOptionsBeforeItStartsACluster(String commandLine, String expectedMessage) {
+    Execution execution = runCommand(commandLine);
+
+    assertThat(execution.exitCode).isEqualTo(1);
+    assertThat(execution.err).startsWith("error: ").contains(expectedMessage);
+  }
+
+  private Execution runCommand(String commandLine) {
+    String[] arguments =
+        Stream.of(commandLine.split(" "))
+            .map(argument -> argument.replace("DIR", directory.toString()))
+            .toArray(String[]::new);
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments);
+    return new Execution(exitCode, out.toString(), err.toString());
+  }
+}
