@@ -16,17 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code nereid init}, and the changes to its output. */
+/** {@code nereid init}, and the renewal of its certificates. */
 @Command(
     name = "init",
     description = "Turns a topology file into a genesis, keys, certificates and node directories.",
-    subcommands = {InitCommand.Renew.class, InitCommand.Reissue.class})
+    subcommands = InitCommand.Renew.class)
 @SuppressWarnings("NullAway.Init")
 final class InitCommand implements Callable<Integer> {
   private record Result(Hash networkId, String genesis, String client, Topology topology) {}
@@ -113,49 +112,6 @@ final class InitCommand implements Callable<Integer> {
           Map.of("certificates", issued),
           "Renewed %d certificates until %s. Copy tls.key and tls.crt to each node, and restart one node at a time."
               .formatted(issued.size(), issued.getFirst().expiresAt()));
-      return 0;
-    }
-  }
-
-  /** {@code nereid init reissue}. */
-  @Command(
-      name = "reissue",
-      description = "Moves a node to a host, and revokes its old certificates.")
-  static final class Reissue implements Callable<Integer> {
-    @Mixin Output output;
-
-    @Option(
-        names = "--deployment",
-        paramLabel = "DIR",
-        defaultValue = "deployment",
-        description = "The output of 'nereid init'.")
-    Path directory;
-
-    @Parameters(paramLabel = "NODE", description = "For example zone-3-1 or watchtower-0.")
-    String name;
-
-    @Option(names = "--host", required = true, description = "The new host, or the current one.")
-    String host;
-
-    @Option(names = "--peer-port", description = "Default: the host's first unassigned port.")
-    @Nullable Integer peerPort;
-
-    @Option(names = "--http-port", description = "Default: the host's next unassigned port.")
-    @Nullable Integer httpPort;
-
-    @Override
-    public Integer call() {
-      Deployment deployment = new Deployment(directory);
-      NodeId node = NodeId.parse(name);
-      Deployment.IssuedCertificate issued =
-          deployment.reissueNode(
-              node,
-              new NetworkSpec.Machine(host, peerPort, httpPort, null),
-              Placement.Isolation.SEPARATE_HOSTS);
-      output.printResult(
-          issued,
-          "Reissued %s. First copy revoked.json and client.json to every other node, then start %s on %s."
-              .formatted(node, deployment.getNodeDirectory(node).path(), host));
       return 0;
     }
   }

@@ -133,7 +133,7 @@ class ReleaseArchiveIT {
     assertThat(startNode(replaced, "").waitForOutput(1)).contains("chmod 600");
 
     startProcess(
-            "./nereid init reissue %s --host 127.0.0.8 --peer-port %d --http-port %d"
+            "./nereid operator replace %s --deployment deployment --host 127.0.0.8 --peer-port %d --http-port %d"
                 .formatted(replaced, port, port + 1))
         .waitForOutput(0);
     startNode(replaced, "");
