@@ -28,22 +28,34 @@ final class BlockInbox {
     }
   }
 
+  /** The bytes in all of a watchtower's inboxes. */
+  static final class Budget {
+    long usedBytes;
+  }
+
+  private static final long MAX_TOTAL_BYTES = 64 << 20;
+  private static final long MAX_ZONE_BYTES = 16 << 20;
+
+  /** What a zone may use even if the others have filled the total. */
+  private static final long MIN_ZONE_BYTES = 1 << 20;
+
   /** Blocks behind a gap get this fraction of the room, so the gap can always be filled. */
   private static final int GAP_DIVISOR = 4;
 
   private final ZoneChain chain;
-  private final long maxBytes;
+  private final Budget budget;
   private final NavigableMap<Long, Slot> slots = new TreeMap<>();
   private long usedBytes;
   private long firstMissingHeight;
 
-  BlockInbox(ZoneChain chain, long maxBytes) {
+  BlockInbox(ZoneChain chain, Budget budget) {
     this.chain = chain;
-    this.maxBytes = maxBytes;
+    this.budget = budget;
   }
 
   /** Returns a slot for a block above the chain, or null if it is a duplicate or has no room. */
   @Nullable Slot reserveSlot(long height, int byteCount, Source source) {
+    long maxBytes = computeMaxBytes();
     boolean contiguous = height == getFirstMissingHeight();
     boolean hasRoom =
         height == chain.getLastHeight() + 1
@@ -53,7 +65,7 @@ final class BlockInbox {
     }
     Slot slot = new Slot(height, byteCount, source);
     slots.put(height, slot);
-    usedBytes += byteCount;
+    addUsedBytes(byteCount);
     return slot;
   }
 
@@ -66,7 +78,7 @@ final class BlockInbox {
   /** Frees {@code slot}, after its block was appended or rejected. */
   void removeSlot(Slot slot) {
     if (slots.remove(slot.height, slot)) {
-      usedBytes -= slot.byteCount;
+      addUsedBytes(-slot.byteCount);
       if (slot.height > chain.getLastHeight()) {
         firstMissingHeight = Math.min(firstMissingHeight, slot.height);
       }
@@ -76,7 +88,7 @@ final class BlockInbox {
   /** Drops every block. Must follow a truncation of the chain. */
   void clear() {
     slots.clear();
-    usedBytes = 0;
+    addUsedBytes(-usedBytes);
     firstMissingHeight = 0;
   }
 
@@ -95,6 +107,16 @@ final class BlockInbox {
   }
 
   boolean hasRoomForRepair() {
-    return usedBytes < maxBytes / 2 || !slots.containsKey(chain.getLastHeight() + 1);
+    return usedBytes < computeMaxBytes() / 2 || !slots.containsKey(chain.getLastHeight() + 1);
+  }
+
+  private long computeMaxBytes() {
+    return Math.clamp(
+        MAX_TOTAL_BYTES - budget.usedBytes + usedBytes, MIN_ZONE_BYTES, MAX_ZONE_BYTES);
+  }
+
+  private void addUsedBytes(long byteCount) {
+    usedBytes += byteCount;
+    budget.usedBytes += byteCount;
   }
 }

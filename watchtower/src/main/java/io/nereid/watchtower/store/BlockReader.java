@@ -1,8 +1,11 @@
 package io.nereid.watchtower.store;
 
+import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.RecordLog;
@@ -115,7 +118,11 @@ final class BlockReader {
     byte[] payload;
     try {
       payload = log.read(entry.location());
-    } catch (CorruptDataException e) {
+      // A segment restored from another watchtower's log passes its checksums.
+      BlockHeader header = DecodedBlock.decodeHeader(payload).header();
+      Ranges.require("zone", header.zone(), zone, zone);
+      Ranges.require("height", header.height(), entry.sequence(), entry.sequence());
+    } catch (CorruptDataException | MalformedException e) {
       if (!(findNote(Kind.REPLACEMENTS, entry.sequence()) instanceof LogNote.Replacement note)) {
         throw new DamagedBlockException(entry.sequence(), e);
       }

@@ -76,9 +76,12 @@ final class BlockStore {
   }
 
   /** Opens the store. A corrupt log is set aside, and the store starts empty. Blocks. */
-  static BlockStore open(EventLoop loop, Disk disk, Genesis genesis, StoreOptions options) {
-    Disk logDirectory = disk.openDirectory("blocks");
-    Disk indexDirectory = disk.openDirectory("index");
+  static BlockStore open(
+      EventLoop loop,
+      Disk logDirectory,
+      Disk indexDirectory,
+      Genesis genesis,
+      StoreOptions options) {
     try {
       return recover(loop, logDirectory, indexDirectory, genesis, options);
     } catch (CorruptDataException e) {

@@ -9,15 +9,17 @@ import io.nereid.protocol.core.Ranges;
  * @param flushLogBytes log growth that also starts a flush, which bounds the replay at a start
  * @param cacheBytes heap for decoded blocks
  * @param segmentBytes the size of one file of the block log
+ * @param localSegments how many of those files stay out of the archive directory
  */
 public record StoreOptions(
-    int flushRecords, long flushLogBytes, long cacheBytes, int segmentBytes) {
+    int flushRecords, long flushLogBytes, long cacheBytes, int segmentBytes, int localSegments) {
   public static final StoreOptions DEFAULT =
-      new StoreOptions(1 << 18, 128 << 20, 192 << 20, 1 << 30);
+      new StoreOptions(1 << 18, 128 << 20, 192 << 20, 1 << 30, 256);
 
   public StoreOptions {
     Ranges.require("flushRecords", flushRecords, 1, 1 << 21);
     Ranges.requirePositive("flushLogBytes", flushLogBytes);
     Ranges.requireNonNegative("cacheBytes", cacheBytes);
+    Ranges.requirePositive("localSegments", localSegments);
   }
 }

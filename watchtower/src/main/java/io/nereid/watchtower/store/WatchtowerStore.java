@@ -15,6 +15,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
@@ -37,8 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class WatchtowerStore {
   private static final Logger LOG = LoggerFactory.getLogger(WatchtowerStore.class);
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
-  private static final long TOTAL_INBOX_BYTES = 64 << 20;
-  private static final long MIN_INBOX_BYTES = 2 << 20;
+  private static final Duration ARCHIVE_PERIOD = Duration.ofSeconds(2);
 
   private record AssignedZone(
       ZoneStore store, LeaderEndpoint leaders, ZoneRepair repair, QueryEndpoint queries) {}
@@ -57,7 +57,12 @@ public final class WatchtowerStore {
       StoreOptions options) {
     EventLoop loop = environment.loop();
     this.network = environment.network();
-    BlockStore store = BlockStore.open(loop, environment.disk(), genesis, options);
+    Disk disk = environment.disk();
+    TieredDirectory logDirectory =
+        new TieredDirectory(disk.openDirectory("blocks"), disk.openDirectory("archive"));
+    BlockStore store =
+        BlockStore.open(loop, logDirectory, disk.openDirectory("index"), genesis, options);
+    scheduleArchiving(loop, logDirectory, options.localSegments());
     this.context =
         new StoreContext(
             environment,
@@ -67,9 +72,9 @@ public final class WatchtowerStore {
             new ReadPool(loop, store, options.cacheBytes(), this::repairDamagedBlock),
             new Incarnations(loop.getRandom(), network.getLocalNode()),
             new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
-    List<Integer> assignedZones = topology.listAssignedZones(network.getLocalNode());
-    for (int zone : assignedZones) {
-      addZone(zone, Math.max(MIN_INBOX_BYTES, TOTAL_INBOX_BYTES / assignedZones.size()));
+    BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
+    for (int zone : topology.listAssignedZones(network.getLocalNode())) {
+      addZone(zone, inboxBudget);
     }
     subscribeTopics();
     registerStoreMetrics(environment.metrics());
@@ -82,8 +87,18 @@ public final class WatchtowerStore {
     return zones.values().stream().<ZoneArchive>map(AssignedZone::store).toList();
   }
 
-  private void addZone(int zone, long inboxBytes) {
-    ZoneStore store = new ZoneStore(context, zone, inboxBytes);
+  private static void scheduleArchiving(
+      EventLoop loop, TieredDirectory directory, int localSegments) {
+    loop.schedule(
+        ARCHIVE_PERIOD,
+        () ->
+            loop.runBlocking(
+                () -> directory.archiveSegments(localSegments),
+                () -> scheduleArchiving(loop, directory, localSegments)));
+  }
+
+  private void addZone(int zone, BlockInbox.Budget inboxBudget) {
+    ZoneStore store = new ZoneStore(context, zone, inboxBudget);
     AssignedZone assigned =
         new AssignedZone(
             store,

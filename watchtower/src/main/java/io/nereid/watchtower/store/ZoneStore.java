@@ -58,12 +58,12 @@ final class ZoneStore implements ZoneArchive {
   private int comparisonCount;
   private long rejectedCount;
 
-  ZoneStore(StoreContext context, int zone, long inboxBytes) {
+  ZoneStore(StoreContext context, int zone, BlockInbox.Budget inboxBudget) {
     this.context = context;
     this.store = context.store();
     this.zone = zone;
     this.chain = store.getChain(zone);
-    this.inbox = new BlockInbox(chain, inboxBytes);
+    this.inbox = new BlockInbox(chain, inboxBudget);
     this.recovery = new ZoneRecovery(context.listPeers(zone));
   }
 

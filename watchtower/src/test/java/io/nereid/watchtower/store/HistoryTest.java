@@ -19,6 +19,7 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
@@ -260,10 +261,39 @@ class HistoryTest {
     fixture.watchtowers.subList(1, 3).forEach(Host::crash);
     host.restart();
 
-    assertThat(
-            fixture.<List<SignedBlock>>waitForResult(
-                callback -> client.queryBlocks(0, 1, callback)))
-        .contains(zone.blocks.stream().map(ProvenBlock::getBlock).toList());
+    assertThat(queryBlocks()).contains(zone.blocks.stream().map(ProvenBlock::getBlock).toList());
+  }
+
+  @Test
+  void archivedSegmentsStayReadable() {
+    Host host = fixture.watchtowers.getFirst();
+    simulation.runFor(Duration.ofSeconds(3));
+    fixture.watchtowers.subList(1, 3).forEach(Host::crash);
+    List<SignedBlock> expected = zone.blocks.stream().map(ProvenBlock::getBlock).toList();
+
+    assertThat(host.getDrive().listPaths()).filteredOn(path -> path.contains("blocks/")).hasSize(2);
+    assertThat(host.getDrive().listPaths()).anyMatch(path -> path.contains("archive/"));
+    assertThat(queryBlocks()).contains(expected);
+    host.losePower();
+    host.start();
+    assertThat(queryBlocks()).contains(expected);
+  }
+
+  @Test
+  void backupOfTheBlocksAloneRestoresTheHistory() {
+    Host host = fixture.watchtowers.getFirst();
+    fixture.watchtowers.subList(1, 3).forEach(Host::crash);
+    Disk indexDirectory = host.getDisk().openDirectory("index");
+    indexDirectory.listFiles().forEach(indexDirectory::delete);
+    host.restart();
+
+    Address channel = ScriptedZone.getChannel(0, 1);
+    assertThat(queryStates(channel, 1, 1_000, null).orElseThrow().states())
+        .isEqualTo(listStates(channel));
+  }
+
+  private Optional<List<SignedBlock>> queryBlocks() {
+    return fixture.waitForResult(callback -> client.queryBlocks(0, 1, callback));
   }
 
   @Test

@@ -1,0 +1,35 @@
+package io.nereid.watchtower.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.PeerTopics.Heartbeat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class IncarnationsTest {
+  private static final NodeId LOCAL = NodeId.ofWatchtower(0);
+  private static final NodeId PEER = NodeId.ofWatchtower(1);
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final Incarnations local = new Incarnations(random, LOCAL);
+
+  @Test
+  void delayedHeartbeatDoesNotBringAnEarlierProcessBack() {
+    Incarnations earlier = new Incarnations(random, PEER);
+    earlier.acceptHeartbeat(LOCAL, local.createHeartbeat(PEER, List.of()));
+    Heartbeat delayed = earlier.createHeartbeat(LOCAL, List.of());
+
+    Incarnations current = new Incarnations(random, PEER);
+    for (int round = 0; round < 2; round++) {
+      current.acceptHeartbeat(LOCAL, local.createHeartbeat(PEER, List.of()));
+      local.acceptHeartbeat(PEER, current.createHeartbeat(LOCAL, List.of()));
+    }
+
+    assertThat(local.acceptHeartbeat(PEER, delayed)).isFalse();
+    assertThat(local.getIncarnation(PEER)).isEqualTo(current.getIncarnation(PEER));
+    assertThat(local.acceptHeartbeat(PEER, current.createHeartbeat(LOCAL, List.of()))).isTrue();
+  }
+}
