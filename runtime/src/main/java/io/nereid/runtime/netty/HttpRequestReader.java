@@ -53,7 +53,7 @@ final class HttpRequestReader {
     if (part instanceof HttpContent content && content.content().isReadable()) {
       int size = content.content().readableBytes();
       checkBodySize((long) body.size() + size);
-      if (!server.reserveBodyBytes(size)) {
+      if (!server.reserveBodyBytes(size, body.size() + size)) {
         throw new ApiException(
             ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many uploads are in progress", 1000));
       }

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class NettyHttpServer {
   private static final Logger LOG = LoggerFactory.getLogger(NettyHttpServer.class);
+  private static final int SMALL_BODY_BYTES = 4 << 10;
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(500);
 
   private final NettyEventLoop loop;
@@ -134,9 +135,13 @@ public final class NettyHttpServer {
     }
   }
 
-  /** Returns false, and reserves nothing, if the bodies of all clients would exceed the limit. */
-  boolean reserveBodyBytes(int count) {
-    boolean fits = bufferedBodyBytes + count <= limits.maxBufferedBytes();
+  /**
+   * Reserves {@code count} more bytes for a body of {@code bodySize} so far, or returns false. A
+   * small body always fits, so that stalled uploads cannot lock out single payments.
+   */
+  boolean reserveBodyBytes(int count, int bodySize) {
+    boolean fits =
+        bodySize <= SMALL_BODY_BYTES || bufferedBodyBytes + count <= limits.maxBufferedBytes();
     bufferedBodyBytes += fits ? count : 0;
     return fits;
   }

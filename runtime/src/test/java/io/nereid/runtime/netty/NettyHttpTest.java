@@ -36,6 +36,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -258,6 +259,15 @@ class NettyHttpTest {
       assertThat(readUntilClosed(idle)).isEmpty();
       assertThat(loop.call(held::isOpen)).isTrue();
     }
+  }
+
+  @Test
+  void exhaustedBodyBudgetRefusesOnlyLargeBodies() throws Exception {
+    String url = startServer(null, new HttpLimits(10, 0, LONG, LONG, LONG));
+    IntFunction<HttpRequest> createPost =
+        size -> new HttpRequest("POST", "/echo/x", Map.of(), Map.of(), new Bytes(new byte[size]));
+    assertThat(((HttpResponse) fetch(url, createPost.apply(5000), LONG)).status()).isEqualTo(429);
+    assertThat(((HttpResponse) fetch(url, createPost.apply(1000), LONG)).status()).isEqualTo(200);
   }
 
   @Test
