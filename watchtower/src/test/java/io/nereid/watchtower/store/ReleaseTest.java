@@ -178,6 +178,7 @@ class ReleaseTest {
 
     ScriptedZone rebuilt = fixture.registerKey(leader.zone, 7);
     watchtowers.get(2).start();
+    fixture.waitUntilConverged(rebuilt);
     Leader successor = fixture.new Leader(rebuilt, 1, 7);
     successor.releaseBlocks(1);
     fixture.waitUntilConverged(rebuilt);
@@ -188,6 +189,24 @@ class ReleaseTest {
     assertThat(leader.tryConfirm()).isFalse();
     assertThat(leader.releasedHeight).isEqualTo(7);
     assertThat(fixture.equivocations).isEmpty();
+  }
+
+  @Test
+  void cutReplacesAForkBelowIt() {
+    ScriptedZone fork = leader.zone.fork(fixture.genesis, 5, 0, fixture.zoneKeys.getFirst());
+    network.partition(watchtowers.subList(0, 1), watchtowers.subList(1, 3));
+    network.partition(List.of(leader.host), List.of(watchtowers.get(0), watchtowers.get(2)));
+    watchtowers.get(2).crash();
+    sendBlock(0, fork.signPayments(1).getBlock());
+    leader.appendBlocks(3);
+    simulation.runFor(SECOND);
+    assertThat(fixture.getStatus(0).stored()).isEqualTo(fork.getId(6));
+
+    fixture.retireKey();
+    ScriptedZone rebuilt = fixture.registerKey(leader.zone, 8);
+    network.heal();
+
+    fixture.waitUntilConverged(rebuilt);
   }
 
   @Test
