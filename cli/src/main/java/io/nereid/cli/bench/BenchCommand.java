@@ -37,8 +37,8 @@ import picocli.CommandLine.Option;
 public final class BenchCommand implements Callable<Integer> {
   private static final String KILL_LEADER = "kill-leader";
 
-  /** One event loop serves this many zones by default. */
-  private static final int ZONES_PER_LOOP = 8;
+  private static final int ZONES_PER_LOOP = 12;
+  private static final int PROCESSORS_PER_LOOP = 4;
 
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private TargetOptions targetOptions;
@@ -81,7 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--event-loops",
       paramLabel = "N",
-      description = "The generator's event loops (default: one for every 8 zones).")
+      description = "The generator's event loops (default: by zones and processors).")
   private @Nullable Integer loopCount;
 
   @Option(
@@ -149,7 +149,7 @@ public final class BenchCommand implements Callable<Integer> {
       checkShardOptions(target);
     }
     int zoneCount = target == null ? workloadOptions.getZoneCount() : target.getZoneCount();
-    int loops = Objects.requireNonNullElse(loopCount, Math.ceilDiv(zoneCount, ZONES_PER_LOOP));
+    int loops = Objects.requireNonNullElse(loopCount, chooseLoopCount(zoneCount));
     GatewayOptions gateway = GatewayOptions.DEFAULT.withFormat(api);
     return new BenchOptions(
         workloadOptions.createWorkload(zoneCount),
@@ -157,10 +157,18 @@ public final class BenchCommand implements Callable<Integer> {
         noBackoff ? gateway.withoutBackoff() : gateway,
         shard,
         startAtText == null ? null : parseStartTime(startAtText),
-        (int) Ranges.require("--event-loops", loops, 1, zoneCount),
+        (int) Ranges.require("--event-loops", loops, 1, zoneCount + 1L),
         fault != null,
         resultsFile,
         reportOptions.balancesFile);
+  }
+
+  /** One loop keeps the accounts, and the others carry the zones' requests. */
+  private static int chooseLoopCount(int zoneCount) {
+    return Math.clamp(
+        Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_LOOP,
+        1,
+        1 + Math.ceilDiv(zoneCount, ZONES_PER_LOOP));
   }
 
   private void checkShardOptions(@Nullable BenchTarget target) {

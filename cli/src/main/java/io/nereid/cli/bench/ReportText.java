@@ -76,6 +76,9 @@ final class ReportText {
           generator.requests(),
           generator.resubmissions(),
           generator.latenessMs().p99());
+      if (!generator.retryCauses().isEmpty()) {
+        addLine("  retries", "%s", generator.retryCauses());
+      }
     }
   }
 

@@ -40,6 +40,9 @@ final class ZoneSubmitter implements Exchange.Owner {
   /** One attempt serves the whole queue, so a short maximum adds little load. */
   private static final Backoff BACKOFF = new Backoff(4, 40);
 
+  private static final int MIN_WINDOW = 256;
+  private static final double WINDOW_GROWTH_PER_OUTCOME = 0.25;
+
   private final EventLoop loop;
   private final HttpClient http;
   private final LeaderFinder leader;
@@ -56,6 +59,10 @@ final class ZoneSubmitter implements Exchange.Owner {
   private final List<QueuedTransfer> deferred = new ArrayList<>();
 
   private final Set<Exchange> exchanges = new LinkedHashSet<>();
+
+  /** The limit on transfers in flight. Overload halves it, so that retries do not prolong that. */
+  private double window;
+
   private long nextOrdinal;
   private int unfinishedCount;
   private int inFlightCount;
@@ -80,6 +87,7 @@ final class ZoneSubmitter implements Exchange.Owner {
     this.leader = network.getZone(zone).getLeaderFinder();
     this.options = options;
     this.context = new Exchange.Context(network, zone, options.format(), observer, this);
+    this.window = options.maxInFlight();
     this.lastSendTime = loop.nanoTime();
     this.resumeTime = lastSendTime;
   }
@@ -112,6 +120,7 @@ final class ZoneSubmitter implements Exchange.Owner {
       return;
     }
     failureCount = 0;
+    window = Math.min(options.maxInFlight(), window + WINDOW_GROWTH_PER_OUTCOME);
     if (outcome instanceof Outcome.Pending pending) {
       lastFailure = "the transfer is pending";
       transfer.reportPending(pending);
@@ -147,7 +156,9 @@ final class ZoneSubmitter implements Exchange.Owner {
         if (exchange != lastFailedExchange && exchange.url.equals(leader.getUrl())) {
           lastFailedExchange = exchange;
           leader.reportError(exchange.url, error);
-          pauseSending(error.retryAfterMillis());
+          if (pauseSending(error.retryAfterMillis()) && error.code() == ErrorCode.OVERLOADED) {
+            window = Math.min(window, Math.max(MIN_WINDOW, Math.min(window, inFlightCount) / 2));
+          }
         }
       }
       default -> retryLater(transfer);
@@ -158,13 +169,16 @@ final class ZoneSubmitter implements Exchange.Owner {
     (options.backoff() ? deferred : retries).add(transfer);
   }
 
-  private void pauseSending(int retryAfterMillis) {
+  /** Returns true if a pause starts now. The failures that arrive during one count as one. */
+  private boolean pauseSending(int retryAfterMillis) {
     long now = loop.nanoTime();
-    if (options.backoff() && now - resumeTime >= 0) {
-      failureCount++;
-      resumeTime =
-          now + BACKOFF.computeDelay(failureCount, retryAfterMillis, loop.getRandom()).toNanos();
+    if (!options.backoff() || now - resumeTime < 0) {
+      return false;
     }
+    failureCount++;
+    resumeTime =
+        now + BACKOFF.computeDelay(failureCount, retryAfterMillis, loop.getRandom()).toNanos();
+    return true;
   }
 
   /** Flushes after the tasks that are queued already, so that their transfers share a request. */
@@ -179,7 +193,7 @@ final class ZoneSubmitter implements Exchange.Owner {
     flushQueued = false;
     flushTimer.cancel();
     while (countQueued() > 0
-        && inFlightCount < options.maxInFlight()
+        && inFlightCount < (int) window
         && exchanges.size() < MAX_OPEN_REQUESTS) {
       long delay = computeSendDelay();
       if (delay > 0) {
@@ -200,7 +214,7 @@ final class ZoneSubmitter implements Exchange.Owner {
   }
 
   private void sendBatch() {
-    int limit = Math.min(options.format().getMaxItems(), options.maxInFlight() - inFlightCount);
+    int limit = Math.min(options.format().getMaxItems(), (int) window - inFlightCount);
     List<QueuedTransfer> batch = new ArrayList<>(Math.min(limit, countQueued()));
     while (batch.size() < limit && countQueued() > 0) {
       QueuedTransfer transfer = retries.isEmpty() ? unsent.remove() : retries.remove();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
@@ -14,6 +15,7 @@ import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
@@ -24,10 +26,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -149,6 +153,30 @@ class GatewayTest {
         .getVerifier()
         .getCurrent()
         .verifyReceipt(((Outcome.Final) outcomes.getFirst()).receipt());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void retriesOverloadWithFewerTransfersUnlessBackoffIsOff(boolean backoff) {
+    byte[] overloaded = Json.encode(ApiError.ofRetryable(ErrorCode.OVERLOADED, "overloaded", 100));
+    HttpClient overloadedZone =
+        (_, _, _, listener) ->
+            host.getLoop()
+                .schedule(
+                    Duration.ofMillis(10),
+                    () -> {
+                      listener.onHeaders(429, Map.of());
+                      listener.onData(overloaded);
+                      listener.onEnd();
+                    });
+    GatewayOptions options = new GatewayOptions(WireFormat.BATCH, backoff, 2_000, 2_000);
+    submitAndWait(createGateway(overloadedZone, options), signChain(1_000), Duration.ofSeconds(1));
+
+    if (backoff) {
+      assertThat(requestSizes).startsWith(1_000, 499, 256).hasSizeLessThan(12);
+    } else {
+      assertThat(requestSizes).containsOnly(1_000).hasSizeGreaterThan(50);
+    }
   }
 
   private Gateway createGateway(HttpClient http, GatewayOptions options) {

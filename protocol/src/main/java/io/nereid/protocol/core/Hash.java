@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 digest or a 32-byte salt, held as four big-endian words. */
 public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
@@ -39,6 +40,21 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
 
   public byte[] toBytes() {
     return writeTo(new Encoder(BYTES)).getBuffer();
+  }
+
+  /** Written out: the JIT compiler does not inline the generated method into nested records. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Hash that
+        && word0 == that.word0
+        && word1 == that.word1
+        && word2 == that.word2
+        && word3 == that.word3;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(((word0 * 31 + word1) * 31 + word2) * 31 + word3);
   }
 
   /** Lets hash maps stay logarithmic when a client picks colliding keys. */

@@ -34,6 +34,7 @@ public final class BenchMerge {
           "the reports are of network " + settings.networkId() + ", expected " + networkId);
     }
 
+    LoadRuntime.reserveHeap(settings.accounts());
     BenchRecorder recorder = new BenchRecorder(settings.zones(), null, progress);
     ExpectedAccounts expected = new ExpectedAccounts(settings.accounts());
     for (BenchReport report : reports) {

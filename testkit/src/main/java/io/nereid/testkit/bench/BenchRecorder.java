@@ -1,6 +1,7 @@
 package io.nereid.testkit.bench;
 
 import io.nereid.client.gateway.GatewayObserver;
+import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.testkit.load.LoadObserver;
@@ -8,6 +9,10 @@ import io.nereid.testkit.load.Payment;
 import io.nereid.testkit.load.PaymentResult;
 import io.nereid.testkit.load.ProgressPrinter;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +27,7 @@ final class BenchRecorder implements LoadObserver, GatewayObserver {
   private final ProgressPrinter progress;
   private final LongAdder requestCount = new LongAdder();
   private final LongAdder sentCount = new LongAdder();
+  private final Map<String, LongAdder> retryCauses = new ConcurrentHashMap<>();
   private long signedCount;
   private volatile boolean loadStarted;
 
@@ -37,6 +43,12 @@ final class BenchRecorder implements LoadObserver, GatewayObserver {
 
   long countResubmissions() {
     return Math.max(0, sentCount.sum() - signedCount);
+  }
+
+  Map<String, Long> countRetryCauses() {
+    Map<String, Long> counts = new TreeMap<>();
+    retryCauses.forEach((cause, count) -> counts.put(cause.toLowerCase(Locale.ROOT), count.sum()));
+    return counts;
   }
 
   @Override
@@ -84,6 +96,26 @@ final class BenchRecorder implements LoadObserver, GatewayObserver {
     if (loadStarted) {
       requestCount.increment();
       sentCount.add(submissions.size());
+    }
+  }
+
+  @Override
+  public void onOutcome(String url, Submission submission, Outcome outcome) {
+    if (outcome instanceof Outcome.Failed(ApiError error)) {
+      recordRetryCause(error.code().name());
+    } else if (outcome instanceof Outcome.Pending) {
+      recordRetryCause("pending");
+    }
+  }
+
+  @Override
+  public void onRequestFailure(String url, String reason) {
+    recordRetryCause("failed_requests");
+  }
+
+  private void recordRetryCause(String cause) {
+    if (loadStarted) {
+      retryCauses.computeIfAbsent(cause, _ -> new LongAdder()).increment();
     }
   }
 

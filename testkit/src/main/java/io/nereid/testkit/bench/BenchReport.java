@@ -95,6 +95,7 @@ public record BenchReport(
    *
    * @param latenessMs from a scheduled send until the generator took the payment up
    * @param requests like {@code resubmissions}, includes those of the warm-up
+   * @param retryCauses the answers that led to a resubmission, and the requests that failed
    */
   public record Generator(
       int shard,
@@ -106,6 +107,7 @@ public record BenchReport(
       Percentiles latenessMs,
       long requests,
       long resubmissions,
+      Map<String, Long> retryCauses,
       double fundingSeconds) {}
 
   /** The payments that became final in one second, and the p99 of those scheduled in it. */

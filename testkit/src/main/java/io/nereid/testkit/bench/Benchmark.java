@@ -57,6 +57,7 @@ public final class Benchmark {
 
   public BenchReport run() throws IOException, InterruptedException {
     Ed25519.startBatchWarmUp();
+    LoadRuntime.reserveHeap(workload.getAccountCount());
     try (LoadRuntime runtime =
         new LoadRuntime(target.config(), options.loopCount(), options.gateway(), recorder)) {
       long fundingStartTime = System.nanoTime();
@@ -147,6 +148,7 @@ public final class Benchmark {
             Histograms.summarize(recorder.lateness),
             recorder.getRequestCount(),
             recorder.countResubmissions(),
+            recorder.countRetryCauses(),
             BenchReport.round(fundingSeconds));
     return new Measurement(
         expected,

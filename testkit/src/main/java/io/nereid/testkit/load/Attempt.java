@@ -20,6 +20,9 @@ final class Attempt {
   final StateOpening opening;
   State state = State.UNDECIDED;
 
+  /** Whether the driver lists it as debited. Most transfers go straight to final and skip that. */
+  boolean awaitsCountersignature;
+
   /** Belongs to the gateway's loop. */
   Cancellable retries = () -> {};
 

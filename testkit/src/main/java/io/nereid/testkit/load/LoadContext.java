@@ -8,8 +8,7 @@ import java.util.List;
 /**
  * What the parts of a {@link LoadEngine} share.
  *
- * @param gateways zone {@code z} uses element {@code z mod size}. The first one's event loop is the
- *     engine's; the others may have their own.
+ * @param gateways see {@link LoadEngine#LoadEngine}
  */
 record LoadContext(
     List<Gateway> gateways, AccountKeys keys, AccountTable accounts, LoadObserver observer) {
@@ -19,6 +18,10 @@ record LoadContext(
 
   EventLoop getLoop() {
     return getNetwork().getLoop();
+  }
+
+  List<Gateway> listSubmittingGateways() {
+    return gateways.size() == 1 ? gateways : gateways.subList(1, gateways.size());
   }
 
   int getZoneCount() {

@@ -25,7 +25,8 @@ public final class LoadEngine {
   private final SigningKey treasuryKey;
 
   /**
-   * @param gateways zone {@code z} uses element {@code z mod size}; each may have its own loop
+   * @param gateways the first one's loop is the engine's. Any others, on their own loops, divide
+   *     the zones' transfers among them.
    * @param treasuryKey the ledger account that pays the deposits
    * @param seed selects the accounts' keys, together with {@code treasuryKey}
    */

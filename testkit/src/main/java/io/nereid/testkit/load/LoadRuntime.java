@@ -1,5 +1,6 @@
 package io.nereid.testkit.load;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.nereid.client.gateway.Gateway;
 import io.nereid.client.gateway.GatewayObserver;
 import io.nereid.client.gateway.GatewayOptions;
@@ -7,6 +8,7 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,11 @@ import java.util.function.Supplier;
 
 /** The event loops and gateways of a load generator on real sockets. */
 public final class LoadRuntime implements AutoCloseable {
+  private static final String SOFT_HEAP_LIMIT = "SoftMaxHeapSize";
+
+  /** 112 for the key and the chain heads, 32 for the final check, and the rest for cached keys. */
+  private static final long HEAP_BYTES_PER_ACCOUNT = 200;
+
   private final ClientConfig config;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
@@ -27,10 +34,23 @@ public final class LoadRuntime implements AutoCloseable {
     this.config = config;
     int cores = Runtime.getRuntime().availableProcessors();
     for (int i = 0; i < loopCount; i++) {
-      // The first loop's workers also derive keys and sign.
-      int workerCount = i == 0 ? cores : Math.ceilDiv(cores, 2 * loopCount);
+      // The first loop's workers derive keys and sign; the others' only verify.
+      int workerCount = i == 0 ? cores : Math.ceilDiv(cores, 2 * (loopCount - 1));
       gateways.add(startGateway("load-" + i, workerCount, options, observer));
     }
+  }
+
+  /**
+   * Raises the collector's soft heap limit by the state of {@code accountCount} accounts. The
+   * launcher's limit covers only garbage; live data above it would keep the collector running.
+   */
+  public static void reserveHeap(int accountCount) {
+    var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    long limit =
+        Long.parseLong(diagnostics.getVMOption(SOFT_HEAP_LIMIT).getValue())
+            + accountCount * HEAP_BYTES_PER_ACCOUNT;
+    diagnostics.setVMOption(
+        SOFT_HEAP_LIMIT, String.valueOf(Math.min(limit, Runtime.getRuntime().maxMemory())));
   }
 
   public List<Gateway> getGateways() {

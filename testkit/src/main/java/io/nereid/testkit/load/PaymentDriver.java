@@ -181,7 +181,10 @@ final class PaymentDriver {
     }
     Payment payment = attempt.payment;
     switch (outcome) {
-      case Outcome.Pending _ -> confirmDebit(attempt);
+      case Outcome.Pending _ -> {
+        confirmDebit(attempt);
+        awaitCountersignature(attempt);
+      }
       case Outcome.Final _ -> {
         confirmDebit(attempt);
         closeAttempt(attempt);
@@ -222,7 +225,9 @@ final class PaymentDriver {
     while (attempt.state == Attempt.State.UNDECIDED) {
       Attempt earliest = sender.undecided.remove();
       earliest.state = Attempt.State.DEBITED;
-      debitedAttempts.add(earliest);
+      if (earliest != attempt) {
+        awaitCountersignature(earliest);
+      }
       sender.depthLimit = Math.min(MAX_PIPELINE_DEPTH, sender.depthLimit + 1);
     }
     accounts.storeHead(
@@ -251,9 +256,16 @@ final class PaymentDriver {
     finish(attempt.payment, Status.ABANDONED, reason.toLowerCase(Locale.ROOT), outcome);
   }
 
+  private void awaitCountersignature(Attempt attempt) {
+    attempt.awaitsCountersignature = true;
+    debitedAttempts.add(attempt);
+  }
+
   private void closeAttempt(Attempt attempt) {
     attempt.state = Attempt.State.CLOSED;
-    debitedAttempts.remove(attempt);
+    if (attempt.awaitsCountersignature) {
+      debitedAttempts.remove(attempt);
+    }
   }
 
   private void finish(Payment payment, Status status, String reason, @Nullable Outcome outcome) {

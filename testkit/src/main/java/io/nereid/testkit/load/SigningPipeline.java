@@ -46,7 +46,7 @@ final class SigningPipeline {
   SigningPipeline(LoadContext context, BiConsumer<Attempt, Outcome> receiver) {
     this.context = context;
     this.loop = context.getLoop();
-    for (Gateway gateway : context.gateways()) {
+    for (Gateway gateway : context.listSubmittingGateways()) {
       EventLoop gatewayLoop = gateway.getNetwork().getLoop();
       routes.add(
           new Route(
