@@ -5,7 +5,7 @@ import io.nereid.testkit.load.Payment;
 import io.nereid.testkit.load.PaymentResult;
 import io.nereid.testkit.load.PaymentResult.Status;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +16,7 @@ import org.HdrHistogram.Histogram;
 public final class Tally {
   /** The form in a shard's report. Histograms count microseconds. */
   public record Encoded(
-      List<Long> statusCounts,
+      Map<Status, Long> statusCounts,
       long missCount,
       Map<String, Long> reasons,
       long lastFinalNanos,
@@ -34,7 +34,7 @@ public final class Tally {
     long finalCount;
   }
 
-  private final long[] statusCounts = new long[Status.values().length];
+  private final Map<Status, Long> statusCounts = new EnumMap<>(Status.class);
   private final Map<String, Long> reasons = new TreeMap<>();
   private final Histogram latency = Histograms.create();
   private final List<Second> seconds = new ArrayList<>();
@@ -47,7 +47,7 @@ public final class Tally {
   void recordResult(PaymentResult result) {
     Payment payment = result.payment();
     long latencyNanos = result.latencyNanos();
-    statusCounts[result.status().ordinal()]++;
+    statusCounts.merge(result.status(), 1L, Long::sum);
     if (result.status() == Status.FINAL) {
       long finishNanos = payment.offsetNanos() + latencyNanos;
       lastFinalNanos = Math.max(lastFinalNanos, finishNanos);
@@ -71,11 +71,11 @@ public final class Tally {
   }
 
   long getCount(Status status) {
-    return statusCounts[status.ordinal()];
+    return statusCounts.getOrDefault(status, 0L);
   }
 
   long countOffered() {
-    return Arrays.stream(statusCounts).sum();
+    return statusCounts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   long getMissCount() {
@@ -111,7 +111,7 @@ public final class Tally {
 
   Encoded encode() {
     return new Encoded(
-        Arrays.stream(statusCounts).boxed().toList(),
+        statusCounts,
         missCount,
         reasons,
         lastFinalNanos,
@@ -123,7 +123,7 @@ public final class Tally {
 
   /** A shard sees only its own payments finish, so the merged stall is an upper bound. */
   void add(Encoded shard) {
-    Arrays.setAll(statusCounts, status -> statusCounts[status] + shard.statusCounts.get(status));
+    shard.statusCounts.forEach((status, count) -> statusCounts.merge(status, count, Long::sum));
     missCount += shard.missCount;
     shard.reasons.forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
     lastFinalNanos = Math.max(lastFinalNanos, shard.lastFinalNanos);
