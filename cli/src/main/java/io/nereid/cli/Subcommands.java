@@ -34,6 +34,7 @@ final class Subcommands {
     // Verification.
     factories.put("audit", () -> new AuditCommand());
     factories.put("bench", () -> new BenchCommand());
+    factories.put("chaos", () -> new ChaosCommand());
 
     return factories;
   }

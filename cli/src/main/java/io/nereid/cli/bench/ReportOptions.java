@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The output files of a benchmark, and the summary for people. */
-final class ReportOptions {
+public final class ReportOptions {
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report as JSON.")
   @Nullable Path reportFile;
 
@@ -27,7 +27,7 @@ final class ReportOptions {
     requireWritable("--balances", balancesFile);
   }
 
-  static void requireWritable(String option, @Nullable Path file) {
+  public static void requireWritable(String option, @Nullable Path file) {
     if (file != null
         && (Files.isDirectory(file)
             || !Files.isWritable(

@@ -17,23 +17,37 @@ import picocli.CommandLine.Option;
 /** The options that describe a load, for every command that offers one. */
 public final class WorkloadOptions {
   private static final int DEFAULT_ZONES = 4;
-  private static final int DEFAULT_SHOPPERS = 97_000;
-  private static final int DEFAULT_MERCHANTS = 3_000;
 
   @Option(names = "--zones", paramLabel = "N", description = "Zones (default: 4).")
   private @Nullable Integer zones;
 
-  @Option(names = "--shoppers", paramLabel = "N", description = "Shoppers (default: 97000).")
-  private @Nullable Integer shoppers;
+  @Option(
+      names = "--shoppers",
+      paramLabel = "N",
+      defaultValue = "97000",
+      description = "Shoppers (default: ${DEFAULT-VALUE}).")
+  private int shopperCount;
 
-  @Option(names = "--merchants", paramLabel = "N", description = "Merchants (default: 3000).")
-  private @Nullable Integer merchants;
+  @Option(
+      names = "--merchants",
+      paramLabel = "N",
+      defaultValue = "3000",
+      description = "Merchants (default: ${DEFAULT-VALUE}).")
+  private int merchantCount;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Payments a second (default: 10000).")
-  private double rate = 10_000;
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      defaultValue = "10000",
+      description = "Payments a second (default: ${DEFAULT-VALUE}).")
+  private double rate;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "Measured seconds (default: 60).")
-  private double seconds = 60;
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      defaultValue = "60",
+      description = "Measured seconds (default: ${DEFAULT-VALUE}).")
+  private double seconds;
 
   @Option(
       names = "--hot-rate",
@@ -85,8 +99,6 @@ public final class WorkloadOptions {
     if (zones != null && zones != zoneCount) {
       throw new CommandException("--zones is " + zones + ", but the cluster has " + zoneCount);
     }
-    int shopperCount = Objects.requireNonNullElse(shoppers, DEFAULT_SHOPPERS);
-    int merchantCount = Objects.requireNonNullElse(merchants, DEFAULT_MERCHANTS);
     if (traceFile == null) {
       return new GeneratedWorkload(
           zoneCount,

@@ -1,0 +1,12 @@
+package io.nereid.testkit.chaos;
+
+import io.nereid.testkit.load.Workload;
+
+/**
+ * The parameters of one chaos run.
+ *
+ * @param workload its duration is the least time for which faults repeat
+ * @param timingChecks false only reports the bounds that need a fast machine. The 30 s of P4 are
+ *     always checked.
+ */
+public record ChaosOptions(int zoneCount, Workload workload, long seed, boolean timingChecks) {}

@@ -1,0 +1,223 @@
+package io.nereid.testkit.chaos;
+
+import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.LedgerHttpClient;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.runtime.Cancellable;
+import io.nereid.testkit.check.HistoryChecker;
+import io.nereid.testkit.check.probe.ConflictProbe;
+import io.nereid.testkit.check.probe.FinalReads;
+import io.nereid.testkit.check.probe.LedgerProbe;
+import io.nereid.testkit.check.probe.ProbeContext;
+import io.nereid.testkit.check.probe.ReadProbe;
+import io.nereid.testkit.check.probe.StreamProbe;
+import io.nereid.testkit.load.AccountKeys;
+import io.nereid.testkit.load.LoadEngine;
+import io.nereid.testkit.load.LoadRuntime;
+import io.nereid.testkit.load.Shard;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The load and the probes of a chaos run, which all feed one checker. Calls block. */
+public final class Clients implements AutoCloseable {
+  /** Exceeds the 30 s of P4, so that the checker judges a slow transfer, not this timeout. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(45);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration READ_PERIOD = Duration.ofMillis(5);
+  private static final long PROBE_BALANCE = 1_000_000_000;
+
+  private final LocalCluster cluster;
+  private final int zoneCount;
+  private final HistoryChecker checker;
+  private final PaymentMonitor payments;
+  private final ControlledWorkload workload;
+  private final LoadRuntime runtime;
+  private final LoadEngine engine;
+  private final Map<Address, Supplier<SigningKey>> keys = new ConcurrentHashMap<>();
+  private final NetworkClient network;
+  private final ProbeContext context;
+  private final ReadProbe reads;
+  private final StreamProbe streams;
+  private final LedgerProbe ledger;
+  private final ConflictProbe conflicts;
+  private final List<Cancellable> probes = new ArrayList<>();
+  private CompletableFuture<?> load = CompletableFuture.completedFuture(null);
+
+  Clients(LocalCluster cluster, Scenario scenario, ChaosOptions options, HistoryChecker checker) {
+    this.cluster = cluster;
+    this.zoneCount = options.zoneCount();
+    this.checker = checker;
+    this.payments = new PaymentMonitor(checker, zoneCount);
+    this.workload = new ControlledWorkload(scenario.createWorkload(options.workload()));
+    GatewayOptions gateway = scenario.getGatewayOptions();
+    // Retries without backoff need more than one loop to saturate a cluster.
+    int loopCount = gateway.backoff() ? 1 : zoneCount;
+    this.runtime = new LoadRuntime(cluster.getClientConfig(), loopCount, gateway, payments);
+    this.engine =
+        new LoadEngine(
+            runtime.getGateways(),
+            workload,
+            Shard.ALL,
+            cluster.getTreasuryKey(),
+            options.seed(),
+            payments);
+    this.network = runtime.startClient("probes");
+    this.context = new ProbeContext(network, checker, this::getKey);
+    this.reads = new ReadProbe(context);
+    this.streams = new StreamProbe(context);
+    this.ledger = new LedgerProbe(context);
+    this.conflicts = new ConflictProbe(context);
+  }
+
+  /** Runs {@code step} on the probes' event loop, and waits for its result. */
+  public <T> T call(Function<NetworkClient, CompletableFuture<T>> step) {
+    return runtime.await(
+        CompletableFuture.completedFuture(network).thenComposeAsync(step, network.getLoop()));
+  }
+
+  /** Returns a new channel that the final reads can read. */
+  public Address addChannel(int zone, SigningKey key) {
+    Address channel = new Address(zone, key.getPublicKey());
+    keys.put(channel, () -> key);
+    return channel;
+  }
+
+  public SigningKey getKey(Address channel) {
+    return Objects.requireNonNull(keys.get(channel), () -> "no key for " + channel).get();
+  }
+
+  public LoadEngine getEngine() {
+    return engine;
+  }
+
+  public LoadRuntime getRuntime() {
+    return runtime;
+  }
+
+  /** Multiplies the workload's rate by {@code factor} from now on. */
+  public void setSpeed(double factor) {
+    workload.setSpeed(factor);
+  }
+
+  /** Waits until the workload has ended by itself and every payment has a result. */
+  public void waitForLoad() {
+    runtime.await(load);
+  }
+
+  /** Offers no further payment, and stops every probe that reads or writes a channel. */
+  public void stopLoad() {
+    workload.stop();
+    runOnLoop(() -> probes.forEach(Cancellable::cancel));
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+
+  PaymentMonitor getPayments() {
+    return payments;
+  }
+
+  /** Funds the accounts, and starts the load and the probes. */
+  void start(RandomGenerator random) {
+    runtime.run(engine::deriveKeys);
+    AccountKeys accounts = engine.getKeys();
+    IntStream.range(0, accounts.getSize())
+        .forEach(it -> keys.put(accounts.getAddress(it), () -> accounts.getSigningKey(it)));
+    List<Address> spenders =
+        IntStream.range(0, zoneCount)
+            .mapToObj(zone -> addChannel(zone, SigningKey.generate(random)))
+            .toList();
+    List<CompletableFuture<?>> deposits = new ArrayList<>();
+    runOnLoop(
+        () -> {
+          ledger.start();
+          spenders.forEach(spender -> deposits.add(submitDeposit(spender)));
+        });
+    runtime.run(engine::fundAccounts);
+    deposits.forEach(runtime::await);
+    load = runtime.start(() -> engine.offerLoad(System.nanoTime(), DRAIN_TIMEOUT));
+    runOnLoop(() -> startProbes(spenders));
+  }
+
+  /** Waits for every verdict, then reads back what the checker needs. */
+  void finish() {
+    stopLoad();
+    waitForLoad();
+    Waits.tryWaitUntil(DRAIN_TIMEOUT, () -> checker.getUnresolvedCount() == 0);
+    call(_ -> ledger.readNextAudit(TIMEOUT));
+    call(_ -> new FinalReads(context).readEverything());
+  }
+
+  Map<String, Long> countObservations() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    counts.put("offered", payments.getOfferedCount());
+    payments.getMissCounts().forEach((reason, count) -> counts.put("missed_" + reason, count));
+    runOnLoop(
+        () -> {
+          counts.put("reads", reads.getAnswerCount());
+          counts.put("streamed", streams.getElementCount());
+          counts.put("conflicts", conflicts.getConflictCount());
+          counts.put("audits", ledger.getAuditCount());
+        });
+    return counts;
+  }
+
+  private void startProbes(List<Address> spenders) {
+    RandomGenerator random = network.getLoop().getRandom();
+    AccountKeys accounts = engine.getKeys();
+    probes.add(
+        reads.start(
+            READ_PERIOD,
+            () ->
+                switch (random.nextInt(3)) {
+                  case 0 -> accounts.getAddress(payments.getLastFinal().sender());
+                  case 1 -> accounts.getAddress(payments.getLastFinal().recipient());
+                  default -> spenders.get(random.nextInt(zoneCount));
+                }));
+    for (int zone = 0; zone < zoneCount; zone++) {
+      probes.add(
+          conflicts.start(
+              spenders.get(zone), addChannel((zone + 1) % zoneCount, SigningKey.generate(random))));
+      probes.add(streams.start(spenders.get(zone)));
+      // The last accounts are merchants of different zones.
+      probes.add(
+          streams.start(accounts.getAddress(Math.max(0, workload.getAccountCount() - 1 - zone))));
+    }
+  }
+
+  private CompletableFuture<?> submitDeposit(Address channel) {
+    SigningKey treasury = cluster.getTreasuryKey();
+    Hash nonce = Hash.generate(network.getLoop().getRandom());
+    DepositOrder order =
+        new DepositOrder(
+            network.getNetworkId(), treasury.getPublicKey(), channel, PROBE_BALANCE, nonce);
+    LedgerHttpClient client = network.getLedger();
+    return client.submitUntilFound(
+        order.sign(treasury),
+        timeout -> client.findDeposit(order.computeId(), timeout),
+        Deadline.after(network.getLoop(), TIMEOUT));
+  }
+
+  private void runOnLoop(Runnable task) {
+    runtime.await(CompletableFuture.runAsync(task, network.getLoop()));
+  }
+}

@@ -1,0 +1,70 @@
+package io.nereid.testkit.chaos;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** What a scenario does to a stopped or paused node's files. */
+public final class Directories {
+  private Directories() {}
+
+  public static void deleteTree(Path root) {
+    visitPaths(listPaths(root).reversed(), Files::delete);
+  }
+
+  public static void copyTree(Path source, Path destination) {
+    visitPaths(
+        listPaths(source), path -> Files.copy(path, destination.resolve(source.relativize(path))));
+  }
+
+  /** Returns the files with content, in the order of their names. */
+  public static List<Path> listFiles(Path root) {
+    return listPaths(root).stream()
+        .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+        .toList();
+  }
+
+  /** Inverts one byte of {@code file} that is not part of its zero-filled tail. */
+  public static void corruptByte(Path file, RandomGenerator random) {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      long offset = content.length();
+      int value = 0;
+      while (value == 0 && offset > 0) {
+        offset = random.nextLong(offset);
+        content.seek(offset);
+        value = content.read();
+      }
+      content.seek(offset);
+      content.write(~value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private interface PathVisitor {
+    void visitPath(Path path) throws IOException;
+  }
+
+  private static void visitPaths(List<Path> paths, PathVisitor visitor) {
+    try {
+      for (Path path : paths) {
+        visitor.visitPath(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Path> listPaths(Path root) {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.nereid.testkit.chaos;
+
+import io.nereid.cluster.LocalCluster;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What a scenario does to a node's process through the operating system. It needs Linux. */
+public final class NodeProcesses {
+  private NodeProcesses() {}
+
+  /** Makes every write beyond {@code bytes} of any file fail, until the node restarts. */
+  public static void limitFileSize(LocalCluster cluster, NodeId node, long bytes) {
+    runCommand("prlimit", "--pid", getPid(cluster, node), "--fsize=" + bytes + ":");
+  }
+
+  /** Restricts all the node's threads to {@code cpus}. */
+  public static void pinThreads(LocalCluster cluster, NodeId node, List<Integer> cpus) {
+    String list = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
+    runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", list, getPid(cluster, node));
+  }
+
+  /** Returns the CPUs that this process may use. */
+  public static List<Integer> listAllowedCpus() {
+    List<Integer> cpus = new ArrayList<>();
+    for (String range : readStatusField("self", "Cpus_allowed_list").split(",", -1)) {
+      String[] ends = range.split("-", -1);
+      IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+          .forEach(cpus::add);
+    }
+    return cpus;
+  }
+
+  /** Returns the highest resident memory of the node's current process, in MiB. */
+  public static long readPeakMemory(LocalCluster cluster, NodeId node) {
+    return Long.parseLong(readStatusField(getPid(cluster, node), "VmHWM").replace(" kB", "")) >> 10;
+  }
+
+  /** Returns the start of the log line in which the node last said why it halted, or "". */
+  public static String findHaltMessage(LocalCluster cluster, NodeId node) {
+    return readFile(Path.of(cluster.getNode(node).log()))
+        .lines()
+        .filter(
+            line ->
+                line.contains("Halting") || line.contains("Exception") || line.contains("Error"))
+        .reduce((_, later) -> later)
+        .map(line -> line.substring(0, Math.min(line.length(), 400)))
+        .orElse("");
+  }
+
+  private static String getPid(LocalCluster cluster, NodeId node) {
+    return Integer.toString(cluster.getNode(node).pid());
+  }
+
+  private static String readStatusField(String pid, String field) {
+    return readFile(Path.of("/proc", pid, "status"))
+        .lines()
+        .filter(line -> line.startsWith(field + ":"))
+        .map(line -> line.substring(field.length() + 1).strip())
+        .findFirst()
+        .orElseThrow(() -> new ScenarioFailure("process " + pid + " has no " + field));
+  }
+
+  private static String readFile(Path file) {
+    try {
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void runCommand(String... command) {
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new ScenarioFailure(String.join(" ", command) + " failed: " + output);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.nereid.testkit.chaos;
+
+import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.testkit.load.Workload;
+import java.nio.file.Path;
+
+/** Faults to inject into a funded cluster. {@link Scenarios} lists the implementations. */
+public interface Scenario {
+  /** Adjusts the cluster, for example its block interval. */
+  default ClusterOptions configureCluster(ClusterOptions options, Path directory) {
+    return options;
+  }
+
+  default GatewayOptions getGatewayOptions() {
+    return GatewayOptions.DEFAULT;
+  }
+
+  /** Returns true to route the nodes' connections through {@link ChaosRun#getProxies}. */
+  default boolean needsProxies() {
+    return false;
+  }
+
+  /** Returns the load. By default generated payments go on for as long as {@link #run} does. */
+  default Workload createWorkload(Workload requested) {
+    return ControlledWorkload.extendDuration(requested);
+  }
+
+  /**
+   * Runs on its own thread while the load and the probes run. When it returns, every fault must be
+   * healed or its zone sealed, and every exit and withdrawal paid.
+   */
+  void run(ChaosRun run);
+}

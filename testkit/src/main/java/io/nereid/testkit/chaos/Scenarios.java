@@ -1,0 +1,84 @@
+package io.nereid.testkit.chaos;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.nereid.testkit.chaos.fault.DiskFaults;
+import io.nereid.testkit.chaos.fault.NetworkFaults;
+import io.nereid.testkit.chaos.fault.ProcessFaults;
+import io.nereid.testkit.chaos.fault.RandomFaults;
+import io.nereid.testkit.chaos.fault.RepeatedFault;
+import java.util.List;
+
+/** The table of scenarios, in the order of {@code nereid chaos --list}. */
+public final class Scenarios {
+  /** A scenario with its name, and the promise that it checks beside P1 to P5. */
+  public record Definition(String name, String description, @JsonIgnore Scenario scenario) {}
+
+  private Scenarios() {}
+
+  public static List<Definition> listDefinitions() {
+    return List.of(
+        new Definition(
+            "kill-leader",
+            "Kills a zone's leader. Payments resume within 3 s.",
+            new RepeatedFault(ProcessFaults::killLeader, 1)),
+        new Definition(
+            "pause-leader",
+            "Pauses a leader until it is deposed. It then answers no stale read.",
+            new RepeatedFault(ProcessFaults::pauseLeader, 1)),
+        new Definition(
+            "kill-all",
+            "Kills every process at once. No final payment is lost.",
+            new RepeatedFault(ProcessFaults::killAll, 1)),
+        new Definition(
+            "partition",
+            "Cuts off a site, a link or a leader. Same-zone payments go on; others are refused.",
+            RepeatedFault.ofPartitions(NetworkFaults::partitionNodes, 3)),
+        new Definition(
+            "one-way-partition",
+            "Stalls one direction of a leader's, a link's or the watchtowers' traffic.",
+            RepeatedFault.ofPartitions(NetworkFaults::partitionOneWay, 4)),
+        new Definition(
+            "empty-disk",
+            "Deletes a replica's or a watchtower's disk. It catches up before it serves.",
+            new RepeatedFault(DiskFaults::emptyDisk, 2)),
+        new Definition(
+            "old-disk",
+            "Restores an old copy of a disk. The node catches up before it serves.",
+            new RepeatedFault(DiskFaults::restoreOldDisk, 2)),
+        new Definition(
+            "corrupt-disk",
+            "Inverts bytes on a disk. The node catches up before it serves.",
+            new RepeatedFault(DiskFaults::corruptDisk, 4)),
+        new Definition(
+            "disk-full",
+            "Makes a node's writes fail. It logs the cause and stops; payments go on.",
+            new RepeatedFault(DiskFaults::fillDisk, 2)),
+        new Definition(
+            "watchtower-loss",
+            "Payments go on without one watchtower, and none is confirmed without two.",
+            new RepeatedFault(ProcessFaults::loseWatchtower, 3)),
+        new Definition(
+            "ledger-outage",
+            "Kills or pauses the ledger. Payments go on.",
+            new RepeatedFault(ProcessFaults::stopLedger, 2)),
+        new Definition(
+            "clock-skew",
+            "Steps clocks by up to 45 s in both directions.",
+            RepeatedFault.ofClockSkew()),
+        new Definition(
+            "random", "Overlaps all these faults, within the fault model.", new RandomFaults()));
+  }
+
+  public static Scenario findScenario(String name) {
+    List<Definition> definitions = listDefinitions();
+    return definitions.stream()
+        .filter(definition -> definition.name.equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "scenario is '%s', expected one of %s"
+                        .formatted(name, definitions.stream().map(Definition::name).toList())))
+        .scenario();
+  }
+}

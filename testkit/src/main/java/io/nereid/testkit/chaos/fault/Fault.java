@@ -1,0 +1,6 @@
+package io.nereid.testkit.chaos.fault;
+
+/** Injects one fault and heals it. */
+public interface Fault {
+  void inject(Round round);
+}

@@ -1,0 +1,95 @@
+package io.nereid.testkit.check.probe;
+
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.rpc.ServerGroup;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.check.HistoryChecker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What the probes share. A probe is a client that exists to give the checker evidence. Probes are
+ * owned by the network client's event loop, so they run on real sockets and under simulation alike.
+ *
+ * @param keys returns the owner's key of every channel in the history
+ */
+public record ProbeContext(
+    NetworkClient network, HistoryChecker checker, Function<Address, SigningKey> keys) {
+  EventLoop getLoop() {
+    return network.getLoop();
+  }
+
+  ChannelReader createReader(Address channel) {
+    return createReader(channel, network.getZone(channel.zone()).getReplicas());
+  }
+
+  ChannelReader createReader(Address channel, ServerGroup servers) {
+    return network.createReader(new ReadCredentials(channel, keys.apply(channel), null), servers);
+  }
+
+  ReadAuthorization signToken(Address channel) {
+    long expiresAt = getLoop().currentTimeMillis() + ReadAuthorization.MAX_LIFETIME_MILLIS / 2;
+    return ReadAuthorization.sign(
+        new ReadAuthorization.Request(network.getNetworkId(), channel, expiresAt),
+        keys.apply(channel),
+        null);
+  }
+
+  /** Sends {@code request} to {@code node} once, without following a redirect to the leader. */
+  <T> CompletableFuture<T> fetchOnce(
+      NodeId node, HttpRequest request, Class<T> type, Duration timeout) {
+    CompletableFuture<HttpResponse> response = new CompletableFuture<>();
+    network
+        .getServer(node)
+        .http()
+        .fetch(
+            network.getTopology().getNode(node).url(),
+            request,
+            timeout,
+            response::complete,
+            response::completeExceptionally);
+    return response.thenApply(answer -> answer.decodeJson(type));
+  }
+
+  /** An API error or a broken connection is allowed during a fault. Any other failure is not. */
+  void handleFailure(String probe, Throwable failure) {
+    if (!(failure instanceof ApiException || failure instanceof IOException)) {
+      checker.reportViolation("P1", "ValidEvidence", probe + " failed with " + failure);
+    }
+  }
+
+  /** Runs {@code step} until it is cancelled, with {@code delay} between one run and the next. */
+  Cancellable repeatStep(String probe, Duration delay, Supplier<CompletableFuture<?>> step) {
+    boolean[] isRunning = {false};
+    return getLoop()
+        .scheduleRepeating(
+            delay,
+            () -> {
+              if (!isRunning[0]) {
+                isRunning[0] = true;
+                Futures.observe(
+                    getLoop(),
+                    step.get(),
+                    _ -> isRunning[0] = false,
+                    failure -> {
+                      isRunning[0] = false;
+                      handleFailure(probe, failure);
+                    });
+              }
+            });
+  }
+}
