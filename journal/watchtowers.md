@@ -65,7 +65,12 @@ leaders have no limit on unreleased blocks, unlike real ones. This is not resolv
 
 ## Do the tests notice?
 
-400 seeds of `StoreFaultTest` passed, before the archive directory was added. These defects were then inserted, one at a time:
+400 seeds of `StoreFaultTest` passed. After the archive directory was added, seed 129 read a chain that lacked its last state.
+A corrupt index page had restarted the watchtower, and the test waited for one zone to recover and then read the other. That
+zone held block 221, but had not synced the note of its release, and correctly served up to 220. The test now waits for both.
+Zones are not affected, since their queries name a minimum height.
+
+These defects were inserted, one at a time:
 
 | Defect | Caught by |
 | --- | --- |

@@ -28,9 +28,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoreFaultTest {
   private static final int FAULT_COUNT = 12;
 
-  /** {@code -Dnereid.seeds=N} runs more. */
+  /** {@code -Dnereid.seeds=N} runs more. Seed 129 restarts a watchtower between two reads. */
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("nereid.seeds", 8));
+    return LongStream.concat(
+        LongStream.of(129), LongStream.rangeClosed(1, Long.getLong("nereid.seeds", 8)));
   }
 
   @ParameterizedTest
@@ -194,7 +195,7 @@ class StoreFaultTest {
                 page -> Optional.ofNullable(page).ifPresent(pages::add));
         simulation.tryRunUntil(() -> !pages.isEmpty(), Duration.ofSeconds(2));
         startWatchtowers();
-        fixture.waitUntilConverged(zone);
+        leaders.forEach(leader -> fixture.waitUntilConverged(leader.zone));
       }
       assertThat(pages).hasSize(1);
       return pages.getFirst().states();
