@@ -92,6 +92,16 @@ class AuditTest {
   }
 
   @Test
+  void prefersAnEarlierEpochWhileAZoneIsOnlyBrieflyBehind() {
+    cluster.listReplicas(1).forEach(Host::pause);
+    ledger.runForBlocks(2);
+    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint()).isEmpty();
+
+    ledger.runForBlocks(5);
+    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint()).containsExactly(1);
+  }
+
+  @Test
   void servesTheLastCompleteCutAndNamesWhatIsMissing() {
     ledger.verifyNextCut(0);
     cluster.listWatchtowers(2).forEach(Host::crash);

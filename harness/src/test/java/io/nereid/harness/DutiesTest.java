@@ -136,7 +136,7 @@ class DutiesTest {
   @Test
   void filesTheWithdrawalOfAZoneThatDiesAtOnce() {
     simulation.getNetwork().isolate(getLedgerHost());
-    Submission withdrawal = signWithdrawal(alice, 400);
+    Submission withdrawal = LedgerView.signWithdrawal(alice, 400);
     assertThat(cluster.await(alice.send(cluster.waitForLeader(0), withdrawal)).status())
         .isEqualTo(200);
     destroyZone(0);
@@ -242,18 +242,7 @@ class DutiesTest {
   }
 
   private void withdraw(Account owner, long amount) {
-    assertThat(owner.submit(signWithdrawal(owner, amount))).isInstanceOf(Outcome.Withdrawal.class);
-  }
-
-  private static Submission signWithdrawal(Account owner, long amount) {
-    ChannelView view = owner.readView();
-    return owner.sign(
-        Address.ofLedgerAccount(owner.address.key()),
-        amount,
-        view.sequence() + 1,
-        view.stateHash(),
-        view.totals(),
-        owner.getTime() + 20_000);
+    assertThat(owner.submit(LedgerView.signWithdrawal(owner, amount))).isInstanceOf(Outcome.Withdrawal.class);
   }
 
   private void destroyZone(int zone) {

@@ -1,5 +1,8 @@
 package io.nereid.harness;
 
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.api.AccountView;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.audit.AuditProof;
@@ -59,6 +62,17 @@ record LedgerView(SimulatedCluster cluster) {
             owner.key,
             latest.state() == null ? null : latest.state().state(),
             latest.credit() == null ? null : latest.credit().credit());
+  }
+
+  static Submission signWithdrawal(Account owner, long amount) {
+    ChannelView view = owner.readView();
+    return owner.sign(
+        Address.ofLedgerAccount(owner.address.key()),
+        amount,
+        view.sequence() + 1,
+        view.stateHash(),
+        view.totals(),
+        owner.getTime() + 20_000);
   }
 
   HttpResponse requestAudit(int watchtower, Map<String, String> query) {

@@ -143,6 +143,23 @@ class ZoneOperatorTest {
   }
 
   @Test
+  void rebuildsOnceALostWatchtowerIsReplaced() {
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    cluster.listReplicas(0).forEach(Host::losePower);
+    watchtowers.getFirst().crash();
+    watchtowers.getFirst().getDrive().wipe();
+    watchtowers.getLast().restart();
+
+    // The restarted watchtower may have an old disk, and cannot tell without both peers.
+    assertThatThrownBy(() -> replaceKey(NodeId.ofWatchtower(0)))
+        .hasMessageContaining("watchtower-2 is in state RECOVERING");
+    watchtowers.getFirst().start();
+    replaceKey(null);
+    cluster.listReplicas(0).forEach(Host::start);
+    assertZoneServes(1);
+  }
+
+  @Test
   void resumesAfterTheRetirement() {
     cluster.submitClaim(
         new OperatorOrder(network.getNetworkId(), 0, new OperatorOrder.RetireKey(0))
