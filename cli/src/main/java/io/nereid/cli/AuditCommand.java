@@ -9,7 +9,6 @@ import io.nereid.protocol.audit.AuditVerifier;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
-import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,13 +33,7 @@ final class AuditCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
-  @Option(
-      names = "--cluster",
-      paramLabel = "FILE",
-      defaultValue = "${env:NEREID_CLUSTER:-" + DevCommand.DEFAULT_DIRECTORY + "}",
-      description =
-          "A client.json or cluster.json. Default: NEREID_CLUSTER, or the development cluster.")
-  Path clusterFile;
+  @Mixin ClusterOption cluster;
 
   @Option(names = "--proof", paramLabel = "FILE", description = "Verify this proof offline.")
   @Nullable Path proofFile;
@@ -70,7 +63,7 @@ final class AuditCommand implements Callable<Integer> {
     }
     Genesis genesis =
         genesisFile == null
-            ? ClientConfig.load(clusterFile).genesis()
+            ? cluster.loadConfig().genesis()
             : JsonFiles.read(genesisFile, Genesis.class);
     AuditProof proof =
         proofFile == null ? fetchProof() : JsonFiles.read(proofFile, AuditProof.class);
@@ -90,7 +83,7 @@ final class AuditCommand implements Callable<Integer> {
   }
 
   private AuditProof fetchProof() {
-    try (Connection connection = Connection.open(ClientConfig.load(clusterFile))) {
+    try (Connection connection = Connection.open(cluster.loadConfig())) {
       return connection.await(
           () -> {
             AuditClient client = new AuditClient(connection.getNetwork());

@@ -3,12 +3,10 @@ package io.nereid.cli;
 import io.nereid.cluster.StatusClient;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /** {@code nereid status}. */
@@ -24,17 +22,11 @@ final class StatusCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
-  @Option(
-      names = "--cluster",
-      paramLabel = "FILE",
-      defaultValue = "${env:NEREID_CLUSTER:-" + DevCommand.DEFAULT_DIRECTORY + "}",
-      description =
-          "A client.json or cluster.json. Default: NEREID_CLUSTER, or the development cluster.")
-  Path clusterFile;
+  @Mixin ClusterOption cluster;
 
   @Override
   public Integer call() {
-    ClientConfig network = ClientConfig.load(clusterFile);
+    ClientConfig network = cluster.loadConfig();
     try (StatusClient client = new StatusClient(network)) {
       List<StatusClient.NodeStatus> nodes = client.fetchStatuses(network.topology().listNames());
       List<String> problems = StatusClient.listProblems(nodes);

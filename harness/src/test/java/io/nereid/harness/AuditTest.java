@@ -95,10 +95,12 @@ class AuditTest {
   void prefersAnEarlierEpochWhileAZoneIsOnlyBrieflyBehind() {
     cluster.listReplicas(1).forEach(Host::pause);
     ledger.runForBlocks(2);
-    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint()).isEmpty();
+    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint())
+        .isEmpty();
 
     ledger.runForBlocks(5);
-    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint()).containsExactly(1);
+    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint())
+        .containsExactly(1);
   }
 
   @Test

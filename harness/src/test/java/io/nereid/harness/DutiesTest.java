@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.protocol.api.ChannelEvidence;
-import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditResult;
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpRequest;
@@ -242,7 +240,8 @@ class DutiesTest {
   }
 
   private void withdraw(Account owner, long amount) {
-    assertThat(owner.submit(LedgerView.signWithdrawal(owner, amount))).isInstanceOf(Outcome.Withdrawal.class);
+    assertThat(owner.submit(LedgerView.signWithdrawal(owner, amount)))
+        .isInstanceOf(Outcome.Withdrawal.class);
   }
 
   private void destroyZone(int zone) {

@@ -1,14 +1,14 @@
 package io.nereid.harness;
 
-import io.nereid.protocol.core.Address;
-import io.nereid.protocol.api.ChannelView;
-import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.api.AccountView;
 import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.AuditResult;
 import io.nereid.protocol.audit.AuditVerifier;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ExitOrder;
 import io.nereid.protocol.ledger.LedgerHead;

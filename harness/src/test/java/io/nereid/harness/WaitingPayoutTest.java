@@ -1,9 +1,10 @@
 package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A payout that needs the books of two debtors whose leaders cannot reach the ledger. */

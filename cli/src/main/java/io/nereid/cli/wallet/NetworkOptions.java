@@ -1,42 +1,22 @@
 package io.nereid.cli.wallet;
 
-import io.nereid.cli.CommandException;
-import io.nereid.cli.DevCommand;
+import io.nereid.cli.ClusterOption;
 import io.nereid.client.WalletDirectory;
 import io.nereid.cluster.ClusterManifest;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.KeyFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 
 /** The network that a new or restored wallet belongs to. */
-@SuppressWarnings("NullAway.Init")
-final class NetworkOptions {
+final class NetworkOptions extends ClusterOption {
   private static final String FAUCET_FILE_NAME = "faucet.json";
 
   /** In the wallet of a development cluster, the path of the cluster's treasury key. */
   private record Faucet(@Nullable String treasuryKey) {}
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "FILE",
-      defaultValue = "${env:NEREID_CLUSTER:-" + DevCommand.DEFAULT_DIRECTORY + "}",
-      description =
-          "A client.json or cluster.json. Default: NEREID_CLUSTER, or the development cluster.")
-  Path clusterFile;
-
-  ClientConfig loadConfig() {
-    if (!Files.exists(clusterFile)) {
-      throw new CommandException(
-          clusterFile + " does not exist; start 'nereid dev', or name a network with --cluster");
-    }
-    return ClientConfig.load(clusterFile);
-  }
 
   /** Only a development cluster has a {@code cluster.json}, which names its treasury key. */
   boolean isDevelopment() {
