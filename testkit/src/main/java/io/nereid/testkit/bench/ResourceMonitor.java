@@ -105,7 +105,7 @@ final class ResourceMonitor {
             return FileVisitResult.CONTINUE;
           }
 
-          /** A running node deletes old segments and snapshots. */
+          // A running node deletes old segments and snapshots.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException cause) {
             return FileVisitResult.CONTINUE;

@@ -8,10 +8,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 
 /** The outcome and latency of each measured payment, in 8 bytes a row. */
 final class ResultTable {
+  private static final List<PaymentResult.Status> STATUSES = List.of(PaymentResult.Status.values());
   private static final int STATUS_BITS = 2;
   private static final int PAGE_ROWS = 1 << 16;
 
@@ -27,15 +27,13 @@ final class ResultTable {
       pages.add(new long[PAGE_ROWS]);
     }
     pages.get((int) (index / PAGE_ROWS))[(int) (index % PAGE_ROWS)] =
-        ((result.latencyNanos() / 1_000) << STATUS_BITS) | (result.status().ordinal() + 1L);
+        ((result.latencyNanos() / 1_000) << STATUS_BITS) | (STATUSES.indexOf(result.status()) + 1L);
   }
 
   /** Rows count from the first measured payment. */
   void write(Path file) throws IOException {
     List<String> names =
-        Stream.of(PaymentResult.Status.values())
-            .map(status -> status.name().toLowerCase(Locale.ROOT))
-            .toList();
+        STATUSES.stream().map(status -> status.name().toLowerCase(Locale.ROOT)).toList();
     try (BufferedWriter out = Files.newBufferedWriter(file)) {
       out.write("row,outcome,latency_us\n");
       for (long index = firstIndex; index < (long) pages.size() * PAGE_ROWS; index++) {
