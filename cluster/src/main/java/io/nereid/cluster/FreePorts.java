@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** Finds loopback ports below the ephemeral range, which no outgoing connection can take. */
 public final class FreePorts {
   private static final int FIRST_PORT = 10_000;
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int FIRST_EPHEMERAL_PORT = 16_384;
   private static final int MAX_ATTEMPTS = 200;
 
   private FreePorts() {}

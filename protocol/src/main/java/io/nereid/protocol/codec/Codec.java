@@ -35,17 +35,7 @@ public interface Codec<T> {
   }
 
   static <T> Codec<T> from(BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
-    return new Codec<>() {
-      @Override
-      public void write(Encoder out, T value) {
-        writer.accept(out, value);
-      }
-
-      @Override
-      public T read(Decoder in) {
-        return reader.apply(in);
-      }
-    };
+    return new FunctionCodec<>(writer, reader);
   }
 
   default byte[] encode(T value) {

@@ -36,6 +36,22 @@ public final class Decoder {
     return (long) Encoder.LONG.get(buffer, advance(Long.BYTES));
   }
 
+  public boolean readBoolean() {
+    int value = readByte();
+    if (value > 1) {
+      throw new MalformedException("boolean is " + value + ", expected 0 or 1");
+    }
+    return value == 1;
+  }
+
+  public int readNonNegativeInt() {
+    return (int) requireNonNegative(readInt());
+  }
+
+  public long readNonNegativeLong() {
+    return requireNonNegative(readLong());
+  }
+
   public byte[] readRaw(int length) {
     int start = advance(length);
     return Arrays.copyOfRange(buffer, start, start + length);
@@ -74,18 +90,31 @@ public final class Decoder {
     }
   }
 
-  private int advance(int length) {
-    if (length < 0 || length > remaining()) {
-      throw new MalformedException(
-          "input is truncated: "
-              + length
-              + " bytes needed at offset "
-              + position
-              + ", "
-              + remaining()
-              + " remain");
+  static long requireNonNegative(long value) {
+    if (value < 0) {
+      throw new MalformedException("integer " + value + " is negative");
     }
-    position += length;
-    return position - length;
+    return value;
+  }
+
+  private int advance(int length) {
+    int start = position;
+    if (length < 0 || length > limit - start) {
+      throw describeTruncation(length);
+    }
+    position = start + length;
+    return start;
+  }
+
+  /** Separate, so that {@link #advance} stays small enough to inline everywhere. */
+  private MalformedException describeTruncation(int length) {
+    return new MalformedException(
+        "input is truncated: "
+            + length
+            + " bytes needed at offset "
+            + position
+            + ", "
+            + remaining()
+            + " remain");
   }
 }

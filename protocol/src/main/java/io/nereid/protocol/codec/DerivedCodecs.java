@@ -10,19 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the codecs that {@link Codec#of} describes, once per type. */
 final class DerivedCodecs {
   private static final Codec<Integer> INT =
-      Codec.from(
-          (out, value) -> out.writeInt((int) requireNonNegative(value)),
-          in -> (int) requireNonNegative(in.readInt()));
+      Codec.from(Encoder::writeNonNegativeInt, Decoder::readNonNegativeInt);
   private static final Codec<Long> LONG =
-      Codec.from(
-          (out, value) -> out.writeLong(requireNonNegative(value)),
-          in -> requireNonNegative(in.readLong()));
+      Codec.from(Encoder::writeNonNegativeLong, Decoder::readNonNegativeLong);
   private static final Codec<Boolean> BOOLEAN =
-      Codec.from((out, value) -> out.writeByte(value ? 1 : 0), DerivedCodecs::readBoolean);
+      Codec.from(Encoder::writeBoolean, Decoder::readBoolean);
   private static final Codec<String> STRING =
       Codec.from(DerivedCodecs::writeString, DerivedCodecs::readString);
 
@@ -45,23 +42,29 @@ final class DerivedCodecs {
     return (Codec<T>) CODECS.get(type);
   }
 
-  /** Returns the codec of a record component's type, without regard to its nullability. */
+  /** Returns the codec of a record component's type. */
   @SuppressWarnings("unchecked")
   static Codec<Object> getCodec(AnnotatedType type) {
-    if (type instanceof AnnotatedParameterizedType list
-        && ((ParameterizedType) list.getType()).getRawType() == List.class) {
-      return (Codec<Object>)
-          (Codec<?>) getCodec(list.getAnnotatedActualTypeArguments()[0]).toListCodec();
-    }
-    return (Codec<Object>) getCodec((Class<?>) type.getType());
+    Codec<?> codec =
+        type instanceof AnnotatedParameterizedType list
+                && ((ParameterizedType) list.getType()).getRawType() == List.class
+            ? getCodec(list.getAnnotatedActualTypeArguments()[0]).toListCodec()
+            : getCodec((Class<?>) type.getType());
+    return type.isAnnotationPresent(Nullable.class)
+        ? deriveOptional((Codec<Object>) codec)
+        : (Codec<Object>) codec;
   }
 
-  static boolean readBoolean(Decoder in) {
-    int value = in.readByte();
-    if (value > 1) {
-      throw new MalformedException("boolean is " + value + ", expected 0 or 1");
-    }
-    return value == 1;
+  @SuppressWarnings("NullAway") // Only generated code uses the result, for a @Nullable component.
+  private static Codec<Object> deriveOptional(Codec<Object> codec) {
+    return Codec.from(
+        (out, value) -> {
+          out.writeBoolean(value != null);
+          if (value != null) {
+            codec.write(out, value);
+          }
+        },
+        in -> in.readBoolean() ? codec.read(in) : null);
   }
 
   private static Codec<?> derive(Class<?> type) throws ReflectiveOperationException {
@@ -84,7 +87,7 @@ final class DerivedCodecs {
     if (type.isEnum()) {
       return deriveEnum(type.getSimpleName(), type.getEnumConstants());
     } else if (type.isRecord()) {
-      return new RecordCodec(type);
+      return RecordCodecGenerator.generate(type);
     } else if (type.isSealed()) {
       return deriveUnion(type);
     }
@@ -128,13 +131,6 @@ final class DerivedCodecs {
           }
           return getCodec(members[variant]).read(in);
         });
-  }
-
-  private static long requireNonNegative(long value) {
-    if (value < 0) {
-      throw new MalformedException("integer " + value + " is negative");
-    }
-    return value;
   }
 
   private static void writeString(Encoder out, String value) {

@@ -47,6 +47,30 @@ public final class Encoder {
     return this;
   }
 
+  public Encoder writeLongs(long first, long second, long third, long fourth) {
+    reserve(4 * Long.BYTES);
+    byte[] target = buffer;
+    int offset = size;
+    LONG.set(target, offset, first);
+    LONG.set(target, offset + Long.BYTES, second);
+    LONG.set(target, offset + 2 * Long.BYTES, third);
+    LONG.set(target, offset + 3 * Long.BYTES, fourth);
+    size = offset + 4 * Long.BYTES;
+    return this;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeNonNegativeInt(int value) {
+    writeInt((int) Decoder.requireNonNegative(value));
+  }
+
+  public void writeNonNegativeLong(long value) {
+    writeLong(Decoder.requireNonNegative(value));
+  }
+
   /** Appends {@code bytes} without a length prefix. */
   public Encoder writeRaw(byte[] bytes) {
     return writeRaw(bytes, 0, bytes.length);

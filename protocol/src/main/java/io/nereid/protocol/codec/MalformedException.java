@@ -7,4 +7,9 @@ public final class MalformedException extends IllegalArgumentException {
   public MalformedException(String message) {
     super(message);
   }
+
+  /** Returns this failure, attributed to the record component {@code name}. */
+  public MalformedException withField(String name) {
+    return new MalformedException(name + ": " + getMessage());
+  }
 }
