@@ -1,5 +1,7 @@
 package io.nereid.cli.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.gateway.GatewayOptions;
@@ -63,6 +65,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Watchtowers of a new cluster (default: 3).")
   private @Nullable Integer watchtowerCount;
 
+  @Option(names = "--node-jvm-option", paramLabel = "OPTION", description = "Add a JVM option to the nodes of a new cluster. Repeatable.")
+  private List<String> nodeJvmOptions = new ArrayList<>();
+
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
@@ -115,7 +120,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private BenchReport runOnNewCluster(BenchOptions options, ProgressPrinter progress)
       throws IOException, InterruptedException {
-    ClusterOptions clusterOptions = ClusterOptions.ofZones(workloadOptions.getZoneCount());
+    ClusterOptions clusterOptions = ClusterOptions.ofZones(workloadOptions.getZoneCount()).withJvmOptions(_ -> nodeJvmOptions);
     if (watchtowerCount != null) {
       clusterOptions = clusterOptions.withWatchtowers(watchtowerCount);
     }

@@ -24,7 +24,12 @@ import java.util.stream.IntStream;
  * channel, which pays what an account lacks and takes back what an earlier run left above it.
  */
 final class Funding {
-  private static final int MAX_OUTSTANDING = 32_768;
+  private static final int MAX_OUTSTANDING_PER_ZONE = 1_024;
+
+  /** The first accounts are paid from all zones in turn, so that every link has carried payments. */
+  private static final int CROSS_ZONE_ACCOUNTS = 200_000;
+
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -57,7 +62,7 @@ final class Funding {
     long[] deficits = new long[context.getZoneCount()];
     for (int ordinal = 0; ordinal < accountCount; ordinal++) {
       int account = shard.getAccount(ordinal);
-      deficits[context.keys().getZone(account)] += Math.max(0, computeDeficit(account));
+      deficits[getFundingZone(ordinal)] += Math.max(0, computeDeficit(account));
     }
     context.observer().onProgress(Phase.DEPOSITING, 0, deficits.length);
     Duration blockInterval =
@@ -69,6 +74,11 @@ final class Funding {
         .thenCompose(_ -> submitDeposits(treasuryKey, deficits, deadline))
         .thenCompose(_ -> waitForDeposits(deficits, deadline))
         .thenCompose(_ -> transferDeficits());
+  }
+
+  private int getFundingZone(int ordinal) {
+    int offset = ordinal < CROSS_ZONE_ACCOUNTS ? ordinal / context.getZoneCount() : 0;
+    return (context.keys().getZone(shard.getAccount(ordinal)) + offset) % context.getZoneCount();
   }
 
   private long computeDeficit(int account) {
@@ -150,9 +160,9 @@ final class Funding {
     if (transfersDone.isDone()) {
       return;
     }
-    while (nextOrdinal < accountCount && driver.getOutstandingCount() < MAX_OUTSTANDING) {
+    while (nextOrdinal < accountCount && driver.getOutstandingCount() < MAX_OUTSTANDING_PER_ZONE * context.getZoneCount()) {
+      int treasury = context.keys().getTreasuryAccount(getFundingZone(nextOrdinal));
       int account = shard.getAccount(nextOrdinal++);
-      int treasury = context.keys().getTreasuryAccount(context.keys().getZone(account));
       long deficit = computeDeficit(account);
       long offset = loop.nanoTime() - startTime;
       if (deficit > 0) {
