@@ -1,7 +1,5 @@
 package io.nereid.cli.bench;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.gateway.GatewayOptions;
@@ -19,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,10 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Watchtowers of a new cluster (default: 3).")
   private @Nullable Integer watchtowerCount;
 
-  @Option(names = "--node-jvm-option", paramLabel = "OPTION", description = "Add a JVM option to the nodes of a new cluster. Repeatable.")
+  @Option(
+      names = "--node-jvm-option",
+      paramLabel = "OPTION",
+      description = "Add a JVM option to the nodes of a new cluster. Repeatable.")
   private List<String> nodeJvmOptions = new ArrayList<>();
 
   @Option(
@@ -120,7 +123,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   private BenchReport runOnNewCluster(BenchOptions options, ProgressPrinter progress)
       throws IOException, InterruptedException {
-    ClusterOptions clusterOptions = ClusterOptions.ofZones(workloadOptions.getZoneCount()).withJvmOptions(_ -> nodeJvmOptions);
+    ClusterOptions clusterOptions =
+        ClusterOptions.ofZones(workloadOptions.getZoneCount()).withJvmOptions(_ -> nodeJvmOptions);
     if (watchtowerCount != null) {
       clusterOptions = clusterOptions.withWatchtowers(watchtowerCount);
     }

@@ -8,7 +8,6 @@ import io.nereid.peer.watchtower.ReleaseTopics.Released;
 import io.nereid.peer.watchtower.ReleaseTopics.Standing;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedBlock;
-import io.nereid.protocol.codec.Encoder;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
@@ -139,9 +138,7 @@ public final class BlockReleaser {
 
   /** Encodes {@code block} for {@link #append(BlockHeader, byte[])}, on any thread. */
   public static byte[] encodeBlock(SignedBlock block) {
-    Encoder out = new Encoder(512 + 512 * block.entries().size());
-    ReleaseTopics.BLOCKS.codec().write(out, block);
-    return out.toByteArray();
+    return ReleaseTopics.BLOCKS.codec().encode(block);
   }
 
   /**

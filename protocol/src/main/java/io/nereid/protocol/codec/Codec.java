@@ -39,9 +39,7 @@ public interface Codec<T> {
   }
 
   default byte[] encode(T value) {
-    Encoder out = new Encoder();
-    write(out, value);
-    return out.toByteArray();
+    return Encoder.collectBytes(out -> write(out, value));
   }
 
   default T decode(byte[] bytes) {

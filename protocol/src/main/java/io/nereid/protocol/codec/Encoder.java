@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** A growable big-endian output buffer. Not thread-safe. */
 public final class Encoder {
@@ -12,6 +13,10 @@ public final class Encoder {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int MAX_SCRATCH_BYTES = 2 << 20;
+  private static final ThreadLocal<Encoder> SCRATCH = ThreadLocal.withInitial(Encoder::new);
+
+  private boolean borrowed;
   private byte[] buffer;
   private int size;
 
@@ -21,6 +26,27 @@ public final class Encoder {
 
   public Encoder(int initialCapacity) {
     buffer = new byte[initialCapacity];
+  }
+
+  /**
+   * Returns what {@code writer} appends. A buffer per thread saves growing a new one by doubling,
+   * which would write a large message three times.
+   */
+  public static byte[] collectBytes(Consumer<Encoder> writer) {
+    Encoder scratch = SCRATCH.get();
+    if (scratch.borrowed) {
+      scratch = new Encoder();
+    }
+    scratch.borrowed = true;
+    try {
+      writer.accept(scratch.reset());
+      return scratch.toByteArray();
+    } finally {
+      scratch.borrowed = false;
+      if (scratch.buffer.length > MAX_SCRATCH_BYTES) {
+        SCRATCH.remove();
+      }
+    }
   }
 
   public Encoder writeByte(int value) {

@@ -55,7 +55,7 @@ public enum Domain {
 
   /** Returns the bytes that are signed or hashed for {@code value}. */
   public byte[] encode(Record value) {
-    return writeMessage(new Encoder(), value).toByteArray();
+    return Encoder.collectBytes(out -> writeMessage(out, value));
   }
 
   public Hash hash(Record value) {

@@ -35,7 +35,7 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
   }
 
   public Encoder writeTo(Encoder out) {
-    return out.writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3);
+    return out.writeLongs(word0, word1, word2, word3);
   }
 
   public byte[] toBytes() {

@@ -26,9 +26,10 @@ import java.util.stream.IntStream;
 final class Funding {
   private static final int MAX_OUTSTANDING_PER_ZONE = 1_024;
 
-  /** The first accounts are paid from all zones in turn, so that every link has carried payments. */
+  /**
+   * The first accounts are paid from all zones in turn, so that every link has carried payments.
+   */
   private static final int CROSS_ZONE_ACCOUNTS = 200_000;
-
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -160,7 +161,8 @@ final class Funding {
     if (transfersDone.isDone()) {
       return;
     }
-    while (nextOrdinal < accountCount && driver.getOutstandingCount() < MAX_OUTSTANDING_PER_ZONE * context.getZoneCount()) {
+    while (nextOrdinal < accountCount
+        && driver.getOutstandingCount() < MAX_OUTSTANDING_PER_ZONE * context.getZoneCount()) {
       int treasury = context.keys().getTreasuryAccount(getFundingZone(nextOrdinal));
       int account = shard.getAccount(nextOrdinal++);
       long deficit = computeDeficit(account);

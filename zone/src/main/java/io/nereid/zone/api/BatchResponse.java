@@ -13,8 +13,6 @@ import java.util.Map;
 
 /** The streamed response to a batch of submissions. Outcomes of one loop task share one chunk. */
 final class BatchResponse {
-  /** A receipt with its two Merkle paths. */
-  private static final int TYPICAL_FRAME_BYTES = 1_400;
 
   private static final Map<String, String> HEADERS =
       Map.of("content-type", BatchFormat.CONTENT_TYPE);
@@ -49,19 +47,20 @@ final class BatchResponse {
   }
 
   private void flush() {
-    Encoder frames = new Encoder(ready.size() * TYPICAL_FRAME_BYTES);
-    ready.forEach(outcome -> frames.writeFramed(BatchFormat.OUTCOME, outcome));
+    byte[] frames =
+        Encoder.collectBytes(
+            out -> ready.forEach(outcome -> out.writeFramed(BatchFormat.OUTCOME, outcome)));
     unsentCount -= ready.size();
     ready.clear();
     if (!streaming && unsentCount == 0) {
-      exchange.respond(200, HEADERS, frames.toByteArray());
+      exchange.respond(200, HEADERS, frames);
       return;
     }
     if (!streaming) {
       streaming = true;
       exchange.startStream(200, HEADERS);
     }
-    exchange.write(frames.toByteArray());
+    exchange.write(frames);
     if (unsentCount == 0) {
       exchange.end();
     }

@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 final class Pacer {
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
-  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
 
   private long averageBatchNanos;
   private long lastStartNanos;

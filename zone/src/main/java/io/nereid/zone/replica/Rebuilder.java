@@ -1,7 +1,6 @@
 package io.nereid.zone.replica;
 
 import io.nereid.protocol.block.SignedBlock;
-import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.runtime.ScopedLoop;
@@ -111,7 +110,7 @@ final class Rebuilder {
   private ZoneStateMachine replayBlocks(ZoneStateMachine machine, List<SignedBlock> blocks) {
     for (SignedBlock block : blocks) {
       if (block.header().height() <= cut.cutHeight()) {
-        machine.replay(ProvenBlock.of(block).getBlock());
+        machine.replay(block);
       }
     }
     return machine;

@@ -12,6 +12,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.merkle.MerkleTree;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,7 @@ final class BatchExecution {
   private final long time;
   private final long minimumWithdrawal;
   private final List<Entry> entries = new ArrayList<>();
+  private final List<Hash> leaves = new ArrayList<>();
 
   BatchExecution(ZoneState state, Batch batch, long time, long minimumWithdrawal) {
     this.state = state;
@@ -32,6 +34,10 @@ final class BatchExecution {
 
   List<Entry> getEntries() {
     return entries;
+  }
+
+  MerkleTree buildTree() {
+    return MerkleTree.fromLeaves(leaves.toArray(Hash[]::new));
   }
 
   /** Executes the batch and returns a decision for each submission. */
@@ -160,7 +166,7 @@ final class BatchExecution {
   }
 
   private int append(Entry entry) {
-    state.apply(entry);
+    leaves.add(state.apply(entry));
     entries.add(entry);
     return entries.size() - 1;
   }

@@ -4,6 +4,7 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.BooksAccumulator;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.Leaves;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.CreditState;
@@ -147,10 +148,14 @@ public final class ZoneState {
     return refusal == null ? null : refusal.reason();
   }
 
-  void apply(Entry entry) {
+  /**
+   * Applies {@code entry} and returns its Merkle leaf, which shares a hash with a credit's state.
+   */
+  Hash apply(Entry entry) {
+    Hash leaf = null;
     switch (entry) {
       case Entry.Debit debit -> applyDebit(debit);
-      case Entry.Credit credit -> applyCredit(credit.toCreditState());
+      case Entry.Credit credit -> leaf = applyCredit(credit.toCreditState());
       case Entry.LedgerCredit credit -> applyLedgerCredit(credit);
       case Entry.Refusal refusal -> refusals.add(refusal);
       case Entry.Confirmation(CreditSegment segment) -> {
@@ -162,6 +167,7 @@ public final class ZoneState {
     }
     books.apply(entry);
     entryCount++;
+    return leaf != null ? leaf : entry.computeLeaf();
   }
 
   /** Ends the block whose {@code entries} have been applied. */
@@ -195,13 +201,15 @@ public final class ZoneState {
     debitCount++;
   }
 
-  private void applyCredit(CreditState credit) {
+  private Hash applyCredit(CreditState credit) {
     Channel channel = getChannel(credit.channel());
     requireInvariant(
         credit.opening().priorCreditHash().equals(channel.creditHash()),
         "credit forks the credit chain",
         credit.sourceId());
-    storeChannel(channel.withCredit(credit));
+    Channel credited = channel.withCredit(credit);
+    storeChannel(credited);
+    return Leaves.hashCredit(credit.sourceId(), credited.creditHash());
   }
 
   private void applyLedgerCredit(Entry.LedgerCredit credit) {

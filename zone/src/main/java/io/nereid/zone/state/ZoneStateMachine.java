@@ -10,7 +10,6 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CheckpointEvidence;
-import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.protocol.merkle.MerkleTree;
@@ -97,14 +96,18 @@ public final class ZoneStateMachine {
     BatchExecution execution = new BatchExecution(state, batch, time, minimumWithdrawal);
     List<Decision> decisions = execution.run();
     if (!execution.getEntries().isEmpty()) {
-      blocks.add(createBlock(execution.getEntries(), time));
+      blocks.add(createBlock(execution.getEntries(), execution.buildTree(), time));
     }
     return new Result(blocks, decisions);
   }
 
   /** Applies a block that the watchtowers hold, to rebuild a lost zone. */
   public void replay(SignedBlock block) {
-    block.entries().forEach(state::apply);
+    Hash[] leaves = block.entries().stream().map(state::apply).toArray(Hash[]::new);
+    ZoneState.requireInvariant(
+        MerkleTree.fromLeaves(leaves).getRoot().equals(block.header().entriesRoot()),
+        "replayed entries differ",
+        block.header());
     state.closeBlock(block.header(), block.entries());
     ZoneState.requireInvariant(
         state.getBooks().computeHash().equals(block.header().booksHash()),
@@ -155,9 +158,9 @@ public final class ZoneStateMachine {
         "titles_total exceeds the sum of titles",
         books);
     Entry checkpoint = new Entry.Checkpoint(nextEpoch.header().height(), root, books);
-    state.apply(checkpoint);
+    MerkleTree tree = MerkleTree.fromLeaves(new Hash[] {state.apply(checkpoint)});
     epochHeader = nextEpoch;
-    lastCheckpoint = createBlock(List.of(checkpoint), time);
+    lastCheckpoint = createBlock(List.of(checkpoint), tree, time);
     return lastCheckpoint;
   }
 
@@ -169,11 +172,11 @@ public final class ZoneStateMachine {
         BatchExecution.deriveSalt(titleSeed, row));
   }
 
-  private Block createBlock(List<Entry> entries, long time) {
+  private Block createBlock(List<Entry> entries, MerkleTree tree, long time) {
     ChainHead head = state.getHead();
     Books books = state.getBooks();
     ZoneState.requireInvariant(books.isBalanced(), "books do not balance", books);
-    MerkleTree tree = ProvenBlock.buildTree(entries);
+
     BlockHeader header =
         new BlockHeader(
             state.getNetworkId(),
