@@ -21,8 +21,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * can produce such a signature, so rejecting it would protect nobody.
  */
 public final class Ed25519 {
+  /**
+   * Set this property to true in a process that handles only a few signatures: it skips the native
+   * library, whose loading takes longer than they do (journal/wallet-store.md).
+   */
+  private static final String PURE_JAVA_PROPERTY = "nereid.crypto.pureJava";
+
   static final SignatureProvider PROVIDER =
-      CorrettoProvider.load().orElseGet(BouncyCastleProvider::new);
+      Boolean.getBoolean(PURE_JAVA_PROPERTY)
+          ? new BouncyCastleProvider()
+          : CorrettoProvider.load().orElseGet(BouncyCastleProvider::new);
 
   private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
   private static final CountDownLatch WARM_UP_FINISHED = new CountDownLatch(1);

@@ -2,6 +2,7 @@ package io.nereid.cli.wallet;
 
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.cli.bench.ScratchDirectory;
 import io.nereid.client.Amounts;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
@@ -11,15 +12,12 @@ import io.nereid.cluster.LocalCluster;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.evidence.Receipt;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -36,24 +34,18 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path directory = Files.createTempDirectory("nereid-demo");
-    output.printProgress(
-        "Starting a ledger, 3 watchtowers and 2 zones of 3 replicas in " + directory + "...");
-    try (LocalCluster cluster =
-        LocalCluster.start(directory.resolve("cluster"), ClusterOptions.ofZones(2))) {
-      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+
+    output.printProgress("Starting a ledger, 3 watchtowers and 2 zones of 3 replicas...");
+    try (ScratchDirectory scratch = ScratchDirectory.open(null, "nereid-demo")) {
+      LocalCluster cluster = scratch.startCluster(ClusterOptions.ofZones(2));
+      Path directory = scratch.getPath().resolve("wallets");
       try (Wallet alice = createWallet(cluster, directory.resolve("alice"), 0);
           Wallet bob = createWallet(cluster, directory.resolve("bob"), 0);
           Wallet shop = createWallet(cluster, directory.resolve("shop"), 1)) {
         runPayments(cluster, alice, bob, shop);
       }
     }
-    // After a failure the directory stays, for its logs.
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+
     output.printProgress("Stopped the cluster. 'nereid dev' starts one that keeps running.");
     return 0;
   }

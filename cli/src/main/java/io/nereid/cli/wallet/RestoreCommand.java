@@ -9,10 +9,13 @@ import io.nereid.client.WalletDirectory;
 import io.nereid.client.store.KeyFile;
 import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.EvidenceSource;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.config.JsonFiles;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,6 +70,9 @@ final class RestoreCommand implements Callable<Integer> {
         wallet.importEvidence(backup);
       }
       EvidenceSource source = wallet.refreshEvidence();
+      if (source == EvidenceSource.ZONE) {
+        indexHistory(wallet);
+      }
       Amounts amounts = wallet.getAmounts();
       long balance = wallet.getStoredBalance().balance();
       if (source == EvidenceSource.WALLET && backup == null) {
@@ -88,5 +94,26 @@ final class RestoreCommand implements Callable<Integer> {
               + ExportCommand.describeSource(source));
     }
     return 0;
+  }
+
+  /** The next payment needs the index; a long history may take more than one timeout. */
+  private void indexHistory(Wallet wallet) {
+    for (long indexed = getIndexedSequence(wallet); ; ) {
+      try {
+        wallet.synchronize();
+        return;
+      } catch (ApiException e) {
+        long previous = indexed;
+        indexed = getIndexedSequence(wallet);
+        if (e.getError().code() != ErrorCode.UNAVAILABLE || indexed == previous) {
+          throw e;
+        }
+        output.printProgress("Indexed " + indexed + " payments so far.");
+      }
+    }
+  }
+
+  private static long getIndexedSequence(Wallet wallet) {
+    return wallet.await(core -> CompletableFuture.completedFuture(core.getIndexedSequence()));
   }
 }

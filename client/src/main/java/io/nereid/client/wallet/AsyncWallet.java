@@ -149,6 +149,11 @@ public final class AsyncWallet implements AutoCloseable {
         .map(TrackedTransfer::terms);
   }
 
+  /** Returns the last state that is indexed by reference. It grows during {@link #synchronize}. */
+  public long getIndexedSequence() {
+    return store.getConfirmedSequence();
+  }
+
   /** Resolves the transfers in flight, and indexes the states that other copies have signed. */
   public CompletableFuture<Balance> synchronize(Duration timeout) {
     Deadline deadline = createDeadline(timeout);

@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.Amounts;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
@@ -34,6 +35,7 @@ final class PaymentQueue implements Pipeline.Listener {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
 
   private final EventLoop loop;
+  private final Amounts amounts;
   private final WalletStore store;
   private final ZoneClock clock;
   private final ChannelRefresher refresher;
@@ -53,6 +55,7 @@ final class PaymentQueue implements Pipeline.Listener {
       ChannelRefresher refresher,
       ReadCredentials owner) {
     this.loop = network.getLoop();
+    this.amounts = new Amounts(network.getGenesis().currency());
     this.store = store;
     this.clock = clock;
     this.refresher = refresher;
@@ -193,7 +196,8 @@ final class PaymentQueue implements Pipeline.Listener {
     if (earlier.terms().amount() == call.payment.amount()) {
       pipeline.attach(call, earlier);
     } else {
-      failCall(call, new ReferenceConflictException(call.payment, earlier.terms().amount()));
+      failCall(
+          call, new ReferenceConflictException(call.payment, earlier.terms().amount(), amounts));
     }
     return true;
   }

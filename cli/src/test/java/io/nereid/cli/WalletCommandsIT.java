@@ -1,0 +1,282 @@
+package io.nereid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.nereid.client.HistoryEntry;
+import io.nereid.client.merchant.WebhookEvent;
+import io.nereid.client.merchant.WebhookSecret;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The wallet and merchant commands on real processes. Each test has its own wallets. */
+@Timeout(300)
+class WalletCommandsIT {
+  @TempDir private static Path clusterDirectory;
+  private static LocalCluster cluster;
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.start(
+            clusterDirectory,
+            ClusterOptions.ofZones(2)
+                .withBlockInterval(Duration.ofMillis(200))
+                .withChallengeWindow(100));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void shopIsPaidRefundsAndReconcilesWhileItsLeaderIsKilled() throws Exception {
+    createWallet("alice", 0, "100");
+    createWallet("shop", 1, null);
+    String invoice =
+        runCommand(0, "wallet invoice -w @shop 12.50 -r order-1 --qr-file @qr.png")
+            .get("uri")
+            .asString();
+    BlockingQueue<WebhookEvent> events = new LinkedBlockingQueue<>();
+    HttpServer endpoint = startEndpoint(events);
+    Process listener =
+        startProcess(
+            "listen -w @shop --url http://127.0.0.1:" + endpoint.getAddress().getPort() + "/hooks");
+    NodeId leader = cluster.waitForLeader(1);
+    try {
+      runCommand(1, "wallet pay -w @alice " + invoice + " 12");
+      runCommand(0, "wallet pay -w @alice " + invoice + " 12.50 --receipt @receipt.json");
+      assertThat(events.take().data().reference()).isEqualTo("order-1");
+      cluster.kill(leader);
+
+      assertThat(
+              runCommand(0, "wallet pay -w @alice " + invoice + " 12.50")
+                  .get("duplicate")
+                  .asBoolean())
+          .isTrue();
+      runCommand(0, "wallet refund -w @shop -r order-1 2.50 --key cup");
+      assertThat(
+              runCommand(1, "wallet refund -w @shop --receipt @receipt.json")
+                  .get("reason")
+                  .asString())
+          .isEqualTo("refund_exceeds_payment");
+      runCommand(0, "wallet deposit -w @shop 5");
+      assertThat(events.take().type()).isEqualTo(HistoryEntry.Type.DEPOSIT);
+    } finally {
+      listener.destroyForcibly().waitFor();
+      endpoint.stop(0);
+      cluster.start(leader);
+    }
+
+    runCommand(0, "wallet withdraw -w @shop 11");
+    assertThat(
+            runCommand(0, "wallet statement -w @shop -o @statement.csv")
+                .at("/closing/balance")
+                .asString())
+        .isEqualTo("400");
+    assertThat(Files.readAllLines(directory.resolve("statement.csv"))).hasSize(7);
+    assertThat(getBalance("-w @shop --ledger-account")).isEqualTo("11.00");
+    assertThat(getBalance("-w @alice")).isEqualTo("90.00");
+    assertThat(
+            runCommand(0, "wallet watch -w @alice --from 2 --count 1 --challenge")
+                .get("type")
+                .asString())
+        .isEqualTo("refund_received");
+
+    String verify = "receipt verify @receipt.json --genesis " + cluster.getManifest().genesis();
+    assertThat(runCommand(0, verify).get("decimal_amount").asString()).isEqualTo("12.50");
+    Path receipt = directory.resolve("receipt.json");
+    Files.writeString(receipt, Files.readString(receipt).replace("\"1250\"", "\"9250\""));
+    runCommand(1, verify);
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void payoutsResumeAfterTheProcessIsKilled() throws Exception {
+    createWallet("employer", 0, "1000");
+    String payee = createWallet("payee", 1, null);
+    Files.writeString(
+        directory.resolve("payouts.csv"),
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> payee + ";0,05;row-" + i)
+            .collect(Collectors.joining("\r\n", "Recipient;Amount;Reference\r\n", "")));
+
+    Process first = startProcess("wallet payouts -w @employer @payouts.csv");
+    try {
+      runCommand(0, "wallet watch -w @payee --from 1 --count 1");
+      assertThat(
+              runCommand(1, "wallet pay -w @employer " + payee + " 1")
+                  .at("/error/message")
+                  .asString())
+          .contains("in use");
+    } finally {
+      first.destroyForcibly().waitFor();
+    }
+    JsonNode resumed =
+        runCommand(0, "wallet payouts -w @employer @payouts.csv --results @results.csv");
+
+    assertThat(resumed.get("already_paid").asLong()).isPositive();
+    assertThat(Files.readAllLines(directory.resolve("results.csv"))).hasSize(10_001);
+    assertThat(getBalance("-w @payee")).isEqualTo("500.00");
+  }
+
+  @Test
+  void encryptedWalletIsRestoredDelegatesAndExits() throws IOException {
+    String accountant = createWallet("accountant", 1, null);
+    Files.writeString(directory.resolve("passphrase"), "correct horse\n");
+    Files.writeString(directory.resolve("wrong"), "correct mouse\n");
+    // A client.json does not mark a development cluster, so the key is encrypted and there is no
+    // faucet.
+    String network =
+        " --cluster " + cluster.getManifest().client() + " --passphrase-file @passphrase";
+    String original = "-w @original --passphrase-file @passphrase";
+    String restored = "-w @restored --passphrase-file @passphrase";
+
+    assertThat(
+            runCommand(0, "wallet create -w @original --zone 0" + network)
+                .get("encrypted")
+                .asBoolean())
+        .isTrue();
+    runCommand(1, "wallet create -w @original --zone 0" + network);
+    runCommand(1, "wallet balance -w @original --passphrase-file @wrong");
+    runCommand(1, "wallet deposit " + original + " 50 --from faucet");
+    runCommand(
+        0, "wallet deposit " + original + " 50 --from " + cluster.getManifest().treasuryKey());
+    runCommand(0, "wallet export " + original + " --key @key.json --evidence @evidence.json");
+    runCommand(0, "wallet pay " + original + " " + accountant + " 20 -r fee");
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(directory.resolve("key.json"))))
+        .isEqualTo("rw-------");
+
+    runCommand(
+        0, "wallet restore -w @restored --key @key.json --evidence @evidence.json" + network);
+    assertThat(
+            runCommand(0, "wallet pay " + restored + " " + accountant + " 20 -r fee")
+                .get("duplicate")
+                .asBoolean())
+        .isTrue();
+    runCommand(0, "wallet delegate " + restored + " " + accountant + " -o @delegation.json");
+    assertThat(getBalance("-w @accountant --delegation @delegation.json")).isEqualTo("30.00");
+    assertThat(
+            runCommand(0, "wallet history -w @accountant --delegation @delegation.json -r fee")
+                .get("entries"))
+        .hasSize(1);
+
+    runCommand(1, "wallet exit-status -w @restored");
+    runCommand(0, "wallet exit --yes " + restored);
+    assertThat(
+            runCommand(0, "wallet exit-status -w @restored --wait 3m").get("paid_total").asString())
+        .isEqualTo("3000");
+  }
+
+  private String createWallet(String name, int zone, String deposit) {
+    JsonNode created =
+        runCommand(
+            0,
+            "wallet create -w @"
+                + name
+                + " --zone "
+                + zone
+                + " --cluster "
+                + cluster.getManifestFile());
+    if (deposit != null) {
+      runCommand(0, "wallet deposit -w @" + name + " " + deposit);
+    }
+    return created.get("address").asString();
+  }
+
+  private String getBalance(String options) {
+    return runCommand(0, "wallet balance " + options).get("decimal_balance").asString();
+  }
+
+  private HttpServer startEndpoint(BlockingQueue<WebhookEvent> events) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/hooks",
+        exchange -> {
+          Function<String, String> header = exchange.getRequestHeaders()::getFirst;
+          events.add(
+              WebhookSecret.parse(Files.readString(directory.resolve("shop/webhook.secret")))
+                  .verify(
+                      header.apply("webhook-id"),
+                      header.apply("webhook-timestamp"),
+                      header.apply("webhook-signature"),
+                      exchange.getRequestBody().readAllBytes(),
+                      Instant.now()));
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    server.start();
+    return server;
+  }
+
+  /**
+   * Splits {@code commandLine} at spaces. An argument {@code @NAME} is a path in the test's
+   * directory.
+   */
+  private List<String> parseArguments(String commandLine) {
+    return Stream.of((commandLine + " --json").split(" "))
+        .map(word -> word.startsWith("@") ? directory.resolve(word.substring(1)).toString() : word)
+        .toList();
+  }
+
+  private Process startProcess(String commandLine) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(parseArguments(commandLine));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("process.log").toFile())
+        .start();
+  }
+
+  private JsonNode runCommand(int expectedExitCode, String commandLine) {
+    String[] arguments = parseArguments(commandLine).toArray(String[]::new);
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments);
+    assertThat(exitCode).as("%s%n%s%s", commandLine, out, err).isEqualTo(expectedExitCode);
+    assertThat(err.toString()).doesNotContain("\tat ");
+    return Json.MAPPER.readTree(out.toString());
+  }
+}
