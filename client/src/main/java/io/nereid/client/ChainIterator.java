@@ -55,7 +55,7 @@ final class ChainIterator<R> implements Iterator<R> {
       throw new NoSuchElementException("the range ends at sequence " + toSequence);
     }
     if (!page.hasNext()) {
-      while (pages.size() <= PREFETCHED_PAGES && nextRequestedSequence <= toSequence) {
+      while (pages.size() < PREFETCHED_PAGES && nextRequestedSequence <= toSequence) {
         requestPage();
       }
       List<R> records = connection.join(pages.getFirst());

@@ -17,11 +17,14 @@ import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
+import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ExitOrder;
@@ -34,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A wallet's claims on the ledger: deposits, withdrawals and its exit. Each can be repeated. */
 final class LedgerOperations {
@@ -102,7 +106,44 @@ final class LedgerOperations {
         Collections.min(List.of(MAX_EVIDENCE_WAIT, deadline.getRemaining().dividedBy(2)));
     return refresher
         .refreshFromAnySource(Deadline.after(network.getLoop(), evidenceWait))
-        .thenCompose(source -> fileExit(deadline).thenApply(exit -> new ExitResult(exit, source)));
+        .thenCompose(
+            source ->
+                openChallengedState(deadline)
+                    .thenCompose(_ -> fileExit(deadline))
+                    .thenApply(exit -> new ExitResult(exit, source)));
+  }
+
+  /**
+   * If the zone was lost before it answered a transfer, only the payee has the zone's signature and
+   * only this wallet has the opening. The payee's challenge brings the two together.
+   */
+  private CompletableFuture<Void> openChallengedState(Deadline deadline) {
+    return ledger
+        .findExit(owner.channel(), deadline.getRemaining())
+        .thenCompose(
+            exit -> {
+              StateRecord state = exit.map(ExitView::unopened).map(this::findOpening).orElse(null);
+              return state == null
+                  ? CompletableFuture.completedFuture(null)
+                  : refresher.storeEvidence(
+                      refresher
+                          .getZoneReader()
+                          .verifyEvidence(
+                              new ChannelEvidence(state, null), deadline.getRemaining()));
+            });
+  }
+
+  private @Nullable StateRecord findOpening(DebitEvidence debit) {
+    long sequence = debit.terms().sequence();
+    if (sequence <= store.getLatestSequence() || sequence > store.getSignedSequence()) {
+      return null;
+    }
+    StateOpening opening = store.getSignedTransfer(sequence).opening();
+    StateRecord.Status status =
+        debit.terms().isWithdrawal() ? StateRecord.Status.WITHDRAWAL : StateRecord.Status.PENDING;
+    return debit.terms().isOpenedBy(opening)
+        ? new StateRecord(new StateEvidence(debit, opening), status, null)
+        : null;
   }
 
   private CompletableFuture<ExitView> fileExit(Deadline deadline) {

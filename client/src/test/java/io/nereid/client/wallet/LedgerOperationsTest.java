@@ -133,6 +133,25 @@ class LedgerOperationsTest {
     assertExit(alice, EvidenceSource.WALLET, 9_300);
   }
 
+  @Test
+  void opensChallengedStateWhoseOutcomeNeverArrived() {
+    alice.pay(shop, 100, "answered");
+    simulation.getNetwork().partitionOneWay(cluster.listReplicas(0), List.of(alice.getHost()));
+    assertThat(alice.pay(shop, 700, "unanswered").status()).isEqualTo(Status.UNKNOWN);
+    new ExitChallenger(
+            shop.getNetwork(),
+            shop.getHost().getDisk().openDirectory("challenger"),
+            shop.getSigner().toCredentials())
+        .run(_ -> {});
+    simulation.runFor(Duration.ofSeconds(2));
+    stopZonesAndWatchtowers(0, 1);
+
+    alice.join(alice.getCore().exit(TIMEOUT));
+
+    assertThat(waitForPhase(alice, ExitView.Phase.DUE).held()).isTrue();
+    assertExit(alice, EvidenceSource.WALLET, 9_200);
+  }
+
   private void stopZonesAndWatchtowers(int... zones) {
     Arrays.stream(zones).forEach(zone -> cluster.listReplicas(zone).forEach(Host::crash));
     cluster.listWatchtowers(0).forEach(Host::crash);

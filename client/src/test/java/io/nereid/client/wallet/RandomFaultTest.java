@@ -1,0 +1,89 @@
+package io.nereid.client.wallet;
+
+import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.client.TestWallet;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedNetwork;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Two copies of a wallet pay overlapping references while they, the zones and the network fail. */
+class RandomFaultTest {
+  private static final int REFERENCE_COUNT = 60;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("nereid.seedCount", 8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void paysEachReferenceOnce(long seed) {
+    SimulatedCluster cluster = TestWallet.startCluster(seed);
+    Simulation simulation = cluster.getSimulation();
+    RandomGenerator random = simulation.getRandom();
+    TestWallet original = new TestWallet(cluster, 0).fund(1_000);
+    List<TestWallet> copies = List.of(original, original.restoreFromKey());
+    TestWallet shop = new TestWallet(cluster, 1);
+    List<CompletableFuture<PaymentResult>> results = new ArrayList<>();
+
+    for (int step = 0; step < 40; step++) {
+      TestWallet wallet = copies.get(random.nextInt(2));
+      for (int i = random.nextInt(6); i > 0; i--) {
+        Payment payment = new Payment(shop.getAddress(), 1, "r" + random.nextInt(REFERENCE_COUNT));
+        results.add(wallet.getCore().pay(payment, Duration.ofMillis(random.nextInt(1, 3_000))));
+      }
+      simulation.runFor(
+          Duration.ofNanos(random.nextLong(random.nextBoolean() ? 10_000_000 : 1_000_000_000)));
+      injectFault(cluster, wallet.getHost(), random);
+    }
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    for (TestWallet wallet : copies) {
+      assertThat(wallet.joinAll(wallet.startPayments(shop, "r", REFERENCE_COUNT)))
+          .allMatch(result -> result.status() == Status.FINAL);
+    }
+    assertThat(shop.getBalance()).isEqualTo(REFERENCE_COUNT);
+    for (CompletableFuture<PaymentResult> result : results) {
+      if (result.isDone() && result.join().debit() != null) {
+        assertThat(original.getCore().findTransfer(result.join().payment().toKey()))
+            .contains(result.join().debit().terms());
+      }
+    }
+    assertThat(original.join(original.getCore().synchronize(TIMEOUT)).inFlightCount()).isZero();
+  }
+
+  private static void injectFault(SimulatedCluster cluster, Host wallet, RandomGenerator random) {
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    Host replica = cluster.listReplicas(random.nextInt(2)).get(random.nextInt(3));
+    switch (random.nextInt(12)) {
+      case 0 -> wallet.restart();
+      case 1, 2 -> {
+        Host host = random.nextBoolean() ? wallet : replica;
+        host.losePower();
+        host.start();
+      }
+      case 3 -> {
+        wallet.crash();
+        wallet.getDrive().wipe();
+        wallet.start();
+      }
+      case 4 -> network.isolate(random.nextBoolean() ? wallet : replica);
+      case 5 -> network.partitionOneWay(cluster.listReplicas(0), List.of(wallet));
+      case 6 -> network.partition(cluster.listReplicas(0), cluster.listReplicas(1));
+      case 7 -> wallet.stepClock(Duration.ofSeconds(random.nextInt(-3_600, 3_600)));
+      default -> network.heal();
+    }
+  }
+}
