@@ -20,7 +20,9 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.WatchtowerNode;
+import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.ZoneNode;
+import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,6 +79,11 @@ public final class SimulatedCluster {
 
   /** Starts every node, without waiting for leaders. */
   public SimulatedCluster(Simulation simulation, Options options) {
+    this(simulation, options, ZoneOptions.DEFAULT, StoreOptions.DEFAULT);
+  }
+
+  public SimulatedCluster(
+      Simulation simulation, Options options, ZoneOptions zoneOptions, StoreOptions storeOptions) {
     this.simulation = simulation;
     RandomGenerator random = simulation.getRandom();
     SigningKey ledgerKey = SigningKey.generate(random);
@@ -109,9 +116,10 @@ public final class SimulatedCluster {
           env -> {
             switch (node.name().role()) {
               case LEDGER -> LedgerNode.start(env, genesis, topology, ledgerKey);
-              case WATCHTOWER -> WatchtowerNode.start(env, genesis, topology);
+              case WATCHTOWER -> WatchtowerNode.start(env, genesis, topology, storeOptions);
               case ZONE ->
-                  ZoneNode.start(env, genesis, topology, zoneKeys.get(node.name().zone())::get);
+                  ZoneNode.start(
+                      env, genesis, topology, zoneOptions, zoneKeys.get(node.name().zone())::get);
             }
           });
     }

@@ -45,6 +45,7 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable Leadership leadership;
   private long leaderCommitIndex;
   private long tickCount;
+  private long installCount;
   private long transferDeadlineTick;
   private boolean stopped;
 
@@ -98,6 +99,10 @@ public final class RaftLog implements ReplicatedLog {
         "nereid_raft_commit_index", "Last committed entry.", store::getCommitIndex);
     metrics.registerCounter(
         "nereid_raft_snapshots_total", "Snapshots taken.", snapshotter::getSnapshotCount);
+    metrics.registerCounter(
+        "nereid_raft_installed_snapshots_total",
+        "Snapshots received from a leader.",
+        () -> installCount);
   }
 
   @Override
@@ -225,6 +230,7 @@ public final class RaftLog implements ReplicatedLog {
     }
     LOG.info("{} installs a snapshot at index {}", localNode, last.index());
     store.installSnapshot(file);
+    installCount++;
     restartCore();
     advance();
   }

@@ -144,7 +144,7 @@ final class DirectoryHandle implements Disk {
     public void sync() {
       checkOpen();
       drive.beginChange(generation, name.hashCode());
-      file.sync();
+      drive.syncFile(file);
     }
 
     @Override

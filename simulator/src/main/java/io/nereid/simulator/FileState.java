@@ -1,10 +1,12 @@
 package io.nereid.simulator;
 
+import io.nereid.protocol.codec.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a simulated file, with an undo log of the changes since its last sync. */
@@ -59,7 +61,13 @@ final class FileState {
     }
   }
 
-  void sync() {
+  /** Makes the changes durable, and passes the bytes of each write to {@code observer}. */
+  void sync(Consumer<Bytes> observer) {
+    for (Change change : unsyncedChanges) {
+      if (change.written != null) {
+        observer.accept(new Bytes(change.written));
+      }
+    }
     unsyncedChanges.clear();
   }
 

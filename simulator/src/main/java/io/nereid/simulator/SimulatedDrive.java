@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A host's storage, with its page cache and its faults. Paths look like {@code /raft/term}. */
@@ -21,6 +22,7 @@ public final class SimulatedDrive {
   private final SplittableRandom random;
   private final Map<String, DirectoryState> directories = new TreeMap<>();
   private Duration latency = Duration.ofNanos(500_000);
+  private Consumer<Bytes> syncObserver = _ -> {};
   private boolean full;
   private int generation;
   private int operationsBeforeInterrupt;
@@ -45,6 +47,11 @@ public final class SimulatedDrive {
   /** While {@code full}, creating a file fails, and a write fails at the end of its file. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Calls {@code observer} with the bytes of each write, when a sync makes it durable. */
+  public void addSyncObserver(Consumer<Bytes> observer) {
+    syncObserver = syncObserver.andThen(observer);
   }
 
   /** Copies every file as the process sees it, including unsynced writes. */
@@ -116,6 +123,10 @@ public final class SimulatedDrive {
 
   DirectoryState getDirectory(String path) {
     return directories.computeIfAbsent(path, _ -> new DirectoryState());
+  }
+
+  void syncFile(FileState file) {
+    file.sync(syncObserver);
   }
 
   boolean isFull() {

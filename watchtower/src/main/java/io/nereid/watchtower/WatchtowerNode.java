@@ -21,11 +21,11 @@ public final class WatchtowerNode {
   }
 
   /** Starts the watchtower that {@code environment} names. Call on the event loop. */
-  public static WatchtowerNode start(Environment environment, Genesis genesis, Topology topology) {
+  public static WatchtowerNode start(
+      Environment environment, Genesis genesis, Topology topology, StoreOptions options) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
     List<ZoneArchive> archives =
-        new WatchtowerStore(environment, genesis, topology, ledger, StoreOptions.DEFAULT)
-            .listArchives();
+        new WatchtowerStore(environment, genesis, topology, ledger, options).listArchives();
     WatchtowerServices.start(environment, genesis, topology, ledger, archives);
     return new WatchtowerNode(ledger, archives);
   }

@@ -17,6 +17,7 @@ import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneMetrics;
+import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.Replica;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -50,12 +51,14 @@ public final class ZoneNode {
       Environment env,
       Genesis genesis,
       Topology topology,
+      ZoneOptions options,
       IntFunction<@Nullable SigningKey> keyOfGeneration) {
     ZoneContext context =
         new ZoneContext(
             env,
             genesis,
             topology,
+            options,
             new LedgerClient(env, genesis),
             new WatchtowerClient(env, topology),
             new ZoneMetrics(env.metrics()));

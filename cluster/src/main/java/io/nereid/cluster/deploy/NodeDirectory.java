@@ -9,6 +9,8 @@ import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
+import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.zone.leader.ZoneOptions;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -30,9 +32,16 @@ public record NodeDirectory(Path path) {
    *
    * @param bindAddress by default the node's host if that is loopback, else every interface
    * @param workerCount threads for signature checks; by default one per core, at most 8
+   * @param zone replaces a replica's default snapshot thresholds
+   * @param store replaces a watchtower's default buffer and file sizes
    */
   public record Settings(
-      int version, NodeId name, @Nullable String bindAddress, @Nullable Integer workerCount) {
+      int version,
+      NodeId name,
+      @Nullable String bindAddress,
+      @Nullable Integer workerCount,
+      @Nullable ZoneOptions zone,
+      @Nullable StoreOptions store) {
     public Settings {
       Ranges.require("version", version, VERSION, VERSION);
       Ranges.require("worker_count", Objects.requireNonNullElse(workerCount, 1), 1, 1024);
@@ -91,7 +100,7 @@ public record NodeDirectory(Path path) {
 
   void create(NodeId name) {
     SecretFiles.createDirectories(path);
-    JsonFiles.write(path.resolve("node.json"), new Settings(VERSION, name, null, null));
+    JsonFiles.write(path.resolve("node.json"), new Settings(VERSION, name, null, null, null, null));
     writeText(getJvmOptionsFile(), String.join("\n", JvmOptions.listOptions(name.role())) + "\n");
   }
 

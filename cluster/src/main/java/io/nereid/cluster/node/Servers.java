@@ -9,7 +9,10 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.WatchtowerNode;
+import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.ZoneNode;
+import io.nereid.zone.leader.ZoneOptions;
+import java.util.Objects;
 
 /** Starts the server of a node's role. */
 final class Servers {
@@ -26,6 +29,7 @@ final class Servers {
     Ed25519.startBatchWarmUp();
     Genesis genesis = network.genesis();
     Topology topology = network.topology();
+    NodeDirectory.Settings settings = config.readSettings();
     return switch (environment.network().getLocalNode().role()) {
       case LEDGER -> {
         LedgerNode.start(
@@ -33,11 +37,21 @@ final class Servers {
         yield Runnable::run;
       }
       case WATCHTOWER -> {
-        WatchtowerNode.start(environment, genesis, topology);
+        WatchtowerNode.start(
+            environment,
+            genesis,
+            topology,
+            Objects.requireNonNullElse(settings.store(), StoreOptions.DEFAULT));
         yield Runnable::run;
       }
       case ZONE ->
-          ZoneNode.start(environment, genesis, topology, config::findSigningKey)::prepareShutdown;
+          ZoneNode.start(
+                  environment,
+                  genesis,
+                  topology,
+                  Objects.requireNonNullElse(settings.zone(), ZoneOptions.DEFAULT),
+                  config::findSigningKey)
+              ::prepareShutdown;
     };
   }
 }

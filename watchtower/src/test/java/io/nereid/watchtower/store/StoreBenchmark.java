@@ -92,7 +92,9 @@ final class StoreBenchmark {
           node,
           environment ->
               archives.add(
-                  WatchtowerNode.start(environment, genesis, topology).listArchives().getFirst()));
+                  WatchtowerNode.start(environment, genesis, topology, StoreOptions.DEFAULT)
+                      .listArchives()
+                      .getFirst()));
     }
     long[] releaseNanos = new long[blocks.size()];
     List<BlockReleaser> releasers = new ArrayList<>();

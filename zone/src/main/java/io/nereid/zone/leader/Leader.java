@@ -28,8 +28,6 @@ import java.util.function.Consumer;
  * </pre>
  */
 public final class Leader {
-  /** A rebuild replays at most about this many entries after the watchtowers' snapshot. */
-  private static final long ENTRIES_PER_UPLOAD = 2_000_000;
 
   private final ZoneContext context;
   private final ScopedLoop loop;
@@ -118,7 +116,8 @@ public final class Leader {
   /** Commit, then sign: executes the oldest proposal, which the log has just committed. */
   public void applyProposal() {
     Sequencer.Proposal proposal = sequencer.takeCommitted();
-    long uploadCount = machine.getState().getEntryCount() / ENTRIES_PER_UPLOAD;
+    long entriesPerUpload = context.options().entriesPerUpload();
+    long uploadCount = machine.getState().getEntryCount() / entriesPerUpload;
     ZoneStateMachine.Result result = machine.execute(proposal.batch());
     ProvenBlock lastBlock = null;
     for (Block block : result.blocks()) {
@@ -133,7 +132,7 @@ public final class Leader {
     if (lastBlock != null) {
       releases.runWhenReleased(() -> sequencer.onReleased(proposal));
     }
-    if (machine.getState().getEntryCount() / ENTRIES_PER_UPLOAD > uploadCount) {
+    if (machine.getState().getEntryCount() / entriesPerUpload > uploadCount) {
       uploadSnapshot();
     }
     sequencer.wake();

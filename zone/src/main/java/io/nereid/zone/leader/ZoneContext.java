@@ -11,6 +11,7 @@ public record ZoneContext(
     Environment env,
     Genesis genesis,
     Topology topology,
+    ZoneOptions options,
     LedgerClient ledger,
     WatchtowerClient watchtowers,
     ZoneMetrics metrics) {

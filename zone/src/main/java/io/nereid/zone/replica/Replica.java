@@ -73,7 +73,8 @@ public final class Replica implements ReplicatedLog.StateMachine {
             new Environment(env.loop(), env.network(), directory, env.router(), env.metrics()),
             context.getZone(),
             generation,
-            this);
+            this,
+            context.options().snapshots());
   }
 
   public int getGeneration() {
