@@ -4,9 +4,11 @@ import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.load.ProgressPrinter;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -37,7 +39,9 @@ public final class ReportOptions {
   }
 
   static ProgressPrinter createProgressPrinter(Output output) {
-    return new ProgressPrinter(output.getErr(), System.console() != null);
+    boolean terminal =
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    return new ProgressPrinter(output.getErr(), terminal);
   }
 
   /** Writes and prints {@code report}, and returns the exit code. */

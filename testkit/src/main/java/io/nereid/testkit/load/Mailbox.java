@@ -20,7 +20,7 @@ final class Mailbox<T> {
 
   /** Must be called on the source loop. */
   void post(T item) {
-    if (source == destination) {
+    if (source.equals(destination)) {
       receiver.accept(item);
       return;
     }

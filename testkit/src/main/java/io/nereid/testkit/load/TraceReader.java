@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TraceReader {
   private static final List<String> COLUMNS = List.of("offset_us", "sender", "recipient", "amount");
-  private static final String SEPARATORS = ",;\t|";
+  private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
   private static final int MAX_TITLE_LINES = 100;
   private static final long MAX_OFFSET_MICROS = Duration.ofDays(7).toNanos() / 1_000;
 
@@ -76,7 +76,7 @@ public final class TraceReader {
     for (String text = reader.readLine();
         text != null && ++headerLine <= MAX_TITLE_LINES;
         text = reader.readLine()) {
-      for (char separator : SEPARATORS.toCharArray()) {
+      for (String separator : SEPARATORS) {
         List<String> names =
             Stream.of(text.split("[" + separator + "]", -1))
                 .map(TraceReader::normalizeName)
