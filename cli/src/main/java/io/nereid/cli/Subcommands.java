@@ -33,6 +33,7 @@ final class Subcommands {
     factories.put("operator", () -> new OperatorCommand());
     // Verification.
     factories.put("audit", () -> new AuditCommand());
+    factories.put("simulate", () -> new SimulateCommand());
     factories.put("bench", () -> new BenchCommand());
     factories.put("chaos", () -> new ChaosCommand());
 

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A host's storage, with its page cache and its faults. Paths look like {@code /raft/term}. */
 public final class SimulatedDrive {
+  public static final Duration DEFAULT_LATENCY = Duration.ofNanos(500_000);
+
   private final String hostName;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Map<String, DirectoryState> directories = new TreeMap<>();
-  private Duration latency = Duration.ofNanos(500_000);
+  private Duration latency = DEFAULT_LATENCY;
   private Consumer<Bytes> syncObserver = _ -> {};
   private boolean full;
   private int generation;

@@ -1,0 +1,29 @@
+package io.nereid.testkit.simulation;
+
+/** A fault of a host or of the network. Each ends within its round. */
+public enum Fault {
+  CRASH,
+  /** Unsynced writes are dropped, kept or torn. */
+  POWER_LOSS,
+  /** Power is lost between two disk operations of one task. */
+  POWER_LOSS_IN_WRITE,
+  /** A zone's replicas, its watchtowers, or all servers lose power at one instant. */
+  GROUP_POWER_LOSS,
+  PAUSE,
+  /** A leader is paused until it is deposed, then resumes while its followers are unreachable. */
+  DEPOSED_LEADER,
+  ISOLATION,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  ZONE_PARTITION,
+  /** Every link drops, delays, duplicates and reorders messages. */
+  UNRELIABLE_NETWORK,
+  SLOW_DISK,
+  FULL_DISK,
+  EMPTY_DISK,
+  OLD_DISK,
+  CORRUPT_DISK,
+  /** One member of a group lags; then a second loses its disk while the third is isolated. */
+  DISK_LOSS_IN_QUORUM,
+  CLOCK_SKEW
+}

@@ -1,0 +1,235 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.runtime.Cancellable;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.NetworkConditions;
+import io.nereid.simulator.SimulatedDrive;
+import io.nereid.simulator.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Injects the scenario's faults at random times and into random hosts, in rounds. */
+final class FaultInjector {
+  private static final Duration MAX_FAULT_DURATION = Duration.ofMillis(2_000);
+  private static final Duration ELECTION_TIME = Duration.ofMillis(700);
+  private static final int MAX_OPERATIONS_BEFORE_POWER_LOSS = 12;
+
+  private final RunContext context;
+  private final Supervisor supervisor;
+  private final Partitions partitions;
+  private final DiskLosses disks;
+  private final RandomGenerator random;
+  private final List<Host> hosts;
+  private Duration roundEnd = Duration.ZERO;
+
+  FaultInjector(
+      RunContext context,
+      Supervisor supervisor,
+      Partitions partitions,
+      DiskLosses disks,
+      List<Host> walletHosts) {
+    this.context = context;
+    this.supervisor = supervisor;
+    this.partitions = partitions;
+    this.disks = disks;
+    this.random = context.getRandom();
+    this.hosts = Stream.concat(context.listServers().stream(), walletHosts.stream()).toList();
+  }
+
+  /** Starts a round, all of whose faults have ended after {@code length}. */
+  void startRound(Duration length) {
+    roundEnd = context.getSimulation().getElapsedTime().plus(length);
+    List<Fault> faults = context.scenario().faults();
+    if (faults.contains(Fault.OLD_DISK) || faults.contains(Fault.DISK_LOSS_IN_QUORUM)) {
+      hosts.stream().filter(_ -> random.nextInt(4) > 0).forEach(disks::takeBackup);
+    }
+    context.repeatWhile(
+        () -> getRemainingTime().isPositive(),
+        context.scenario().faultGapMillis(),
+        () -> injectFault(context.drawElement(faults)));
+  }
+
+  private void injectFault(Fault fault) {
+    int zone = random.nextInt(context.getZoneCount());
+    Host host = drawHost(zone);
+    switch (fault) {
+      case CRASH -> holdHost(fault, host, host::crash);
+      case POWER_LOSS -> holdHost(fault, host, host::losePower);
+      case POWER_LOSS_IN_WRITE -> losePowerInWrite(host);
+      case GROUP_POWER_LOSS ->
+          (random.nextInt(4) == 0 ? context.listServers() : drawGroup(zone))
+              .forEach(member -> holdHost(fault, member, member::losePower));
+      case PAUSE -> holdHost(fault, host, host::pause);
+      case DEPOSED_LEADER -> supervisor.findLeader(zone).ifPresent(this::deposeLeader);
+      case ISOLATION -> scheduleEnd(fault, host, partitions.block(List.of(host), hosts));
+      case PARTITION, ONE_WAY_PARTITION -> partitionHosts(fault, host);
+      case ZONE_PARTITION -> partitionZone(zone);
+      case UNRELIABLE_NETWORK -> degradeNetwork();
+      case SLOW_DISK -> slowDisk(host);
+      case FULL_DISK -> fillDisk(host);
+      case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> loseDisk(fault, host);
+      case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(drawGroup(zone));
+      case CLOCK_SKEW -> skewClock(host);
+    }
+  }
+
+  private Host drawHost(int zone) {
+    Host anyHost = context.drawElement(hosts);
+    return random.nextInt(4) == 0 ? supervisor.findLeader(zone).orElse(anyHost) : anyHost;
+  }
+
+  private List<Host> drawGroup(int zone) {
+    return random.nextBoolean()
+        ? context.cluster().listReplicas(zone)
+        : context.cluster().listWatchtowers(zone);
+  }
+
+  private void holdHost(Fault fault, Host host, Runnable action) {
+    if (supervisor.tryHold(host)) {
+      action.run();
+      scheduleEnd(fault, host, () -> supervisor.release(host));
+    }
+  }
+
+  private void losePowerInWrite(Host host) {
+    if (supervisor.tryHold(host)) {
+      host.injectDiskFault(random.nextInt(MAX_OPERATIONS_BEFORE_POWER_LOSS), Host::losePower);
+      scheduleEnd(
+          Fault.POWER_LOSS_IN_WRITE,
+          host,
+          () -> {
+            host.losePower();
+            supervisor.release(host);
+          });
+    }
+  }
+
+  private void deposeLeader(Host leader) {
+    if (getRemainingTime().compareTo(ELECTION_TIME) > 0 && supervisor.tryHold(leader)) {
+      leader.pause();
+      Cancellable partition =
+          partitions.block(
+              List.of(leader), context.cluster().listReplicas(leader.getNodeId().zone()));
+      context.schedule(
+          ELECTION_TIME,
+          () -> {
+            supervisor.release(leader);
+            scheduleEnd(Fault.DEPOSED_LEADER, leader, partition);
+          });
+    }
+  }
+
+  private void partitionHosts(Fault fault, Host host) {
+    List<Host> side =
+        hosts.stream().filter(it -> it.equals(host) || random.nextInt(4) == 0).toList();
+    // Hosts on neither side reach both, which makes the partition partial.
+    List<Host> otherSide =
+        hosts.stream().filter(it -> !side.contains(it) && random.nextInt(5) > 0).toList();
+    if (fault == Fault.PARTITION) {
+      scheduleEnd(fault, side + " | " + otherSide, partitions.block(side, otherSide));
+    } else if (random.nextBoolean()) {
+      scheduleEnd(fault, side + " > " + otherSide, partitions.blockOneWay(side, otherSide));
+    } else {
+      scheduleEnd(fault, otherSide + " > " + side, partitions.blockOneWay(otherSide, side));
+    }
+  }
+
+  /** Cuts a zone off from the other zones and the ledger, or from all other servers. */
+  private void partitionZone(int zone) {
+    List<Host> replicas = context.cluster().listReplicas(zone);
+    List<Host> others = new ArrayList<>(context.listServers());
+    others.removeAll(replicas);
+    if (random.nextBoolean()) {
+      others.removeAll(context.cluster().listWatchtowers(zone));
+    }
+    Cancellable partition = partitions.block(replicas, others);
+    // It outlasts the time after which a link counts as down.
+    scheduleEnd(Fault.ZONE_PARTITION, replicas + " | " + others, getRemainingTime(), partition);
+  }
+
+  private void degradeNetwork() {
+    Duration minDelay = NetworkConditions.RELIABLE.minDelay();
+    NetworkConditions conditions =
+        new NetworkConditions(
+            minDelay,
+            minDelay.plusMillis(context.drawElement(List.of(1, 5, 40))),
+            random.nextDouble(0.3),
+            random.nextDouble(0.3),
+            random.nextDouble(0.3));
+    SimulatedNetwork network = context.getSimulation().getNetwork();
+    network.setConditions(conditions);
+    scheduleEnd(
+        Fault.UNRELIABLE_NETWORK,
+        conditions,
+        () -> network.setConditions(NetworkConditions.RELIABLE));
+  }
+
+  private void slowDisk(Host host) {
+    host.getDrive().setLatency(Duration.ofMillis(random.nextInt(5, 300)));
+    scheduleEnd(
+        Fault.SLOW_DISK, host, () -> host.getDrive().setLatency(SimulatedDrive.DEFAULT_LATENCY));
+  }
+
+  private void fillDisk(Host host) {
+    supervisor.markDamaged(host);
+    host.getDrive().setFull(true);
+    scheduleEnd(Fault.FULL_DISK, host, () -> host.getDrive().setFull(false));
+  }
+
+  private void loseDisk(Fault fault, Host host) {
+    if (disks.isLossAllowed(host)) {
+      holdHost(
+          fault,
+          host,
+          () -> {
+            host.losePower();
+            disks.loseDisk(host, fault);
+          });
+    }
+  }
+
+  private void loseDiskInQuorum(List<Host> group) {
+    List<Host> members = new ArrayList<>(group);
+    Collections.shuffle(members, random);
+    Cancellable lag = partitions.block(members.subList(0, 1), hosts);
+    scheduleEnd(
+        Fault.DISK_LOSS_IN_QUORUM,
+        members,
+        context.drawDuration(getRemainingTime().dividedBy(2)),
+        () -> {
+          lag.cancel();
+          loseDisk(random.nextBoolean() ? Fault.EMPTY_DISK : Fault.OLD_DISK, members.get(1));
+          Cancellable isolation = partitions.block(members.subList(2, 3), hosts);
+          scheduleEnd(Fault.ISOLATION, members.get(2), getRemainingTime(), isolation);
+        });
+  }
+
+  private void skewClock(Host host) {
+    long limitMillis = context.drawElement(List.of(500L, 5_000L, 60_000L, 3_600_000L));
+    Duration skew = Duration.ofMillis(random.nextLong(-limitMillis, limitMillis));
+    host.setClockSkew(skew);
+    scheduleEnd(Fault.CLOCK_SKEW, host + " by " + skew, () -> host.setClockSkew(Duration.ZERO));
+  }
+
+  /** Half the faults are short, so that messages from before them are still in flight after. */
+  private void scheduleEnd(Fault fault, Object target, Cancellable end) {
+    Duration limit = random.nextBoolean() ? MAX_FAULT_DURATION : MAX_FAULT_DURATION.dividedBy(20);
+    Duration duration = Collections.min(List.of(context.drawDuration(limit), getRemainingTime()));
+    scheduleEnd(fault, target, duration, end);
+  }
+
+  private void scheduleEnd(Fault fault, Object target, Duration duration, Cancellable end) {
+    context.coverage().increment("fault", fault);
+    context.traceEvent(fault + " " + target + " for " + duration.toMillis() + " ms");
+    context.schedule(duration, end::cancel);
+  }
+
+  private Duration getRemainingTime() {
+    Duration remaining = roundEnd.minus(context.getSimulation().getElapsedTime());
+    return remaining.isNegative() ? Duration.ZERO : remaining;
+  }
+}

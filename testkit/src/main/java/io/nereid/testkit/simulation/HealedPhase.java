@@ -1,0 +1,237 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.rpc.ServerGroup;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.simulator.Simulation;
+import io.nereid.testkit.check.probe.LedgerProbe;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Checks, once all faults have ended, that the network makes progress and has lost no money. */
+final class HealedPhase {
+  private static final Duration PROGRESS_BOUND = Duration.ofSeconds(30);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(400);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** A close request, a seal, a reclaim and the exit that pays it follow each other. */
+  private static final int SETTLEMENT_WINDOWS = 5;
+
+  private final RunContext context;
+  private final Wallets wallets;
+  private final NetworkClient network;
+  private final LedgerProbe ledger;
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+
+  /** By wallet, the payment that shows that it can still pay. */
+  private final Map<HonestWallet, Payment> trialPayments = new HashMap<>();
+
+  HealedPhase(RunContext context, Wallets wallets, NetworkClient network, LedgerProbe ledger) {
+    this.context = context;
+    this.wallets = wallets;
+    this.network = network;
+    this.ledger = ledger;
+    this.cluster = context.cluster();
+    this.simulation = context.getSimulation();
+  }
+
+  /** P4: within 30 s, every payment has a verdict and every wallet has made a new one. */
+  void checkProgress() {
+    pollUntilNoProblem("P4", "Progress", PROGRESS_BOUND, this::findStalledWallet);
+  }
+
+  /** P3 and P5: each slice comes to equal its zone's titles, and exits are paid in full. */
+  void checkSettlement() {
+    Duration timeout =
+        PROGRESS_BOUND.plus(
+            context.scenario().getChallengeWindow().multipliedBy(SETTLEMENT_WINDOWS));
+    pollUntilNoProblem("P3", "Settlement", timeout, this::findUnsettledZone);
+  }
+
+  /** P3: the ledger's accounts and its pool hold the money of the genesis, no more and no less. */
+  void checkSupply(LedgerHead head) {
+    Int128 expected = Int128.ZERO;
+    Int128 actual = head.summary().pool();
+    for (Genesis.Account account : cluster.getGenesis().accounts()) {
+      expected = expected.add(account.balance());
+      actual = actual.add(readBalance(account.key()));
+    }
+    for (Address channel : wallets.listChannels()) {
+      actual = actual.add(readBalance(channel.key()));
+    }
+    if (!actual.equals(expected)) {
+      context.reportViolation("P3", "Supply", "the supply is " + actual + ", expected " + expected);
+    }
+  }
+
+  /** P1 and P4: what a wallet told its owner agrees with the channel's chain. */
+  void checkVerdicts(HonestWallet wallet) {
+    Map<String, StateRecord> records = new HashMap<>();
+    for (StateRecord record : readStates(wallet.getAddress())) {
+      if (records.put(record.terms().reference(), record) != null) {
+        context.reportViolation("P4", "PaysOnce", record.terms().reference() + " was paid twice");
+      }
+    }
+    wallet
+        .getVerdicts()
+        .forEach(
+            (payment, result) -> {
+              StateRecord record = records.get(payment.reference());
+              boolean isConsistent =
+                  result.status() == Status.ABANDONED
+                      ? record == null || wallet.isForgotten(payment)
+                      : record != null && record.state().debit().equals(result.debit());
+              if (!isConsistent) {
+                context.reportViolation(
+                    "P4",
+                    "WalletVerdicts",
+                    "%s was reported as %s (%s), but its state is %s"
+                        .formatted(payment.reference(), result.status(), result.reason(), record));
+              }
+            });
+  }
+
+  private void pollUntilNoProblem(
+      String promise,
+      String invariant,
+      Duration timeout,
+      Function<LedgerHead, Optional<String>> findProblem) {
+    Duration deadline = simulation.getElapsedTime().plus(timeout);
+    while (context.checker().listViolations().isEmpty()) {
+      simulation.runFor(POLL_PERIOD);
+      LedgerHead head = cluster.await(ledger.readBlocks());
+      for (int zone = 0; zone < context.getZoneCount(); zone++) {
+        if (head.getZone(zone).isSealed()) {
+          wallets.exitZone(zone);
+        }
+      }
+      Optional<String> problem = findProblem.apply(head);
+      if (problem.isEmpty()) {
+        return;
+      } else if (simulation.getElapsedTime().compareTo(deadline) > 0) {
+        context.reportViolation(
+            promise, invariant, "after " + timeout.toSeconds() + " s, " + problem.get());
+      }
+    }
+  }
+
+  private Optional<String> findStalledWallet(LedgerHead head) {
+    List<String> problems = new ArrayList<>();
+    for (HonestWallet wallet : wallets.listHonestWallets()) {
+      if (!wallets.isExiting(wallet.getAddress().zone())) {
+        if (!tryPayment(wallet)) {
+          problems.add(wallet.getHost() + " cannot pay");
+        }
+        wallet.getOpenPayments().forEach(payment -> problems.add(payment + " has no verdict"));
+      }
+    }
+    return problems.stream().findFirst();
+  }
+
+  /** Returns whether the wallet has paid another zone, or has been refused for a lasting reason. */
+  private boolean tryPayment(HonestWallet wallet) {
+    Payment trial = trialPayments.get(wallet);
+    PaymentResult result = trial == null ? null : wallet.getVerdicts().get(trial);
+    if (result != null
+        && (result.status() == Status.FINAL
+            || result.reason() == AbandonReason.INSUFFICIENT_FUNDS
+            || (result.reason() == AbandonReason.CHANNEL_EXITING && wallet.isExiting()))) {
+      return true;
+    }
+    if (trial == null || result != null) {
+      Address sender = wallet.getAddress();
+      Address recipient =
+          wallets.listChannels().stream()
+              .filter(channel -> !channel.equals(sender) && !wallets.isExiting(channel.zone()))
+              .min(Comparator.comparing(channel -> channel.zone() == sender.zone()))
+              .orElseThrow();
+      wallet.startPayment(recipient, 1).ifPresent(payment -> trialPayments.put(wallet, payment));
+    }
+    return false;
+  }
+
+  private Optional<String> findUnsettledZone(LedgerHead head) {
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      ZoneAccount account = head.getZone(zone);
+      if (account.openExitCount() > 0
+          || account.payoutsWaiting().signum() > 0
+          || (!account.isSealed()
+              && (account.unacknowledgedSince() > 0 || wallets.isExiting(zone)))) {
+        return Optional.of("zone " + zone + " has open claims: " + account);
+      }
+    }
+    return IntStream.range(0, context.getZoneCount())
+        .mapToObj(zone -> compareSlice(zone, head.getZone(zone)))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private Optional<String> compareSlice(int zone, ZoneAccount account) {
+    Int128 titles = Int128.ZERO;
+    for (Address channel : wallets.listChannels()) {
+      if (channel.zone() != zone || account.isSealed()) {
+        continue;
+      }
+      ChannelReader reader = createReader(channel, network.getZone(zone).getReplicas());
+      ChannelView view =
+          cluster
+              .await(Futures.emptyOn(ErrorCode.UNAVAILABLE, reader.getView(TIMEOUT)))
+              .orElse(null);
+      if (view == null || (view.exiting() && view.balance().signum() != 0)) {
+        return Optional.of("the zone's view of " + channel + " is " + view);
+      }
+      titles = titles.add(view.balance());
+    }
+    return titles.equals(account.slice())
+        ? Optional.empty()
+        : Optional.of("zone " + zone + " has the titles " + titles + " and " + account);
+  }
+
+  private long readBalance(PublicKey key) {
+    return cluster.await(network.getLedger().getAccount(key, TIMEOUT)).balance();
+  }
+
+  private List<StateRecord> readStates(Address channel) {
+    ChannelReader reader = createReader(channel, network.getWatchtowers(channel.zone()));
+    List<StateRecord> records = new ArrayList<>();
+    Chain.Page<StateRecord> page;
+    do {
+      page =
+          cluster.await(
+              reader.readPage(
+                  Chain.STATES, records.size() + 1L, ChannelReader.MAX_PAGE_SIZE, TIMEOUT));
+      records.addAll(page.records());
+    } while (records.size() < page.headSequence());
+    return records;
+  }
+
+  private ChannelReader createReader(Address channel, ServerGroup servers) {
+    return network.createReader(
+        ReadCredentials.ofOwner(channel.zone(), wallets.getKey(channel)), servers);
+  }
+}

@@ -1,0 +1,187 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.EventLoop;
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner who uses the SDK's wallet, and repeats each request across timeouts and restarts until
+ * it has a verdict. The owner's memory survives the faults of the wallet's host.
+ */
+final class HonestWallet {
+  private static final int MAX_OPEN_PAYMENTS = 8;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(300);
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(400);
+
+  private final RunContext context;
+  private final ReadCredentials owner;
+  private final Host host;
+  private final Set<Payment> openPayments = new LinkedHashSet<>();
+  private final Map<Payment, PaymentResult> verdicts = new LinkedHashMap<>();
+
+  /** A transfer for one of these may be in flight without the wallet's knowledge. */
+  private final Set<Payment> forgottenPayments = new HashSet<>();
+
+  private @Nullable AsyncWallet wallet;
+  private int requestCount;
+  private boolean isExiting;
+
+  HonestWallet(RunContext context, String name, ReadCredentials owner) {
+    this.context = context;
+    this.owner = owner;
+    this.host = context.getSimulation().addClient(name, this::openWallet);
+  }
+
+  Address getAddress() {
+    return owner.channel();
+  }
+
+  Host getHost() {
+    return host;
+  }
+
+  Set<Payment> getOpenPayments() {
+    return Collections.unmodifiableSet(openPayments);
+  }
+
+  Map<Payment, PaymentResult> getVerdicts() {
+    return Collections.unmodifiableMap(verdicts);
+  }
+
+  boolean isForgotten(Payment payment) {
+    return forgottenPayments.contains(payment);
+  }
+
+  boolean isExiting() {
+    return isExiting;
+  }
+
+  void recordDiskLoss() {
+    forgottenPayments.addAll(openPayments);
+  }
+
+  /** Returns the payment, or empty if too many are open. */
+  Optional<Payment> startPayment(Address recipient, long amount) {
+    if (openPayments.size() >= MAX_OPEN_PAYMENTS) {
+      return Optional.empty();
+    }
+    Payment payment = new Payment(recipient, amount, createReference());
+    openPayments.add(payment);
+    runOnLoop(current -> requestPayment(current, payment));
+    return Optional.of(payment);
+  }
+
+  void startDeposit(long amount) {
+    String reference = createReference();
+    SigningKey treasuryKey = context.cluster().getTreasuryKey();
+    runOnLoop(
+        current ->
+            Futures.observe(
+                host.getLoop(),
+                current.deposit(treasuryKey, amount, reference, LONG_TIMEOUT),
+                result -> context.coverage().increment("deposit", result.status()),
+                failure -> context.requireApiError("deposit", failure)));
+  }
+
+  void startExit() {
+    if (!isExiting) {
+      isExiting = true;
+      context.traceEvent(host + " exits");
+      runOnLoop(this::requestExit);
+    }
+  }
+
+  private void openWallet(Host started) {
+    wallet = null;
+    AsyncWallet opened =
+        new AsyncWallet(
+            context.createClient(started), started.getDisk(), owner.channel().zone(), owner.key());
+    wallet = opened;
+    openPayments.forEach(payment -> requestPayment(opened, payment));
+    if (isExiting) {
+      requestExit(opened);
+    }
+  }
+
+  private void requestPayment(AsyncWallet current, Payment payment) {
+    EventLoop loop = current.getNetwork().getLoop();
+    Duration timeout = loop.getRandom().nextInt(8) == 0 ? SHORT_TIMEOUT : LONG_TIMEOUT;
+    Futures.observe(
+        loop,
+        current.pay(payment, timeout),
+        result -> {
+          if (result.status() == Status.UNKNOWN || result.status() == Status.PENDING) {
+            loop.schedule(RETRY_DELAY, () -> requestPayment(current, payment));
+          } else {
+            recordVerdict(result);
+          }
+        },
+        failure -> {
+          context.requireApiError("pay", failure);
+          loop.schedule(RETRY_DELAY, () -> requestPayment(current, payment));
+        });
+  }
+
+  private void recordVerdict(PaymentResult result) {
+    Payment payment = result.payment();
+    openPayments.remove(payment);
+    verdicts.put(payment, result);
+    AbandonReason reason = result.reason();
+    context.traceEvent(
+        payment.reference() + " is " + result.status() + (reason == null ? "" : ": " + reason));
+    if (reason == null) {
+      context.coverage().increment("payment", result.status());
+    } else {
+      context.coverage().increment("payment.abandoned", reason);
+    }
+  }
+
+  /** The ledger rejects an exit without a balance, and one that has evidence of a retired key. */
+  private void requestExit(AsyncWallet current) {
+    EventLoop loop = current.getNetwork().getLoop();
+    Runnable retry = () -> loop.schedule(RETRY_DELAY.multipliedBy(3), () -> requestExit(current));
+    Futures.observe(
+        loop,
+        current.exit(LONG_TIMEOUT),
+        result -> {
+          if (result.exit().phase() == ExitView.Phase.QUEUED) {
+            retry.run();
+          }
+        },
+        failure -> {
+          context.requireApiError("exit", failure);
+          retry.run();
+        });
+  }
+
+  private void runOnLoop(Consumer<AsyncWallet> call) {
+    AsyncWallet current = wallet;
+    if (current != null && host.isRunning()) {
+      host.getLoop().execute(() -> call.accept(current));
+    }
+  }
+
+  private String createReference() {
+    return host + "/" + ++requestCount;
+  }
+}

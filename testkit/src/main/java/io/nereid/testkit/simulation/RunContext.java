@@ -1,0 +1,90 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import io.nereid.testkit.check.HistoryChecker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** What the parts of one run share. One thread owns it. */
+record RunContext(
+    Scenario scenario,
+    SimulatedCluster cluster,
+    HistoryChecker checker,
+    Coverage coverage,
+    Consumer<String> trace) {
+
+  Simulation getSimulation() {
+    return cluster.getSimulation();
+  }
+
+  RandomGenerator getRandom() {
+    return getSimulation().getRandom();
+  }
+
+  int getZoneCount() {
+    return scenario.cluster().zoneCount();
+  }
+
+  Host getLedgerHost() {
+    return getSimulation().getHost(NodeId.LEDGER);
+  }
+
+  List<Host> listServers() {
+    return cluster.getTopology().listNames().stream().map(getSimulation()::getHost).toList();
+  }
+
+  NetworkClient createClient(Host host) {
+    return new NetworkClient(
+        host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology());
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return Draws.drawElement(getRandom(), elements);
+  }
+
+  Duration drawDuration(Duration maximum) {
+    return Draws.drawDuration(getRandom(), maximum);
+  }
+
+  void schedule(Duration delay, Runnable step) {
+    getSimulation().schedule(delay, step);
+  }
+
+  /** Runs {@code step} at random times, until {@code condition} is false. */
+  void repeatWhile(BooleanSupplier condition, int meanGapMillis, Runnable step) {
+    schedule(
+        Draws.drawGap(getRandom(), meanGapMillis),
+        () -> {
+          if (condition.getAsBoolean()) {
+            step.run();
+            repeatWhile(condition, meanGapMillis, step);
+          }
+        });
+  }
+
+  void traceEvent(String event) {
+    double seconds = getSimulation().getElapsedTime().toNanos() / 1e9;
+    trace.accept(String.format(Locale.ROOT, "%8.4f %s", seconds, event));
+  }
+
+  void reportViolation(String promise, String invariant, String description) {
+    traceEvent("violation of " + invariant + ": " + description);
+    checker.reportViolation(promise, invariant, description);
+  }
+
+  /** An API error is allowed during a fault; any other failure of a client's call is a bug. */
+  void requireApiError(String call, Throwable failure) {
+    if (!(failure instanceof ApiException)) {
+      reportViolation("P4", "ClientCall", call + " failed with " + failure);
+    }
+  }
+}

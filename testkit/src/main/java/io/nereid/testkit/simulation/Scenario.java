@@ -1,0 +1,91 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.replication.SnapshotPolicy;
+import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.zone.leader.ZoneOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The sizes and the fault mix of one run. Each seed enables its own subset of the faults, since a
+ * run with all of them spends its time recovering and reaches few deep states.
+ *
+ * @param walletsPerZone honest wallets; each zone also has one malicious wallet
+ * @param paymentGapMillis the mean time between two bursts of payments in the whole network
+ * @param faultGapMillis the mean time between two faults of a round
+ */
+public record Scenario(
+    SimulatedCluster.Options cluster,
+    ZoneOptions zoneOptions,
+    StoreOptions storeOptions,
+    int walletsPerZone,
+    int paymentGapMillis,
+    int faultGapMillis,
+    List<Fault> faults,
+    Incident incident,
+    boolean hasExits) {
+
+  /** What happens to one whole zone, beside the faults of single hosts and links. */
+  public enum Incident {
+    NONE,
+    /** The operator replaces the key of a running zone. */
+    KEY_ROTATION,
+    /** All three disks are lost, and the operator rebuilds the zone. */
+    REBUILD,
+    /** The replicas are cut off, the operator replaces the key, and they come back. */
+    OLD_REPLICAS_RETURN,
+    /** The zone is destroyed and sealed, and its users exit. */
+    DESTRUCTION,
+    /** The zone runs without the ledger, in some runs until after its seal. */
+    LEDGER_CUTOFF
+  }
+
+  static Scenario draw(RandomGenerator random) {
+    int blockIntervalMillis = Draws.drawElement(random, List.of(250, 330, 400));
+    SimulatedCluster.Options cluster =
+        SimulatedCluster.Options.ofZones(Draws.drawElement(random, List.of(1, 2, 2, 2, 2, 3)))
+            .withWatchtowers(Draws.drawElement(random, List.of(3, 3, 3, 4, 6)))
+            .withBlockIntervalMillis(blockIntervalMillis)
+            .withChallengeWindow(Genesis.MIN_CHALLENGE_WINDOW + random.nextInt(3))
+            .withBond(random.nextInt(5) == 0 ? 3 * Wallets.DEPOSIT / 10 : 100 * Wallets.DEPOSIT);
+    boolean isSmall = random.nextInt(4) > 0;
+    List<Fault> faults = Stream.of(Fault.values()).filter(_ -> random.nextInt(5) < 2).toList();
+    Incident incident =
+        random.nextInt(5) < 2
+            ? Incident.NONE
+            : Incident.values()[random.nextInt(1, Incident.values().length)];
+    return new Scenario(
+        cluster,
+        isSmall ? drawZoneOptions(random) : ZoneOptions.DEFAULT,
+        isSmall ? drawStoreOptions(random) : StoreOptions.DEFAULT,
+        random.nextInt(1, 3),
+        random.nextInt(60, 250),
+        Draws.drawElement(random, List.of(120, 300, 600)),
+        faults.isEmpty() ? List.of(Fault.CRASH) : faults,
+        incident,
+        random.nextInt(3) == 0 || incident == Incident.LEDGER_CUTOFF);
+  }
+
+  Duration getChallengeWindow() {
+    return Duration.ofMillis((long) cluster.challengeWindow() * cluster.blockIntervalMillis());
+  }
+
+  private static ZoneOptions drawZoneOptions(RandomGenerator random) {
+    return new ZoneOptions(
+        new SnapshotPolicy(random.nextInt(8, 80), random.nextInt(8 << 10, 64 << 10)),
+        random.nextInt(20, 150));
+  }
+
+  private static StoreOptions drawStoreOptions(RandomGenerator random) {
+    return new StoreOptions(
+        random.nextInt(64, 512),
+        random.nextInt(16 << 10, 128 << 10),
+        random.nextBoolean() ? 16 << 10 : 4 << 20,
+        random.nextInt(16 << 10, 128 << 10),
+        random.nextInt(1, 4));
+  }
+}

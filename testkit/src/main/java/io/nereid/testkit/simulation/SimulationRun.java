@@ -1,0 +1,196 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.protocol.ledger.ZoneKey;
+import io.nereid.runtime.Cancellable;
+import io.nereid.simulator.Simulation;
+import io.nereid.simulator.SimulationFailure;
+import io.nereid.testkit.check.HistoryChecker;
+import io.nereid.testkit.check.probe.FinalReads;
+import io.nereid.testkit.check.probe.LedgerProbe;
+import io.nereid.testkit.check.probe.ProbeContext;
+import io.nereid.testkit.check.probe.ReadProbe;
+import io.nereid.testkit.check.probe.StreamProbe;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One seed: a start, rounds of faults under a workload, and a healed phase. */
+public final class SimulationRun {
+  /**
+   * The time without faults between two rounds. A round lasts less than half a challenge window, so
+   * watchtowers reach the ledger as often as the fault model requires.
+   */
+  private static final Duration ROUND_GAP = Duration.ofSeconds(3);
+
+  private static final Duration READ_PERIOD = Duration.ofMillis(40);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_ROUNDS = 8;
+
+  private final RunContext context;
+  private final Simulation simulation;
+  private final Supervisor supervisor;
+  private final Wallets wallets;
+  private final FaultInjector faults;
+  private final ZoneIncident incident;
+  private final ProbeContext probes;
+  private final LedgerProbe ledger;
+  private boolean isHealed;
+
+  private SimulationRun(long seed, Consumer<String> trace) {
+    simulation = new Simulation(seed);
+    Scenario scenario = Scenario.draw(simulation.getRandom());
+    trace.accept(scenario.toString());
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            simulation, scenario.cluster(), scenario.zoneOptions(), scenario.storeOptions());
+    HistoryChecker checker =
+        new HistoryChecker(cluster.getGenesis(), () -> simulation.getElapsedTime().toMillis());
+    context = new RunContext(scenario, cluster, checker, new Coverage(), trace);
+    wallets = new Wallets(context, new TrafficObserver(context));
+    supervisor = new Supervisor(context);
+    Partitions partitions = new Partitions(simulation.getNetwork());
+    DiskLosses disks = new DiskLosses(context, supervisor, wallets);
+    faults = new FaultInjector(context, supervisor, partitions, disks, wallets.listHosts());
+    incident = new ZoneIncident(context, supervisor, partitions, disks, wallets);
+    probes =
+        new ProbeContext(context.createClient(cluster.getClientHost()), checker, wallets::getKey);
+    ledger = new LedgerProbe(probes);
+  }
+
+  /** Runs {@code seed} on the calling thread, and describes its events to {@code trace}. */
+  public static RunResult runSeed(long seed, Consumer<String> trace) {
+    return new SimulationRun(seed, trace).runPhases();
+  }
+
+  private RunResult runPhases() {
+    try {
+      fundChannels();
+      runFaultPhase();
+      runHealedPhase();
+    } catch (RuntimeException | SimulationFailure e) {
+      StringWriter stackTrace = new StringWriter();
+      e.printStackTrace(new PrintWriter(stackTrace));
+      context.traceEvent(stackTrace.toString());
+      context.checker().reportViolation("P4", "NoException", e.toString());
+    }
+    return new RunResult(
+        simulation.getSeed(),
+        simulation.getTraceHash(),
+        simulation.getElapsedTime().toMillis(),
+        context.checker().listViolations(),
+        context.coverage().toMap());
+  }
+
+  private void fundChannels() {
+    SigningKey treasuryKey = context.cluster().getTreasuryKey();
+    Hash networkId = probes.network().getNetworkId();
+    List<Claim> deposits =
+        wallets.listChannels().stream()
+            .map(
+                channel ->
+                    new DepositOrder(
+                        networkId, treasuryKey.getPublicKey(), channel, Wallets.DEPOSIT, Hash.ZERO))
+            .<Claim>map(order -> order.sign(treasuryKey))
+            .toList();
+    context.cluster().await(probes.network().getLedger().submitAll(deposits, TIMEOUT));
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      int fundedZone = zone;
+      context
+          .cluster()
+          .pollUntil(
+              "the deposits in zone " + zone,
+              TIMEOUT,
+              () ->
+                  supervisor
+                      .findLeader(fundedZone)
+                      .flatMap(leader -> context.cluster().findStatus(leader.getNodeId()))
+                      .filter(it -> it.channelCount() > 0 && it.releasedHeight() == it.height()));
+    }
+  }
+
+  private void runFaultPhase() {
+    Duration roundLength = context.scenario().getChallengeWindow().multipliedBy(2).dividedBy(5);
+    List<Address> channels = wallets.listChannels();
+    ReadProbe reads = new ReadProbe(probes);
+    StreamProbe streams = new StreamProbe(probes);
+    List<Cancellable> clients =
+        List.of(
+            ledger.start(),
+            reads.start(READ_PERIOD, () -> context.drawElement(channels)),
+            streams.start(context.drawElement(channels)));
+    context.checker().recordFault();
+    wallets.startWorkload(() -> !isHealed, roundLength);
+    incident.start(context.drawDuration(roundLength));
+    faults.startRound(roundLength);
+    runUnlessViolated(roundLength);
+    for (int round = 1; incident.isActive() && !hasViolation(); round++) {
+      if (round == MAX_ROUNDS) {
+        context.reportViolation("P4", "Progress", "the operator cannot replace the key");
+      } else if (!simulation.tryRunUntil(() -> !incident.isActive(), ROUND_GAP)) {
+        faults.startRound(roundLength);
+        runUnlessViolated(roundLength);
+      }
+    }
+    isHealed = true;
+    clients.forEach(Cancellable::cancel);
+    context.checker().recordHeal();
+    context.traceEvent("all faults have ended");
+    context.coverage().add("read.answers", reads.getAnswerCount());
+    context.coverage().add("read.stream_elements", streams.getElementCount());
+  }
+
+  private void runHealedPhase() {
+    SimulatedCluster cluster = context.cluster();
+    HealedPhase healed = new HealedPhase(context, wallets, probes.network(), ledger);
+    healed.checkProgress();
+    if (hasViolation()) {
+      return;
+    }
+    healed.checkSettlement();
+    cluster.await(ledger.readNextAudit(TIMEOUT));
+    cluster.await(new FinalReads(probes).readEverything());
+    LedgerHead head = cluster.await(ledger.readBlocks());
+    healed.checkSupply(head);
+    wallets.listHonestWallets().forEach(healed::checkVerdicts);
+    checkKeys(head);
+    supervisor.finish();
+    context.checker().finish();
+    context.coverage().add("audit.verified", ledger.getAuditCount());
+    context.coverage().add("ledger.exits_paid", context.checker().countExitsPaidExactly());
+  }
+
+  /** P2: no claim that anyone can make from an honest history retires a key. */
+  private void checkKeys(LedgerHead head) {
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      ZoneAccount account = head.getZone(zone);
+      context.coverage().add("ledger.seals", account.isSealed() ? 1 : 0);
+      context.coverage().add("zone.rebuilds", account.isSealed() ? 0 : account.getGeneration());
+      account.reclaimed().forEach(it -> context.coverage().add("ledger.reclaims", it.count()));
+      long retiredCount = account.keys().stream().filter(ZoneKey::retired).count();
+      if (retiredCount > (incident.isKeyReplaced(zone) ? 1 : 0)) {
+        context.reportViolation(
+            "P2", "NoEquivocationClaim", "zone " + zone + " has the keys " + account.keys());
+      }
+    }
+  }
+
+  private void runUnlessViolated(Duration duration) {
+    if (!hasViolation()) {
+      simulation.runFor(duration);
+    }
+  }
+
+  private boolean hasViolation() {
+    return !context.checker().listViolations().isEmpty();
+  }
+}

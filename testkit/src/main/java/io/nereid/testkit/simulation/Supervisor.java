@@ -1,0 +1,129 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedMetrics;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Restarts the hosts that stop by themselves, as a service manager does, and samples the servers'
+ * metrics. A host that a fault holds is left to that fault.
+ */
+final class Supervisor {
+  private static final Duration PERIOD = Duration.ofMillis(100);
+
+  private record Process(NodeId node, SimulatedMetrics metrics) {}
+
+  private final RunContext context;
+  private final List<Host> servers;
+  private final Set<Host> heldHosts = new HashSet<>();
+  private final Set<Host> damagedHosts = new HashSet<>();
+  private final Set<Host> leaders = new HashSet<>();
+  private final Set<Process> processes = new LinkedHashSet<>();
+
+  Supervisor(RunContext context) {
+    this.context = context;
+    this.servers = context.listServers();
+    tick();
+  }
+
+  /** Returns false if another fault holds {@code host}. */
+  boolean tryHold(Host host) {
+    return heldHosts.add(host);
+  }
+
+  boolean isHeld(Host host) {
+    return heldHosts.contains(host);
+  }
+
+  /** Ends a hold, and resumes or starts the host. */
+  void release(Host host) {
+    heldHosts.remove(host);
+    host.resume();
+    host.start();
+  }
+
+  /** Allows {@code host} to stop on an I/O failure. */
+  void markDamaged(Host host) {
+    damagedHosts.add(host);
+  }
+
+  Optional<Host> findLeader(int zone) {
+    return context.cluster().listReplicas(zone).stream().filter(Supervisor::isLeader).findFirst();
+  }
+
+  /** Returns whether {@code server} counts toward the quorums of its groups again. */
+  boolean hasRecovered(Host server) {
+    if (!server.isRunning()) {
+      return false;
+    }
+    SimulatedMetrics metrics = server.getMetrics();
+    return server.getNodeId().role() == NodeId.Role.ZONE
+        ? metrics.getValue("nereid_raft_caught_up") == 1
+        : listZoneValues(server.getNodeId(), metrics, "nereid_watchtower_active").stream()
+            .allMatch(active -> active == 1);
+  }
+
+  /** Adds every process's counters to the coverage, and reports the stops that had no cause. */
+  void finish() {
+    Coverage coverage = context.coverage();
+    for (Process process : processes) {
+      SimulatedMetrics metrics = process.metrics;
+      if (process.node.role() == NodeId.Role.ZONE) {
+        coverage.add("raft.snapshots_taken", metrics.getValue("nereid_raft_snapshots_total"));
+        coverage.add(
+            "raft.snapshots_installed", metrics.getValue("nereid_raft_installed_snapshots_total"));
+        coverage.add("zone.link_pulls", metrics.getValue("nereid_zone_link_pulls_total"));
+      } else if (process.node.role() == NodeId.Role.WATCHTOWER) {
+        listZoneValues(process.node, metrics, "nereid_watchtower_repaired_blocks_total")
+            .forEach(count -> coverage.add("watchtower.blocks_repaired", count));
+        coverage.add("watchtower.index_runs", metrics.getValue("nereid_watchtower_index_runs"));
+      }
+    }
+    for (Host host : context.getSimulation().listHosts()) {
+      coverage.add("host.stops_on_io_failure", host.listIoFailures().size());
+      if (!host.listIoFailures().isEmpty() && !damagedHosts.contains(host)) {
+        context.reportViolation(
+            "P4", "NoSpuriousStop", host + " has a sound disk, but " + host.listIoFailures());
+      }
+    }
+  }
+
+  private void tick() {
+    for (Host host : context.getSimulation().listHosts()) {
+      if (!host.isRunning() && !isHeld(host)) {
+        context.traceEvent("restart of " + host + " after " + host.listIoFailures());
+        host.start();
+      }
+    }
+    for (Host server : servers) {
+      if (server.isRunning()) {
+        processes.add(new Process(server.getNodeId(), server.getMetrics()));
+      }
+      if (!isLeader(server)) {
+        leaders.remove(server);
+      } else if (leaders.add(server)) {
+        context.traceEvent(server + " leads");
+        context.coverage().increment("raft.elections");
+      }
+    }
+    context.schedule(PERIOD, this::tick);
+  }
+
+  private List<Long> listZoneValues(NodeId watchtower, SimulatedMetrics metrics, String name) {
+    return context.cluster().getTopology().listAssignedZones(watchtower).stream()
+        .map(zone -> metrics.getValue(name, "zone", zone.toString()))
+        .toList();
+  }
+
+  private static boolean isLeader(Host server) {
+    return server.isRunning()
+        && server.getNodeId().role() == NodeId.Role.ZONE
+        && server.getMetrics().getValue("nereid_raft_leader") == 1;
+  }
+}

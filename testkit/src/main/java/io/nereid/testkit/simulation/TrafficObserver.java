@@ -1,0 +1,171 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Decoder;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.SentMessage;
+import io.nereid.simulator.SentResponse;
+import io.nereid.zone.leader.LinkUpdate;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Sees every signature at the moment when it leaves a replica, whether or not it arrives, and
+ * passes it to the checks.
+ */
+final class TrafficObserver {
+  private static final Map<String, Class<?>> SIGNED_READS =
+      Map.of(
+          "evidence", ChannelEvidence.class,
+          "states", StatePage.class,
+          "credits", CreditPage.class);
+
+  private final RunContext context;
+  private final StoreThenRelease storeThenRelease;
+  private final Set<Bytes> seenBlocks = new HashSet<>();
+  private final List<SignedHeader> headers = new ArrayList<>();
+  private final List<Submission> submissions = new ArrayList<>();
+  private final List<DebitEvidence> debits = new ArrayList<>();
+
+  TrafficObserver(RunContext context) {
+    this.context = context;
+    this.storeThenRelease = new StoreThenRelease(context);
+    context.getSimulation().getNetwork().addMessageObserver(this::observeMessage);
+    context.getSimulation().getNetwork().addResponseObserver(this::observeResponse);
+  }
+
+  Optional<Submission> drawSubmission() {
+    return submissions.isEmpty() ? Optional.empty() : Optional.of(context.drawElement(submissions));
+  }
+
+  Optional<DebitEvidence> drawDebit() {
+    return debits.isEmpty() ? Optional.empty() : Optional.of(context.drawElement(debits));
+  }
+
+  /** Returns another header of the same zone and height, which a rebuild has made void. */
+  Optional<SignedHeader> findVoidHeader(SignedHeader released) {
+    BlockHeader header = released.header();
+    return headers.stream()
+        .filter(
+            it -> it.header().zone() == header.zone() && it.header().height() == header.height())
+        .filter(it -> !it.equals(released))
+        .findFirst();
+  }
+
+  private void observeMessage(SentMessage message) {
+    int topicId = message.topicId();
+    if (topicId == ReleaseTopics.BLOCKS.id() && seenBlocks.add(message.payload())) {
+      message.decode(ReleaseTopics.BLOCKS).ifPresent(this::observeBlock);
+    }
+    message.decode(LinkUpdate.TOPIC).ifPresent(this::observeLinkUpdate);
+    if (message.decode(LedgerTopics.REQUESTS).orElse(null)
+        instanceof LedgerTopics.SubmitClaims(_, List<Claim> claims)) {
+      claims.forEach(claim -> observeClaim(message.source(), claim));
+    }
+  }
+
+  private void observeBlock(SignedBlock block) {
+    headers.add(block.signedHeader());
+    storeThenRelease.recordSent(block.signedHeader());
+    context.checker().recordSignedBlock(block);
+    for (Entry entry : block.entries()) {
+      if (entry instanceof Entry.Debit(SignedTransfer transfer, _, _)
+          && transfer.terms().reference().equals(MaliciousWallet.INVALID_REFERENCE)) {
+        context.reportViolation("P3", "InvalidNeverSigned", "a zone signed " + transfer);
+      }
+    }
+  }
+
+  private void observeLinkUpdate(LinkUpdate update) {
+    if (update.debits() != null) {
+      observeRelease(update.debits().block(), "a debit segment");
+    }
+    if (update.credits() != null) {
+      observeRelease(update.credits().block(), "a credit segment");
+    }
+  }
+
+  private void observeClaim(NodeId source, Claim claim) {
+    context
+        .coverage()
+        .increment("claim." + claim.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+    if (claim instanceof Claim.HeaderEquivocation || claim instanceof Claim.StateEquivocation) {
+      context.reportViolation("P2", "NoEquivocationClaim", source + " filed " + claim);
+    } else if (source.role() == NodeId.Role.ZONE && claim instanceof Claim.Settlement books) {
+      observeRelease(books.block(), "a books claim");
+    }
+  }
+
+  private void observeResponse(SentResponse response) {
+    if (response.status() != 200 || response.server().getNodeId().role() != NodeId.Role.ZONE) {
+      return;
+    }
+    String path = response.request().path();
+    byte[] request = response.request().body().array();
+    byte[] body = response.body().array();
+    if (path.equals("/v1/transfers")) {
+      observeOutcome(Json.decode(request, Submission.class), Json.decode(body, Outcome.class));
+    } else if (path.equals("/v1/transfers/batch")) {
+      List<Submission> batch = BatchFormat.SUBMISSIONS.decode(request);
+      for (Decoder frames = new Decoder(body); frames.position() < body.length; ) {
+        BatchFormat.IndexedOutcome item =
+            BatchFormat.OUTCOME.decode(frames.readRaw(frames.readLength()));
+        observeOutcome(batch.get(item.index()), item.outcome());
+      }
+    }
+  }
+
+  private void observeOutcome(Submission submission, Outcome outcome) {
+    submissions.add(submission);
+    context.checker().recordOutcome(submission, outcome);
+    context
+        .coverage()
+        .increment("outcome." + outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+    switch (outcome) {
+      case Outcome.Final(Receipt receipt) -> {
+        observeDebit(receipt.debit());
+        observeRelease(receipt.credit().inclusion().block(), "a receipt");
+      }
+      case Outcome.Pending(DebitEvidence debit) -> observeDebit(debit);
+      case Outcome.Withdrawal(DebitEvidence debit) -> observeDebit(debit);
+      case Outcome.Reclaimed(DebitEvidence debit) -> observeDebit(debit);
+      case Outcome.Conflict(DebitEvidence winner) -> observeDebit(winner);
+      case Outcome.Refused(_, Inclusion inclusion) ->
+          observeRelease(inclusion.block(), "a refusal");
+      case Outcome.Failed _ -> {}
+    }
+  }
+
+  private void observeDebit(DebitEvidence debit) {
+    debits.add(debit);
+    observeRelease(debit.inclusion().block(), "an outcome");
+  }
+
+  private void observeRelease(SignedHeader signed, String route) {
+    context.checker().recordSignedHeader(signed);
+    storeThenRelease.checkRelease(signed, route);
+  }
+}

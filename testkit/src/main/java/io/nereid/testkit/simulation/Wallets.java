@@ -1,0 +1,130 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** The owners of all channels, and the random workload that they run. */
+final class Wallets {
+  /** What each channel starts with. Payments are up to a tenth of it. */
+  static final long DEPOSIT = 100_000;
+
+  private final RunContext context;
+  private final List<HonestWallet> honestWallets = new ArrayList<>();
+  private final List<MaliciousWallet> maliciousWallets = new ArrayList<>();
+  private final Map<Address, SigningKey> keys = new LinkedHashMap<>();
+  private final Set<Integer> exitingZones = new HashSet<>();
+
+  Wallets(RunContext context, TrafficObserver traffic) {
+    this.context = context;
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      for (int index = 0; index < context.scenario().walletsPerZone(); index++) {
+        honestWallets.add(
+            new HonestWallet(context, "wallet-" + zone + "-" + index, addOwner(zone)));
+      }
+      maliciousWallets.add(new MaliciousWallet(context, addOwner(zone), keys, traffic));
+    }
+  }
+
+  List<Address> listChannels() {
+    return List.copyOf(keys.keySet());
+  }
+
+  SigningKey getKey(Address channel) {
+    return Objects.requireNonNull(keys.get(channel));
+  }
+
+  List<HonestWallet> listHonestWallets() {
+    return Collections.unmodifiableList(honestWallets);
+  }
+
+  List<Host> listHosts() {
+    return honestWallets.stream().map(HonestWallet::getHost).toList();
+  }
+
+  boolean isWalletHost(Host host) {
+    return listHosts().contains(host);
+  }
+
+  void recordDiskLoss(Host host) {
+    honestWallets.get(listHosts().indexOf(host)).recordDiskLoss();
+  }
+
+  /** Pays, withdraws, deposits, exits and attacks for as long as {@code condition} holds. */
+  void startWorkload(BooleanSupplier condition, Duration exitPeriod) {
+    int gapMillis = context.scenario().paymentGapMillis();
+    context.repeatWhile(condition, gapMillis, this::runHonestStep);
+    context.repeatWhile(
+        condition, 2 * gapMillis, () -> context.drawElement(maliciousWallets).runAttack());
+    if (context.scenario().hasExits()) {
+      context.schedule(
+          context.drawDuration(exitPeriod), context.drawElement(maliciousWallets)::fileStaleExit);
+      if (context.getRandom().nextBoolean()) {
+        context.schedule(
+            context.drawDuration(exitPeriod), context.drawElement(honestWallets)::startExit);
+      }
+    }
+  }
+
+  void fileStaleExit(int zone) {
+    maliciousWallets.get(zone).fileStaleExit();
+  }
+
+  /** Makes every owner in {@code zone} exit. */
+  void exitZone(int zone) {
+    if (exitingZones.add(zone)) {
+      honestWallets.stream()
+          .filter(wallet -> wallet.getAddress().zone() == zone)
+          .forEach(HonestWallet::startExit);
+      fileStaleExit(zone);
+    }
+  }
+
+  /** Returns whether the owners in {@code zone} have given it up. */
+  boolean isExiting(int zone) {
+    return exitingZones.contains(zone);
+  }
+
+  private void runHonestStep() {
+    RandomGenerator random = context.getRandom();
+    HonestWallet wallet = context.drawElement(honestWallets);
+    Address sender = wallet.getAddress();
+    switch (random.nextInt(20)) {
+      case 0 -> wallet.startPayment(Address.ofLedgerAccount(sender.key()), drawAmount());
+      case 1 -> wallet.startDeposit(drawAmount());
+      case 2 -> wallet.startPayment(drawRecipient(sender), DEPOSIT);
+      case 3, 4, 5 -> {
+        for (int count = random.nextInt(2, 5); count > 0; count--) {
+          wallet.startPayment(drawRecipient(sender), drawAmount());
+        }
+      }
+      default -> wallet.startPayment(drawRecipient(sender), drawAmount());
+    }
+  }
+
+  private long drawAmount() {
+    return context.getRandom().nextLong(1, DEPOSIT / 10);
+  }
+
+  private Address drawRecipient(Address sender) {
+    return context.drawElement(keys.keySet().stream().filter(it -> !it.equals(sender)).toList());
+  }
+
+  private ReadCredentials addOwner(int zone) {
+    ReadCredentials owner = ReadCredentials.ofOwner(zone, SigningKey.generate(context.getRandom()));
+    keys.put(owner.channel(), owner.key());
+    return owner;
+  }
+}
