@@ -213,9 +213,12 @@ public final class ChaosRun {
       clients.start(random);
       startTime = System.nanoTime();
       scenario.run(this);
-      printProgress("Reading back every channel");
-      clients.finish();
-      violations = checker.finish();
+      if (scenario.endsIdle()) {
+        printProgress("Reading back every channel");
+        clients.finish();
+        scenario.checkResult(this);
+      }
+      violations = scenario.endsIdle() ? checker.finish() : checker.listViolations();
     } catch (ScenarioFailure | ApiException | VerificationException | ClusterException e) {
       // The final checks assume an idle network, and would only add noise.
       require(false, "Progress", String.valueOf(e.getMessage()));

@@ -9,6 +9,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Cancellable;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.probe.ConflictProbe;
@@ -57,6 +58,7 @@ public final class Clients implements AutoCloseable {
   private final StreamProbe streams;
   private final LedgerProbe ledger;
   private final ConflictProbe conflicts;
+  private final FinalReads finalReads;
   private final List<Cancellable> probes = new ArrayList<>();
   private CompletableFuture<?> load = CompletableFuture.completedFuture(null);
 
@@ -84,6 +86,7 @@ public final class Clients implements AutoCloseable {
     this.streams = new StreamProbe(context);
     this.ledger = new LedgerProbe(context);
     this.conflicts = new ConflictProbe(context);
+    this.finalReads = new FinalReads(context);
   }
 
   /** Runs {@code step} on the probes' event loop, and waits for its result. */
@@ -127,6 +130,16 @@ public final class Clients implements AutoCloseable {
     runOnLoop(() -> probes.forEach(Cancellable::cancel));
   }
 
+  /** Records an audit whose cut holds every payment so far. It must become available. */
+  public void readNextAudit() {
+    call(_ -> ledger.readNextAudit(TIMEOUT));
+  }
+
+  /** Records the ledger's blocks and every channel's head. */
+  public void readEverything() {
+    call(_ -> finalReads.readEverything());
+  }
+
   @Override
   public void close() {
     runtime.close();
@@ -161,10 +174,18 @@ public final class Clients implements AutoCloseable {
   /** Waits for every verdict, then reads back what the checker needs. */
   void finish() {
     stopLoad();
+    if (call(_ -> ledger.readBlocks()).summary().zones().stream().anyMatch(ZoneAccount::isSealed)) {
+      // The load would wait in vain for a sealed zone's answers.
+      call(_ -> finalReads.readSealedZones());
+      Waits.tryWaitUntil(DRAIN_TIMEOUT, () -> checker.getUnresolvedCount() == 0);
+      runtime.await(
+          CompletableFuture.runAsync(
+              engine::abortLoad, runtime.getGateways().getFirst().getNetwork().getLoop()));
+    }
     waitForLoad();
     Waits.tryWaitUntil(DRAIN_TIMEOUT, () -> checker.getUnresolvedCount() == 0);
-    call(_ -> ledger.readNextAudit(TIMEOUT));
-    call(_ -> new FinalReads(context).readEverything());
+    readNextAudit();
+    readEverything();
   }
 
   Map<String, Long> countObservations() {

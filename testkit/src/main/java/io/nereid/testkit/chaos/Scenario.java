@@ -31,4 +31,12 @@ public interface Scenario {
    * healed or its zone sealed, and every exit and withdrawal paid.
    */
   void run(ChaosRun run);
+
+  /** Returns false if {@link #run} cannot leave the network idle, which skips the final reads. */
+  default boolean endsIdle() {
+    return true;
+  }
+
+  /** Runs after the final reads, when the checker knows every channel's history. */
+  default void checkResult(ChaosRun run) {}
 }

@@ -8,6 +8,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.DebitEvidence;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,6 +21,17 @@ final class Conservation extends Invariant {
 
   Conservation(History history) {
     super("P3", history);
+  }
+
+  /** Returns the recipients of the debits of {@code zone} that are neither final nor reclaimed. */
+  List<Address> listPendingRecipients(int zone) {
+    return unmatchedDebits.entrySet().stream()
+        .filter(it -> !history.transfers.hasFlag(it.getKey(), TransferTable.Flag.RECLAIMED))
+        .map(Map.Entry::getValue)
+        .filter(terms -> terms.sender().zone() == zone)
+        .map(Transfer::recipient)
+        .distinct()
+        .toList();
   }
 
   @Override

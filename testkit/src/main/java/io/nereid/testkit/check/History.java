@@ -39,6 +39,7 @@ final class History {
   final Map<Address, ChannelRecord> channels = new LinkedHashMap<>();
   final long[] releasedHeights;
   final TimelyResolution resolution = new TimelyResolution(this);
+  final Conservation conservation = new Conservation(this);
   private final List<Invariant> invariants;
 
   KeyRegistry registry;
@@ -63,7 +64,7 @@ final class History {
             new LinearizableReads(this),
             new NoEquivocation(this),
             new Solvency(this),
-            new Conservation(this),
+            conservation,
             new GaplessChains(this),
             new ReadYourWrites(this),
             new AbandonedNeverApplied(this),
@@ -186,6 +187,14 @@ final class History {
                 abandonTransfer(entry.getKey(), entry.getValue());
               }
             });
+  }
+
+  void abandonUndecided(int zone) {
+    for (ChannelRecord channel : channels.values()) {
+      if (channel.address.zone() == zone) {
+        new LinkedHashMap<>(channel.undecided).forEach(this::abandonTransfer);
+      }
+    }
   }
 
   void addLedgerHead(LedgerHead head) {

@@ -254,6 +254,19 @@ public final class HistoryChecker {
     }
   }
 
+  /**
+   * Records that every state of the sealed {@code zone} has been recorded. It can sign no other, so
+   * its remaining submissions are abandoned.
+   */
+  public synchronized void recordSealedHistory(int zone) {
+    history.abandonUndecided(zone);
+  }
+
+  /** Returns the recipients of the transfers from {@code zone} that are still pending. */
+  public synchronized List<Address> listPendingRecipients(int zone) {
+    return history.conservation.listPendingRecipients(zone);
+  }
+
   /** Suspends the 30 s bound of P4 until {@link #recordHeal}. */
   public synchronized void recordFault() {
     history.notifyInvariants(Invariant::onFaultStarted);

@@ -8,7 +8,9 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.testkit.load.LoadObserver.Phase;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Funds a workload's accounts, offers its payments in an open loop, and checks the accounts
@@ -23,6 +25,7 @@ public final class LoadEngine {
   private final Workload workload;
   private final Shard shard;
   private final SigningKey treasuryKey;
+  private @Nullable OpenLoopRun loadRun;
 
   /**
    * @param gateways the first one's loop is the engine's. Any others, on their own loops, divide
@@ -93,10 +96,16 @@ public final class LoadEngine {
    * @param drainTimeout how long after the last send a payment's outcome becomes unknown
    */
   public CompletableFuture<ExpectedAccounts> offerLoad(long startTime, Duration drainTimeout) {
-    return new OpenLoopRun(context, workload, shard, startTime)
-        .start(drainTimeout)
+    OpenLoopRun run = new OpenLoopRun(context, workload, shard, startTime);
+    loadRun = run;
+    return run.start(drainTimeout)
         .thenApply(
             unknown -> ExpectedAccounts.of(getAccounts(), workload.getAccountCount(), unknown));
+  }
+
+  /** Ends {@link #offerLoad} before its drain timeout, once its workload has no further payment. */
+  public void abortLoad() {
+    Objects.requireNonNull(loadRun).finish();
   }
 
   /**

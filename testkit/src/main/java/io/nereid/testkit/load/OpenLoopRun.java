@@ -77,7 +77,8 @@ final class OpenLoopRun {
     }
   }
 
-  private void finish() {
+  /** Ends the run. The outstanding payments become unknown. */
+  void finish() {
     if (!result.isDone()) {
       progressTimer.cancel();
       drainTimer.cancel();

@@ -10,9 +10,11 @@ import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.ReadStart;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,6 +28,9 @@ public final class FinalReads {
   private final ProbeContext context;
   private final HistoryChecker checker;
 
+  /** A sealed zone never changes, so it is read once. */
+  private final Set<Integer> completedZones = new HashSet<>();
+
   public FinalReads(ProbeContext context) {
     this.context = context;
     this.checker = context.checker();
@@ -33,23 +38,67 @@ public final class FinalReads {
 
   /** Reads a sealed zone's channels from its watchtowers, and all others from their zones. */
   public CompletableFuture<Void> readEverything() {
-    return new LedgerProbe(context).readBlocks().thenCompose(this::readZones);
+    return readZones(true);
   }
 
-  private CompletableFuture<Void> readZones(LedgerHead head) {
-    Map<Integer, List<Address>> channelsByZone =
-        checker.listChannels().stream()
-            .collect(Collectors.groupingBy(Address::zone, TreeMap::new, Collectors.toList()));
-    return runAll(
-        channelsByZone.entrySet(),
-        zone -> readZone(zone.getValue(), head.getZone(zone.getKey()).isSealed()));
+  /** Gives every transfer from a sealed zone its verdict, which the zone itself cannot give. */
+  public CompletableFuture<Void> readSealedZones() {
+    return readZones(false);
   }
 
-  private CompletableFuture<?> readZone(List<Address> channels, boolean isSealed) {
+  private CompletableFuture<Void> readZones(boolean includesLiveZones) {
+    return new LedgerProbe(context)
+        .readBlocks()
+        .thenCompose(
+            head -> runAll(groupChannels().values(), it -> readZone(it, head, includesLiveZones)));
+  }
+
+  private Map<Integer, List<Address>> groupChannels() {
+    return checker.listChannels().stream()
+        .collect(Collectors.groupingBy(Address::zone, TreeMap::new, Collectors.toList()));
+  }
+
+  private CompletableFuture<?> readZone(
+      List<Address> channels, LedgerHead head, boolean includesLiveZones) {
     int zone = channels.getFirst().zone();
+    boolean isSealed = head.getZone(zone).isSealed();
+    if (isSealed ? !completedZones.add(zone) : !includesLiveZones) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<?> states = readChannels(channels, getServers(zone, head), isSealed);
+    return isSealed ? states.thenCompose(_ -> resolveTransfers(zone, head)) : states;
+  }
+
+  /** A sealed zone logs no countersignature, so the recipients' credits supply the last ones. */
+  private CompletableFuture<Void> resolveTransfers(int zone, LedgerHead head) {
+    checker.recordSealedHistory(zone);
+    return runAll(
+        checker.listPendingRecipients(zone),
+        recipient -> readCredits(recipient, getServers(recipient.zone(), head), 1));
+  }
+
+  private CompletableFuture<Void> readCredits(Address channel, ServerGroup servers, long from) {
+    return context
+        .createReader(channel, servers)
+        .readPage(Chain.CREDITS, from, 100, TIMEOUT)
+        .thenCompose(
+            page -> {
+              checker.recordCredits(channel, from, page.records());
+              return page.records().isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : readCredits(channel, servers, from + page.records().size());
+            });
+  }
+
+  private ServerGroup getServers(int zone, LedgerHead head) {
     NetworkClient network = context.network();
-    ServerGroup servers =
-        isSealed ? network.getWatchtowers(zone) : network.getZone(zone).getReplicas();
+    return head.getZone(zone).isSealed()
+        ? network.getWatchtowers(zone)
+        : network.getZone(zone).getReplicas();
+  }
+
+  private CompletableFuture<?> readChannels(
+      List<Address> channels, ServerGroup servers, boolean isSealed) {
     int[] nextIndex = {0};
     return Futures.repeatUntilPresent(
         context.getLoop(),
