@@ -11,6 +11,7 @@ import io.nereid.testkit.chaos.ChaosReport;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Scenarios;
+import io.nereid.testkit.chaos.exit.ExitOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,7 @@ final class ChaosCommand implements Callable<Integer> {
   private boolean list;
 
   @Mixin private WorkloadOptions workloadOptions;
+  @Mixin private ChaosExitOptions exitOptions;
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report as JSON.")
   private @Nullable Path reportFile;
@@ -76,7 +78,7 @@ final class ChaosCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (list) {
-      List<Scenarios.Definition> definitions = Scenarios.listDefinitions();
+      List<Scenarios.Definition> definitions = Scenarios.listDefinitions(ExitOptions.DEFAULT);
       output.printResult(
           definitions,
           definitions.stream()
@@ -96,7 +98,7 @@ final class ChaosCommand implements Callable<Integer> {
   }
 
   private ChaosReport runScenario(String name) throws IOException {
-    Scenario scenario = Scenarios.findScenario(name);
+    Scenario scenario = Scenarios.findScenario(name, exitOptions.toExitOptions());
     ReportOptions.requireWritable("--report", reportFile);
     if (dataDirectory != null && Files.exists(dataDirectory.resolve("genesis.json"))) {
       throw new CommandException(

@@ -67,7 +67,7 @@ public final class Clients implements AutoCloseable {
     this.zoneCount = options.zoneCount();
     this.checker = checker;
     this.payments = new PaymentMonitor(checker, zoneCount);
-    this.workload = new ControlledWorkload(scenario.createWorkload(options.workload()));
+    this.workload = new ControlledWorkload(scenario.createWorkload(options));
     GatewayOptions gateway = scenario.getGatewayOptions();
     // Retries without backoff need more than one loop to saturate a cluster.
     int loopCount = gateway.backoff() ? 1 : zoneCount;
@@ -91,8 +91,12 @@ public final class Clients implements AutoCloseable {
 
   /** Runs {@code step} on the probes' event loop, and waits for its result. */
   public <T> T call(Function<NetworkClient, CompletableFuture<T>> step) {
-    return runtime.await(
-        CompletableFuture.completedFuture(network).thenComposeAsync(step, network.getLoop()));
+    return runtime.await(callAsync(step));
+  }
+
+  /** Like {@link #call}, without waiting. */
+  public <T> CompletableFuture<T> callAsync(Function<NetworkClient, CompletableFuture<T>> step) {
+    return CompletableFuture.completedFuture(network).thenComposeAsync(step, network.getLoop());
   }
 
   /** Returns a new channel that the final reads can read. */

@@ -55,6 +55,15 @@ public final class PeerProxies implements ClusterOptions.PeerRouter, AutoCloseab
     blockTraffic(otherSide, side);
   }
 
+  /** Ends {@link #partitionNodes} between these nodes only. */
+  public synchronized void healTraffic(List<NodeId> side, List<NodeId> otherSide) {
+    blockedDirections.removeIf(
+        it ->
+            (side.contains(it.source) && otherSide.contains(it.destination))
+                || (otherSide.contains(it.source) && side.contains(it.destination)));
+    notifyAll();
+  }
+
   public synchronized void healAll() {
     blockedDirections.clear();
     notifyAll();

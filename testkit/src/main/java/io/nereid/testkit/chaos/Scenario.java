@@ -22,8 +22,8 @@ public interface Scenario {
   }
 
   /** Returns the load. By default generated payments go on for as long as {@link #run} does. */
-  default Workload createWorkload(Workload requested) {
-    return ControlledWorkload.extendDuration(requested);
+  default Workload createWorkload(ChaosOptions options) {
+    return ControlledWorkload.extendDuration(options.workload());
   }
 
   /**

@@ -1,12 +1,15 @@
 package io.nereid.testkit.chaos;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.nereid.testkit.chaos.exit.ExitOptions;
+import io.nereid.testkit.chaos.exit.ExitScenarios;
 import io.nereid.testkit.chaos.fault.DiskFaults;
 import io.nereid.testkit.chaos.fault.NetworkFaults;
 import io.nereid.testkit.chaos.fault.ProcessFaults;
 import io.nereid.testkit.chaos.fault.RandomFaults;
 import io.nereid.testkit.chaos.fault.RepeatedFault;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The table of scenarios, in the order of {@code nereid chaos --list}. */
 public final class Scenarios {
@@ -15,7 +18,12 @@ public final class Scenarios {
 
   private Scenarios() {}
 
-  public static List<Definition> listDefinitions() {
+  public static List<Definition> listDefinitions(ExitOptions options) {
+    return Stream.concat(listFaults().stream(), ExitScenarios.listDefinitions(options).stream())
+        .toList();
+  }
+
+  private static List<Definition> listFaults() {
     return List.of(
         new Definition(
             "kill-leader",
@@ -70,7 +78,11 @@ public final class Scenarios {
   }
 
   public static Scenario findScenario(String name) {
-    List<Definition> definitions = listDefinitions();
+    return findScenario(name, ExitOptions.DEFAULT);
+  }
+
+  public static Scenario findScenario(String name, ExitOptions options) {
+    List<Definition> definitions = listDefinitions(options);
     return definitions.stream()
         .filter(definition -> definition.name.equals(name))
         .findFirst()

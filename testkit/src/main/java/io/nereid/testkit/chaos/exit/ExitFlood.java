@@ -1,0 +1,120 @@
+package io.nereid.testkit.chaos.exit;
+
+import io.nereid.client.rpc.Chain;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Waits;
+import io.nereid.testkit.chaos.exit.CrowdWorkload.Crowd;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Dust channels of a live zone exit with no state, and their owners then challenge their own exits
+ * with a stale one. Meanwhile the watchtowers lose the ledger for a quarter of a window, and rich
+ * channels exit stale. Every challenge of the watchtowers must still precede its payout.
+ */
+final class ExitFlood extends CrowdScenario {
+  private static final int DEFAULT_EXITS = 50_000;
+  private static final long DUST_BALANCE = CrowdWorkload.PAYMENTS_PER_SPENDER + 1;
+  private static final int WAVE_COUNT = 10;
+
+  private final ExitOptions options;
+
+  ExitFlood(ExitOptions options) {
+    int count = options.getChannelCount(DEFAULT_EXITS);
+    super(new Crowd(count, DUST_BALANCE, count));
+    this.options = options;
+  }
+
+  @Override
+  public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
+    return options.configureLedger(cluster, 100, 120);
+  }
+
+  @Override
+  public boolean needsProxies() {
+    return true;
+  }
+
+  @Override
+  public void run(ChaosRun run) {
+    Owners owners = new Owners(run);
+    List<Address> channels = owners.listChannels(ZONE, getCrowd().channelCount());
+    waitForSpenders(run, channels);
+    // The background load's accounts come first, and are the rich ones.
+    int backgroundCount = run.getOptions().workload().getAccountCount();
+    int richCount =
+        Math.min(channels.size(), Math.ceilDiv(backgroundCount, run.getOptions().zoneCount()));
+    List<Claim> exits = owners.prepareStaleExits(channels, false);
+    Map<Address, Claim> staleChallenges = prepareStaleChallenges(owners, channels);
+
+    LedgerTally ledger = new LedgerTally(run);
+    try (var _ = run.beginFault("exit-flood", "zone " + ZONE)) {
+      run.getProxies().partitionNodes(Zones.listWatchtowers(run, ZONE), List.of(NodeId.LEDGER));
+      Thread healer =
+          Thread.startVirtualThread(
+              () -> {
+                Waits.sleep(options.getBlockInterval(100).multipliedBy(ledger.getWindow() / 4));
+                run.getProxies().healAll();
+              });
+      owners.fileClaims(exits.subList(richCount, exits.size()));
+      floodLedger(owners, ledger, exits.subList(0, richCount), staleChallenges);
+      Waits.waitUntil("the end of the partition", () -> !healer.isAlive());
+    }
+    ledger.waitForPayouts();
+    waitForTopUps(run, channels.size());
+    ledger.waitForWholeBonds();
+    recordCongestion(run, ledger);
+  }
+
+  @Override
+  public void checkResult(ChaosRun run) {
+    requireExactPayouts(run, getCrowd().channelCount());
+  }
+
+  private static Map<Address, Claim> prepareStaleChallenges(Owners owners, List<Address> channels) {
+    return owners.readArchives(channels, reader -> Owners.readFirst(reader, Chain.STATES)).stream()
+        .collect(
+            Collectors.toMap(
+                first -> first.terms().sender(),
+                first -> new Claim.Challenge(first.terms().sender(), first.state(), null, null)));
+  }
+
+  /** Follows each included exit with its stale challenge, and spreads the rich exits between. */
+  private static void floodLedger(
+      Owners owners, LedgerTally ledger, List<Claim> richExits, Map<Address, Claim> challenges) {
+    List<Address> included = ledger.getIncludedChannels();
+    int dustCount = challenges.size() - richExits.size();
+    int answeredCount = 0;
+    int filedCount = 0;
+    while (answeredCount < challenges.size()) {
+      long wave = Math.min(WAVE_COUNT, 1 + (long) answeredCount * WAVE_COUNT / (dustCount + 1));
+      int dueCount = (int) (richExits.size() * wave / WAVE_COUNT);
+      owners.fileClaims(richExits.subList(filedCount, dueCount));
+      filedCount = dueCount;
+      int from = answeredCount;
+      ledger.waitUntil("the next exit", challenges.size(), _ -> included.size() > from);
+      answeredCount = included.size();
+      owners.fileClaims(
+          included.subList(from, answeredCount).stream().map(challenges::get).toList());
+    }
+  }
+
+  private static void recordCongestion(ChaosRun run, LedgerTally ledger) {
+    Collection<LedgerTally.Exit> exits = ledger.getExits().values();
+    run.recordMeasurement("challenges", ledger.getChallengeCount());
+    run.recordMeasurement("challenge_window", ledger.getWindow());
+    run.recordMeasurement("paused_blocks", ledger.readStatus().pausedBlockCount());
+    exits.forEach(
+        it -> run.recordMeasurement("longest_challenge_blocks", it.challengedAt - it.includedAt));
+    run.recordMeasurement(
+        "least_margin_blocks",
+        exits.stream().mapToLong(it -> it.paidAt - it.challengedAt).min().orElseThrow());
+  }
+}

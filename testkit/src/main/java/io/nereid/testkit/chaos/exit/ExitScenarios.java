@@ -1,0 +1,41 @@
+package io.nereid.testkit.chaos.exit;
+
+import io.nereid.testkit.chaos.Scenarios.Definition;
+import java.util.List;
+
+/** The scenarios in which money leaves a zone or the network. */
+public final class ExitScenarios {
+  private ExitScenarios() {}
+
+  public static List<Definition> listDefinitions(ExitOptions options) {
+    return List.of(
+        new Definition(
+            "drain",
+            "Moves 80% of the shoppers' funds to merchants who withdraw. Netting keeps up.",
+            new Drain(options)),
+        new Definition(
+            "mass-exit",
+            "Destroys a zone. All its channels exit, and each is paid its true balance.",
+            new MassExit(options)),
+        new Definition(
+            "wallet-exit",
+            "Destroys a zone and its watchtowers. Wallets exit from their own files.",
+            new WalletExit(options)),
+        new Definition(
+            "exit-race",
+            "Exits race payments on a live, a cut-off and a sealed zone. Nothing is paid twice.",
+            new ExitRace(options)),
+        new Definition(
+            "exit-flood",
+            "Floods the ledger with dust exits and stale challenges. No challenge is late.",
+            new ExitFlood(options)),
+        new Definition(
+            "lost-zone-rebuild",
+            "Rebuilds a zone whose disks are deleted, then one whose old replicas return.",
+            new LostZoneRebuild(options)),
+        new Definition(
+            "equivocation",
+            "A conflicting signature retires a zone's key. Honest evidence cannot.",
+            new Equivocation(options)));
+  }
+}

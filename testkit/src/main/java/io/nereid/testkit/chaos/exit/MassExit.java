@@ -1,0 +1,131 @@
+package io.nereid.testkit.chaos.exit;
+
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Waits;
+import io.nereid.testkit.chaos.exit.CrowdWorkload.Crowd;
+import io.nereid.testkit.load.Workload;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Destroys a zone under load. Its owners fetch their evidence from the watchtowers and all exit at
+ * once, some with their first state and first credit.
+ */
+final class MassExit extends CrowdScenario {
+  private static final int DEFAULT_EXITS = 250_000;
+  private static final int DEFAULT_INTERVAL_MILLIS = 25;
+
+  /** 250,000 exits and 25,000 challenges must land within 1,550 blocks. */
+  private static final int TARGET_CLAIMS = 275_000;
+
+  private static final int TARGET_BLOCKS = 1_550;
+
+  private final ExitOptions options;
+
+  MassExit(ExitOptions options) {
+    super(createCrowd(options));
+    this.options = options;
+  }
+
+  private static Crowd createCrowd(ExitOptions options) {
+    int exitCount = options.getChannelCount(DEFAULT_EXITS);
+    int staleCount = (int) Math.round(exitCount * options.staleShare());
+    return new Crowd(exitCount, Workload.DEFAULT_BALANCE, staleCount);
+  }
+
+  @Override
+  public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
+    int intervalMillis =
+        options.filingOnly() ? Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS : DEFAULT_INTERVAL_MILLIS;
+    return options.configureLedger(cluster, intervalMillis, Genesis.DEFAULT_CHALLENGE_WINDOW);
+  }
+
+  @Override
+  public boolean endsIdle() {
+    return !options.filingOnly();
+  }
+
+  @Override
+  public void run(ChaosRun run) {
+    Owners owners = new Owners(run);
+    List<Address> channels = owners.listChannels(ZONE, getCrowd().channelCount());
+    List<Address> cheaters = channels.subList(0, getCrowd().spenderCount());
+    waitForSpenders(run, cheaters);
+    run.waitUntilHealthy();
+
+    // The zone never returns, so the fault is never closed.
+    var _ = run.beginFault("destroy-zone", "zone " + ZONE);
+    Zones.destroyReplicas(run, ZONE);
+    silenceZone(ZONE);
+    run.getClients().readNextAudit();
+
+    List<Claim> claims = new ArrayList<>(owners.prepareStaleExits(cheaters, true));
+    claims.addAll(owners.prepareLatestExits(channels.subList(cheaters.size(), channels.size())));
+    Collections.shuffle(claims, run.getRandom());
+    LedgerTally ledger = new LedgerTally(run);
+    fileExits(run, ledger, claims, Set.copyOf(cheaters));
+    claims.clear();
+    Zones.waitForOtherZones(run, ledger, ZONE);
+    if (options.filingOnly()) {
+      return;
+    }
+
+    run.printProgress("Waiting for the seal and the window");
+    ledger.waitForPayouts();
+    ledger.waitForReclaims(ZONE);
+    Zones.waitForOtherZones(run, ledger, ZONE);
+    ledger.waitForWholeBonds();
+    run.recordMeasurement("reclaims", ledger.getReclaimCount());
+    run.recordMeasurement("paused_blocks", ledger.readStatus().pausedBlockCount());
+  }
+
+  @Override
+  public void checkResult(ChaosRun run) {
+    requireExactPayouts(run, getCrowd().channelCount());
+  }
+
+  private static void fileExits(
+      ChaosRun run, LedgerTally ledger, List<Claim> claims, Set<Address> cheaters) {
+    run.printProgress("Filing " + claims.size() + " exits, " + cheaters.size() + " of them stale");
+    long start = System.nanoTime();
+    new Owners(run).fileClaims(claims);
+    run.recordMeasurement("intake_ms", Waits.measureMillis(start));
+    ledger.waitUntil(
+        "every exit and challenge on the ledger",
+        ledger.getWindow(),
+        _ ->
+            ledger.getExits().size() == claims.size()
+                && ledger.getChallengeCount() >= cheaters.size()
+                && ledger.countChallengedExits(cheaters::contains) == cheaters.size());
+
+    Collection<LedgerTally.Exit> exits = ledger.getExits().values();
+    long first = exits.iterator().next().includedAt;
+    long last =
+        exits.stream()
+            .mapToLong(it -> Math.max(it.includedAt, it.challengedAt))
+            .max()
+            .orElseThrow();
+    long blocksUsed = last - first + 1;
+    run.printProgress("All exits and challenges landed in " + blocksUsed + " blocks");
+    run.recordMeasurement("exits", claims.size());
+    run.recordMeasurement("stale_exits", cheaters.size());
+    run.recordMeasurement("challenges", ledger.getChallengeCount());
+    run.recordMeasurement("blocks_used", blocksUsed);
+    run.recordMeasurement("challenge_window", ledger.getWindow());
+    run.recordMeasurement("filing_ms", Waits.measureMillis(start));
+    String description = "the exits and their challenges took " + blocksUsed + " blocks";
+    run.require(blocksUsed <= ledger.getWindow(), "InsideWindow", description);
+    run.requireTiming(
+        blocksUsed <= TARGET_BLOCKS || claims.size() + cheaters.size() > TARGET_CLAIMS,
+        "BlockSpace",
+        description);
+  }
+}

@@ -1,0 +1,84 @@
+package io.nereid.testkit.chaos.exit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.cluster.LocalCluster;
+import io.nereid.testkit.chaos.ChaosOptions;
+import io.nereid.testkit.chaos.ChaosReport;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Scenarios;
+import io.nereid.testkit.load.GeneratedWorkload;
+import io.nereid.testkit.load.Workload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Small versions of the scenarios, without the timing bounds that need a fast machine. */
+class ExitScenariosIT {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int CORES_PER_CLUSTER = 10;
+
+  /** A window must outlast the stalls of a dozen JVMs that share few cores. */
+  private static final Duration BLOCK_INTERVAL = Duration.ofMillis(CORE_COUNT < 8 ? 400 : 200);
+
+  /** A scenario, and the measurements that show that it met the case that it is about. */
+  private record Case(String name, int zoneCount, int window, List<String> positiveMeasurements) {}
+
+  private static final List<Case> CASES =
+      List.of(
+          new Case("exit-race", 3, 75, List.of("exits_paid_exactly", "races_in_sealed_zone")),
+          new Case("mass-exit", 3, 60, List.of("exits_paid_exactly", "challenges", "reclaims")),
+          new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
+          new Case("exit-flood", 2, 60, List.of("exits_paid_exactly", "paused_blocks")),
+          new Case("drain", 2, 3_600, List.of("missed_net_debit_cap", "withdrawals")),
+          new Case("lost-zone-rebuild", 2, 3_600, List.of("rebuild_ms", "void_blocks")),
+          new Case("equivocation", 2, 3_600, List.of("false_proofs", "retired_keys")));
+
+  @TempDir Path directory;
+
+  /** Most of a scenario is a wait for ledger blocks, so a large machine runs several at once. */
+  @TestFactory
+  Stream<DynamicTest> keepsEveryPromise() {
+    ExecutorService pool =
+        Executors.newFixedThreadPool(Math.ceilDiv(CORE_COUNT, CORES_PER_CLUSTER));
+    return CASES.stream()
+        .map(
+            test -> {
+              Future<ChaosReport> report = pool.submit(() -> runScenario(test));
+              return DynamicTest.dynamicTest(test.name, () -> checkReport(test, report.get()));
+            })
+        .toList()
+        .stream()
+        .onClose(pool::close);
+  }
+
+  private static void checkReport(Case test, ChaosReport report) {
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.measurements().get("audits").longValue()).isPositive();
+    assertThat(test.positiveMeasurements)
+        .allSatisfy(
+            key -> assertThat(report.measurements().get(key).longValue()).as(key).isPositive());
+  }
+
+  private ChaosReport runScenario(Case test) {
+    Workload workload =
+        new GeneratedWorkload(
+            test.zoneCount, 120, 12, 150, 0, 0, Duration.ZERO, Duration.ofSeconds(1), 1);
+    ExitOptions options = new ExitOptions(1_000, 0.1, BLOCK_INTERVAL, test.window, false);
+    Path clusterDirectory = directory.resolve(test.name);
+    return ChaosRun.execute(
+        test.name,
+        Scenarios.findScenario(test.name, options),
+        new ChaosOptions(test.zoneCount, workload, 1, false),
+        clusterDirectory,
+        cluster -> LocalCluster.start(clusterDirectory, cluster),
+        line -> System.out.println(test.name + ": " + line));
+  }
+}
