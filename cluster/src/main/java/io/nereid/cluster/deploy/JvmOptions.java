@@ -25,9 +25,14 @@ final class JvmOptions {
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=20",
         // The defaults grow with the heap limit and the core count, and nodes may share a machine.
-        "-XX:MaxNewSize=128m",
+        "-XX:MaxNewSize=96m",
         "-XX:ParallelGCThreads=4",
         "-XX:CICompilerCount=3",
+        // These keep a replica with 260,000 channels below 512 MiB (journal/payment-cost.md).
+        "-XX:GCTimeRatio=6",
+        "-XX:MinHeapFreeRatio=20",
+        "-XX:MaxHeapFreeRatio=40",
+        "-XX:TrimNativeHeapInterval=10000",
         // The memory-mapped statistics file can block a safepoint behind the node's own syncs.
         "-XX:+PerfDisableSharedMem",
         "-Dio.netty.leakDetection.level=disabled");

@@ -21,7 +21,7 @@ final class Pacer {
   /** Returns how long the next batch must wait; zero or less means that it may start. */
   long getDelayNanos(long now) {
     return lastStartNanos
-        + Math.clamp(averageBatchNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
+        + Math.clamp(averageBatchNanos * 3 / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
         - now;
   }
 
@@ -31,6 +31,6 @@ final class Pacer {
 
   /** Records the time from a batch's proposal to its release. */
   void onReleased(long elapsedNanos) {
-    averageBatchNanos += (Math.min(elapsedNanos, 2 * MAX_INTERVAL_NANOS) - averageBatchNanos) / 16;
+    averageBatchNanos += (Math.min(elapsedNanos, MAX_INTERVAL_NANOS) - averageBatchNanos) / 16;
   }
 }
