@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -217,6 +218,7 @@ public final class ChaosRun {
         printProgress("Reading back every channel");
         clients.finish();
         scenario.checkResult(this);
+        StoredBlocks.recordBlocks(this);
       }
       violations = scenario.endsIdle() ? checker.finish() : checker.listViolations();
     } catch (ScenarioFailure | ApiException | VerificationException | ClusterException e) {

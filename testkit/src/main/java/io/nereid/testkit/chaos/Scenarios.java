@@ -5,9 +5,11 @@ import io.nereid.testkit.chaos.exit.ExitOptions;
 import io.nereid.testkit.chaos.exit.ExitScenarios;
 import io.nereid.testkit.chaos.fault.DiskFaults;
 import io.nereid.testkit.chaos.fault.NetworkFaults;
+import io.nereid.testkit.chaos.fault.Overload;
 import io.nereid.testkit.chaos.fault.ProcessFaults;
 import io.nereid.testkit.chaos.fault.RandomFaults;
 import io.nereid.testkit.chaos.fault.RepeatedFault;
+import io.nereid.testkit.chaos.fault.SlowClients;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -74,7 +76,17 @@ public final class Scenarios {
             "Steps clocks by up to 45 s in both directions.",
             RepeatedFault.ofClockSkew()),
         new Definition(
-            "random", "Overlaps all these faults, within the fault model.", new RandomFaults()));
+            "overload",
+            "Three times capacity without backoff. Goodput stays above 80%, and latency recovers.",
+            new Overload()),
+        new Definition(
+            "slow-clients",
+            "Idle connections, stalled uploads and slow readers cannot exhaust a node.",
+            new SlowClients()),
+        new Definition(
+            "random",
+            "Overlaps process, network, disk and clock faults, within the fault model.",
+            new RandomFaults()));
   }
 
   public static Scenario findScenario(String name) {

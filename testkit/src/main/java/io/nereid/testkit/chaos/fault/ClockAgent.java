@@ -21,10 +21,12 @@ public final class ClockAgent {
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
 
   private static volatile long offsetMillis;
+  private static volatile boolean isRedirected;
 
   private ClockAgent() {}
 
-  public static void premain(String offsetFile, Instrumentation instrumentation) {
+  public static void premain(String offsetFile, Instrumentation instrumentation)
+      throws ClassNotFoundException {
     Thread.ofPlatform().daemon().name("clock-agent").start(() -> followFile(Path.of(offsetFile)));
     instrumentation.addTransformer(
         new ClassFileTransformer() {
@@ -34,6 +36,12 @@ public final class ClockAgent {
             return LOOP_CLASS.equals(name) ? redirectClock(code) : null;
           }
         });
+    // An agent that no longer matches the runtime would otherwise pass every run.
+    Class<?> loopClass =
+        Class.forName(LOOP_CLASS.replace('/', '.'), false, ClockAgent.class.getClassLoader());
+    if (!isRedirected) {
+      throw new IllegalStateException(loopClass + " does not call System.currentTimeMillis");
+    }
   }
 
   /** Replaces {@link System#currentTimeMillis} in the transformed class. */
@@ -47,6 +55,7 @@ public final class ClockAgent {
           if (element instanceof InvokeInstruction call
               && call.owner().name().equalsString("java/lang/System")
               && call.name().equalsString("currentTimeMillis")) {
+            isRedirected = true;
             builder.invokestatic(
                 ClassDesc.of(ClockAgent.class.getName()), "currentTimeMillis", call.typeSymbol());
           } else {

@@ -49,20 +49,8 @@ public final class ClockFaults {
       writeOffset(round, leader, offset);
       others.forEach(node -> writeOffset(round, node, -offset));
       round.holdFault();
-      if (round.isIsolated()) {
-        requireSkew(round, offset > 0 ? leader : others.getFirst());
-      }
       writeOffset(round, leader, 0);
       others.forEach(node -> writeOffset(round, node, 0));
-    }
-  }
-
-  /** Without this, an agent that no longer matches the runtime would pass every run. */
-  private static void requireSkew(Round round, NodeId node) {
-    var status = round.getCluster().fetchStatuses(List.of(node)).getFirst().status();
-    if (status != null) {
-      long skew = status.path("zone_time").asLong() - System.currentTimeMillis();
-      round.run().recordMeasurement("largest_zone_time_skew_ms", Math.abs(skew));
     }
   }
 

@@ -1,0 +1,52 @@
+package io.nereid.testkit.chaos;
+
+import java.util.concurrent.CompletableFuture;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.LocalDisk;
+import io.nereid.runtime.disk.RecordLog;
+import io.nereid.runtime.net.NodeId;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Reads the watchtowers' block logs for P2. They keep every block that a replica sent and they
+ * accepted, also those that were never released.
+ */
+final class StoredBlocks {
+  private StoredBlocks() {}
+
+  /** Kills the cluster, since a log has one reader or writer. */
+  static void recordBlocks(ChaosRun run) {
+    LocalCluster cluster = run.getCluster();
+    cluster.killAll();
+    long blockCount = 0;
+    for (NodeId node : cluster.listNodes()) {
+      Path directory = cluster.getDataDirectory(node).resolve("state").resolve("blocks");
+      if (node.role() == NodeId.Role.WATCHTOWER && Files.exists(directory)) {
+        blockCount += run.getClients().call(network -> CompletableFuture.completedFuture(recordLog(run, network.getLoop(), directory)));
+      }
+    }
+    run.recordMeasurement("stored_blocks", blockCount);
+  }
+
+  private static long recordLog(ChaosRun run, EventLoop loop, Path directory) {
+    long[] blockCount = {0};
+    try (RecordLog log = RecordLog.open(loop, new LocalDisk(directory))) {
+      log.replay(
+          log.getStartPosition(),
+          (_, record) -> {
+            // The log's other records have format versions above 127.
+            if (record[0] > 0) {
+              run.getChecker().recordSignedBlock(ReleaseTopics.BLOCKS.codec().decode(record));
+              blockCount[0]++;
+            }
+          });
+    } catch (CorruptDataException e) {
+      run.printProgress("Skipped the rest of " + directory + ": " + e.getMessage());
+    }
+    return blockCount[0];
+  }
+}

@@ -1,0 +1,153 @@
+package io.nereid.testkit.chaos.fault;
+
+import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.NodeProcesses;
+import io.nereid.testkit.chaos.PaymentMonitor;
+import io.nereid.testkit.chaos.Scenario;
+import io.nereid.testkit.chaos.Waits;
+import io.nereid.testkit.load.GeneratedWorkload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Confines the cluster to two CPUs, measures its capacity there, and offers three times as much
+ * from clients that retry and poll without backoff.
+ */
+public final class Overload implements Scenario {
+  static final long MAX_MEMORY_MIB = 1_024;
+
+  private static final int CLUSTER_CPU_COUNT = 2;
+  private static final Duration WARM_UP = Duration.ofSeconds(15);
+  private static final Duration PHASE = Duration.ofSeconds(10);
+  private static final Duration LATENCY_PHASE = Duration.ofSeconds(5);
+  private static final Duration CONTROL_PERIOD = Duration.ofMillis(20);
+
+  /** Enough outstanding payments to keep the cluster busy, and too few to make it shed any. */
+  private static final int SATURATING_WINDOW = 2_048;
+
+  private static final double MIN_RATE = 100;
+  private static final double WARM_UP_RATE = 5_000;
+  private static final double NORMAL_UTILIZATION = 0.25;
+
+  @Override
+  public GatewayOptions getGatewayOptions() {
+    return GatewayOptions.DEFAULT.withoutBackoff();
+  }
+
+  @Override
+  public void run(ChaosRun run) {
+    run.waitUntilHealthy();
+    run.printProgress("Warming up");
+    setRate(run, WARM_UP_RATE);
+    Waits.sleep(WARM_UP);
+    confineCluster(run);
+    measureCapacity(run, LATENCY_PHASE);
+    long capacity = measureCapacity(run, PHASE);
+    run.recordMeasurement("capacity_per_second", capacity);
+    setRate(run, capacity * NORMAL_UTILIZATION);
+    waitForBacklog(run);
+    Waits.sleep(Duration.ofSeconds(2));
+    long normalLatency = measureLatency(run, "p99_before_ms");
+
+    try (var _ = run.beginFault("overload", 3 * capacity + " payments a second")) {
+      checkGoodput(run, capacity);
+      // The clients' retries keep the cluster overloaded until their backlog is gone.
+      setRate(run, capacity * NORMAL_UTILIZATION);
+      run.recordMeasurement("backlog_drain_ms", waitForBacklog(run));
+    }
+    Waits.sleep(PHASE);
+    long latency = measureLatency(run, "p99_after_ms");
+    run.requireTiming(
+        latency <= 2 * normalLatency + 50,
+        "Recovery",
+        "p99 is " + latency + " ms 10 s after the overload, and was " + normalLatency + " ms");
+    requireBoundedMemory(run);
+  }
+
+  static void requireBoundedMemory(ChaosRun run) {
+    run.waitUntilHealthy();
+    for (NodeId node : run.getCluster().listNodes()) {
+      long peak = NodeProcesses.readPeakMemory(run.getCluster(), node);
+      run.recordMeasurement("peak_memory_mib", peak);
+      run.require(
+          peak <= MAX_MEMORY_MIB,
+          "BoundedMemory",
+          node + " reached " + peak + " MiB, expected at most " + MAX_MEMORY_MIB);
+    }
+  }
+
+  private static void checkGoodput(ChaosRun run, long capacity) {
+    PaymentMonitor payments = run.getPayments();
+    long startTime = System.nanoTime();
+    long offeredBefore = payments.getOfferedCount();
+    long finalBefore = payments.getFinalCount();
+    setRate(run, 3.0 * capacity);
+    Waits.sleep(PHASE);
+    long offered = computeRate(payments.getOfferedCount() - offeredBefore, startTime);
+    long goodput = computeRate(payments.getFinalCount() - finalBefore, startTime);
+    run.recordMeasurement("overload_offered_per_second", offered);
+    run.recordMeasurement("goodput_per_second", goodput);
+    run.requireTiming(
+        offered >= 2.8 * capacity,
+        "LoadGenerator",
+        "it offered " + offered + " payments a second, expected " + 3 * capacity);
+    run.requireTiming(
+        goodput >= 0.8 * capacity,
+        "Goodput",
+        goodput + " payments a second became final, with a capacity of " + capacity);
+  }
+
+  private static void confineCluster(ChaosRun run) {
+    List<Integer> cpus = new ArrayList<>(NodeProcesses.listAllowedCpus());
+    Collections.shuffle(cpus, run.getRandom());
+    List<Integer> selected = cpus.subList(0, Math.min(CLUSTER_CPU_COUNT, cpus.size()));
+    run.printProgress("Measuring the capacity on the CPUs " + selected);
+    run.getCluster()
+        .listNodes()
+        .forEach(node -> NodeProcesses.pinThreads(run.getCluster(), node, selected));
+  }
+
+  /** Returns the final payments per second of a closed loop. */
+  private static long measureCapacity(ChaosRun run, Duration duration) {
+    PaymentMonitor payments = run.getPayments();
+    long startTime = System.nanoTime();
+    long finalBefore = payments.getFinalCount();
+    while (Waits.measureMillis(startTime) < duration.toMillis()) {
+      long room = SATURATING_WINDOW - payments.getOutstandingCount();
+      setRate(run, room * 1e3 / CONTROL_PERIOD.toMillis());
+      Waits.sleep(CONTROL_PERIOD);
+    }
+    return computeRate(payments.getFinalCount() - finalBefore, startTime);
+  }
+
+  private static long waitForBacklog(ChaosRun run) {
+    long startTime = System.nanoTime();
+    Waits.waitUntil(
+        "the clients' backlog is gone",
+        () -> run.getPayments().getOutstandingCount() < SATURATING_WINDOW / 2);
+    return Waits.measureMillis(startTime);
+  }
+
+  private static long measureLatency(ChaosRun run, String key) {
+    run.getPayments().takeLatencies();
+    Waits.sleep(LATENCY_PHASE);
+    long latency = run.getPayments().takeLatencies().getValueAtPercentile(99);
+    run.recordMeasurement(key, latency);
+    return latency;
+  }
+
+  private static long computeRate(long count, long startTime) {
+    return count * 1_000 / Waits.measureMillis(startTime);
+  }
+
+  private static void setRate(ChaosRun run, double paymentsPerSecond) {
+    if (!(run.getOptions().workload() instanceof GeneratedWorkload workload)) {
+      throw new IllegalArgumentException("overload chooses its own rates, so it takes no --trace");
+    }
+    run.getClients().setSpeed(Math.max(MIN_RATE, paymentsPerSecond) / workload.rate());
+  }
+}

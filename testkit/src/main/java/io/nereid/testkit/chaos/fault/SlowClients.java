@@ -1,0 +1,119 @@
+package io.nereid.testkit.chaos.fault;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.core.Address;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.netty.HttpLimits;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Clients;
+import io.nereid.testkit.chaos.Scenario;
+import io.nereid.testkit.chaos.ScenarioFailure;
+import io.nereid.testkit.load.GeneratedWorkload;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Fills a leader with idle connections, unfinished uploads, and readers that never read. */
+public final class SlowClients implements Scenario {
+  private static final int UPLOAD_COUNT = 256;
+  private static final int READER_COUNT = 256;
+  private static final int SPARE_DESCRIPTORS = 2_000;
+
+  @Override
+  public void run(ChaosRun run) {
+    run.waitUntilHealthy();
+    int zone = run.getOptions().workload().findBusiestZone();
+    Round round = new Round(run, zone, 0, true, run.getRandom());
+    // The merchant needs a history before its pages are large.
+    round.holdFault();
+    NodeId leader = round.findLeader();
+    URI url = URI.create(run.getCluster().getNode(leader).url());
+    List<Socket> sockets = new ArrayList<>();
+    try (var _ = run.beginFault("slow-clients", leader)) {
+      try {
+        openConnections(url, countIdleConnections(), "", sockets);
+        openConnections(url, UPLOAD_COUNT, createUnfinishedUpload(), sockets);
+        openConnections(url, READER_COUNT, createRead(run, "/credits/stream?from=1"), sockets);
+        String page = createRead(run, "/credits?from=1&limit=1000");
+        openConnections(url, READER_COUNT, page.repeat(8), sockets);
+        run.recordMeasurement("connections", sockets.size());
+        round.holdFault();
+        round.expectFailover();
+        run.require(
+            run.getCluster().fetchStatuses(List.of(leader)).getFirst().isReady(),
+            "Availability",
+            leader + " does not answer a status request");
+        round.holdFault();
+      } finally {
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
+    } catch (IOException e) {
+      throw new ScenarioFailure(leader + " stopped accepting connections: " + e);
+    }
+    Overload.requireBoundedMemory(run);
+  }
+
+  /** Exceeds the server's limit, if this process may open that many. */
+  private static int countIdleConnections() {
+    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    long available = system.getMaxFileDescriptorCount() - SPARE_DESCRIPTORS;
+    return Math.clamp(available, 0, HttpLimits.DEFAULT.maxConnections() + 256);
+  }
+
+  private static String createUnfinishedUpload() {
+    int length = HttpLimits.MAX_BODY_BYTES;
+    return "POST /v1/transfers HTTP/1.1\r\nhost: localhost\r\ncontent-length: "
+        + length
+        + "\r\n\r\n"
+        + " ".repeat(length / 2);
+  }
+
+  /** Returns a request for the history of the busiest merchant. */
+  private static String createRead(ChaosRun run, String suffix) {
+    Clients clients = run.getClients();
+    int account = run.getOptions().workload() instanceof GeneratedWorkload it ? it.shoppers() : 0;
+    Address channel = clients.getEngine().getKeys().getAddress(account);
+    var request =
+        new ReadAuthorization.Request(
+            run.getCluster().getClientConfig().genesis().computeNetworkId(),
+            channel,
+            System.currentTimeMillis() + ReadAuthorization.MAX_LIFETIME_MILLIS / 2);
+    String token = ReadAuthorization.sign(request, clients.getKey(channel), null).toHeader();
+    return "GET /v1/channels/"
+        + channel
+        + suffix
+        + " HTTP/1.1\r\nhost: localhost\r\nauthorization: "
+        + token
+        + "\r\n\r\n";
+  }
+
+  private static void openConnections(URI url, int count, String request, List<Socket> sockets)
+      throws IOException {
+    byte[] bytes = request.getBytes(StandardCharsets.US_ASCII);
+    for (int i = 0; i < count; i++) {
+      Socket socket = new Socket();
+      sockets.add(socket);
+      socket.setReceiveBufferSize(4_096);
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), 30_000);
+      if (bytes.length > 0) {
+        Thread.startVirtualThread(() -> writeRequest(socket, bytes));
+      }
+    }
+  }
+
+  private static void writeRequest(Socket socket, byte[] bytes) {
+    try {
+      socket.getOutputStream().write(bytes);
+    } catch (IOException _) {
+      // A server may defend itself by closing the connection.
+    }
+  }
+}

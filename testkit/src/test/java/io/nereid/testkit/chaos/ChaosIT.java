@@ -1,0 +1,91 @@
+package io.nereid.testkit.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.cluster.LocalCluster;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.load.GeneratedWorkload;
+import io.nereid.testkit.load.Workload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The short scenarios, without the timing bounds that need a fast machine. */
+class ChaosIT {
+  private static final int ZONE_COUNT = 2;
+  private static final String DETECTORS = "(NoEquivocation|LinearizableReads|ReadYourWrites)";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kill-leader",
+        "pause-leader",
+        "kill-all",
+        "partition",
+        "old-disk",
+        "disk-full",
+        "random"
+      })
+  void keepsEveryPromise(String name) {
+    ChaosReport report = runScenario(name, Scenarios.findScenario(name));
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.faults()).isNotEmpty();
+    assertThat(report.finalCount()).isPositive();
+    assertThat(List.of("reads", "streamed", "conflicts", "audits", "stored_blocks"))
+        .allSatisfy(key -> assertThat(report.measurements().get(key)).as(key).isPositive());
+  }
+
+  /** Losing a zone's newest blocks on every disk is outside the fault model, and breaks P1. */
+  @Test
+  void reportsRollbackOfEveryDisk() {
+    ChaosReport report = runScenario("rollback", this::rollBackEveryDisk);
+
+    assertThat(report.violations())
+        .anyMatch(violation -> violation.matches("P. " + DETECTORS + ".*"));
+  }
+
+  private void rollBackEveryDisk(ChaosRun run) {
+    LocalCluster cluster = run.getCluster();
+    Path data = cluster.getDataDirectory(NodeId.LEDGER).getParent();
+    Path backup = directory.resolve("backup");
+    run.waitUntilHealthy();
+    try (var _ = run.beginFault("rollback", "every node")) {
+      cluster.listNodes().forEach(cluster::pause);
+      Directories.copyTree(data, backup);
+      cluster.listNodes().forEach(cluster::resume);
+      run.waitUntilHealthy();
+      Waits.sleep(Duration.ofSeconds(2));
+      cluster.killAll();
+      Directories.deleteTree(data);
+      Directories.copyTree(backup, data);
+      cluster.listNodes().forEach(cluster::start);
+      Waits.waitUntil(
+          "a report of a stale read or an equivocation",
+          () ->
+              run.getChecker().listViolations().stream()
+                  .anyMatch(it -> it.invariant().matches(DETECTORS)));
+    }
+    throw new ScenarioFailure("the load cannot continue on chains that were rolled back");
+  }
+
+  private ChaosReport runScenario(String name, Scenario scenario) {
+    Workload workload =
+        new GeneratedWorkload(
+            ZONE_COUNT, 200, 20, 100, 0, 0, Duration.ZERO, Duration.ofSeconds(1), 1);
+    Path clusterDirectory = directory.resolve("cluster");
+    return ChaosRun.execute(
+        name,
+        scenario,
+        new ChaosOptions(ZONE_COUNT, workload, 1, false),
+        clusterDirectory,
+        options -> LocalCluster.start(clusterDirectory, options),
+        System.out::println);
+  }
+}
