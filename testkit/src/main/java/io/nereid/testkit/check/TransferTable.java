@@ -16,6 +16,7 @@ final class TransferTable {
     /** The key is not an id, but the next state hash of an abandoned transfer. */
     ABANDONED_STATE;
 
+    @SuppressWarnings("EnumOrdinal") // The table is never stored.
     private long getMask() {
       return 1L << ordinal();
     }

@@ -7,6 +7,8 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.EventLoop;
 import io.nereid.testkit.load.PaymentResult.Status;
 import java.util.ArrayDeque;
@@ -61,6 +63,9 @@ final class PaymentDriver {
   /** By recipient, the amounts of trace rows that a sequential replay pays but this run did not. */
   private final Map<Integer, Long> missedIncome = new HashMap<>();
 
+  /** By zone, the time of its newest block, which stays ahead after a leader with a fast clock. */
+  private final long[] blockTimes;
+
   private int outstandingCount;
 
   /** Offsets count from {@code startTime}. {@code resultListener} must not offer a payment. */
@@ -69,6 +74,7 @@ final class PaymentDriver {
     this.loop = context.getLoop();
     this.accounts = context.accounts();
     this.startTime = startTime;
+    this.blockTimes = new long[context.getZoneCount()];
     this.resultListener = resultListener;
     this.pipeline = new SigningPipeline(context, this::handleOutcome);
     this.saltSource = new SplittableRandom(loop.getRandom().nextLong());
@@ -169,10 +175,19 @@ final class PaymentDriver {
             payment.amount(),
             (prior == null ? accounts.getSequence(account) : prior.terms.sequence()) + 1,
             prior == null ? accounts.getStateHash(account) : prior.terms.nextStateHash(),
-            loop.currentTimeMillis() + TRANSFER_LIFETIME_MILLIS,
+            estimateZoneTime(account) + TRANSFER_LIFETIME_MILLIS,
             "",
             opening);
     return new Attempt(payment, terms, opening);
+  }
+
+  private long estimateZoneTime(int account) {
+    return Math.max(loop.currentTimeMillis(), blockTimes[context.keys().getZone(account)]);
+  }
+
+  private void observeBlockTime(Inclusion inclusion) {
+    int zone = inclusion.header().zone();
+    blockTimes[zone] = Math.max(blockTimes[zone], inclusion.header().time());
   }
 
   private void handleOutcome(Attempt attempt, Outcome outcome) {
@@ -185,7 +200,8 @@ final class PaymentDriver {
         confirmDebit(attempt);
         awaitCountersignature(attempt);
       }
-      case Outcome.Final _ -> {
+      case Outcome.Final(Receipt receipt) -> {
+        observeBlockTime(receipt.debit().inclusion());
         confirmDebit(attempt);
         closeAttempt(attempt);
         accounts.addCredit(payment.recipient(), payment.amount());
@@ -198,7 +214,10 @@ final class PaymentDriver {
         accounts.addDeposit(payment.sender(), payment.amount());
         finish(payment, Status.ABANDONED, "reclaimed", outcome);
       }
-      case Outcome.Refused refused -> abandon(attempt, refused.reason().name(), outcome);
+      case Outcome.Refused refused -> {
+        observeBlockTime(refused.inclusion());
+        abandon(attempt, refused.reason().name(), outcome);
+      }
       case Outcome.Failed(ApiError error) -> {
         reportViolation(attempt, "is valid, but failed: " + error.message());
         abandon(attempt, error.code().name(), outcome);

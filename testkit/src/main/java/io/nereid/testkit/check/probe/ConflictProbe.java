@@ -96,7 +96,7 @@ public final class ConflictProbe {
             amount,
             head.sequence() + 1,
             head.stateHash(),
-            Math.min(head.zoneTime(), loop.currentTimeMillis()) + LIFETIME_MILLIS,
+            head.zoneTime() + LIFETIME_MILLIS,
             "",
             opening);
     return new Submission(SignedTransfer.sign(terms, key), opening);
