@@ -1,6 +1,5 @@
 package io.nereid.testkit.chaos;
 
-import java.util.concurrent.CompletableFuture;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.runtime.EventLoop;
@@ -10,6 +9,7 @@ import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the watchtowers' block logs for P2. They keep every block that a replica sent and they
@@ -26,7 +26,12 @@ final class StoredBlocks {
     for (NodeId node : cluster.listNodes()) {
       Path directory = cluster.getDataDirectory(node).resolve("state").resolve("blocks");
       if (node.role() == NodeId.Role.WATCHTOWER && Files.exists(directory)) {
-        blockCount += run.getClients().call(network -> CompletableFuture.completedFuture(recordLog(run, network.getLoop(), directory)));
+        blockCount +=
+            run.getClients()
+                .call(
+                    network ->
+                        CompletableFuture.completedFuture(
+                            recordLog(run, network.getLoop(), directory)));
       }
     }
     run.recordMeasurement("stored_blocks", blockCount);
