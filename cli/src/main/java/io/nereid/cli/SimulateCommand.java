@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.crypto.Ed25519;
 import io.nereid.testkit.simulation.RunResult;
 import io.nereid.testkit.simulation.SeedRunner;
 import io.nereid.testkit.simulation.SimulationReport;
@@ -58,6 +59,9 @@ final class SimulateCommand implements Callable<Integer> {
       // The servers log every injected fault as an error.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "ERROR");
+    }
+    if (runCount > 1) {
+      Ed25519.startBatchWarmUp();
     }
     SimulationReport report =
         SeedRunner.runSeeds(

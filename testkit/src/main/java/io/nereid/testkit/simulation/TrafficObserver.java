@@ -3,10 +3,7 @@ package io.nereid.testkit.simulation;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.BatchFormat;
-import io.nereid.protocol.api.ChannelEvidence;
-import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.Outcome;
-import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
@@ -28,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -37,14 +33,8 @@ import java.util.Set;
  * passes it to the checks.
  */
 final class TrafficObserver {
-  private static final Map<String, Class<?>> SIGNED_READS =
-      Map.of(
-          "evidence", ChannelEvidence.class,
-          "states", StatePage.class,
-          "credits", CreditPage.class);
-
   private final RunContext context;
-  private final StoreThenRelease storeThenRelease;
+  private final DurabilityRules durability;
   private final Set<Bytes> seenBlocks = new HashSet<>();
   private final List<SignedHeader> headers = new ArrayList<>();
   private final List<Submission> submissions = new ArrayList<>();
@@ -52,7 +42,7 @@ final class TrafficObserver {
 
   TrafficObserver(RunContext context) {
     this.context = context;
-    this.storeThenRelease = new StoreThenRelease(context);
+    this.durability = new DurabilityRules(context);
     context.getSimulation().getNetwork().addMessageObserver(this::observeMessage);
     context.getSimulation().getNetwork().addResponseObserver(this::observeResponse);
   }
@@ -89,7 +79,7 @@ final class TrafficObserver {
 
   private void observeBlock(SignedBlock block) {
     headers.add(block.signedHeader());
-    storeThenRelease.recordSent(block.signedHeader());
+    durability.checkSignedBlock(block);
     context.checker().recordSignedBlock(block);
     for (Entry entry : block.entries()) {
       if (entry instanceof Entry.Debit(SignedTransfer transfer, _, _)
@@ -166,6 +156,6 @@ final class TrafficObserver {
 
   private void observeRelease(SignedHeader signed, String route) {
     context.checker().recordSignedHeader(signed);
-    storeThenRelease.checkRelease(signed, route);
+    durability.checkRelease(signed, route);
   }
 }

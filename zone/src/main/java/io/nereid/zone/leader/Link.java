@@ -139,7 +139,9 @@ final class Link {
     if (now - lastBroadcastNanos >= BROADCAST_NANOS) {
       announce();
     }
-    if (silent && now - lastPollNanos >= SILENT_NANOS) {
+    // A sealed peer may still send heartbeats, but it never announces the last blocks that its
+    // watchtowers hold.
+    if ((silent || ledger.isSealed(peer)) && now - lastPollNanos >= SILENT_NANOS) {
       lastPollNanos = now;
       debits.pull();
       if (credits.getNextSequence() <= state.getLink(peer).sentCount()) {

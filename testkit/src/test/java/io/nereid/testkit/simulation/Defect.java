@@ -1,0 +1,141 @@
+package io.nereid.testkit.simulation;
+
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.testkit.check.Violation;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+
+/** Deliberate defects. They exist only as patches to the compiled servers, inside one test. */
+enum Defect {
+  SIGNING_BEFORE_COMMIT,
+  RELEASING_BEFORE_QUORUM,
+  REPLICA_ACKNOWLEDGING_BEFORE_SYNC,
+  WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC,
+  NO_STARTUP_GUARD,
+  LINK_ENTRY_APPLIED_TWICE,
+  READ_FROM_DEPOSED_LEADER,
+  NO_CHALLENGE;
+
+  private static final String REPLICATION = "io.nereid.replication.";
+  private static final String ZONE = "io.nereid.zone.";
+  private static final String WATCHTOWER = "io.nereid.watchtower.";
+
+  List<CodePatch> listPatches() {
+    return switch (this) {
+      case SIGNING_BEFORE_COMMIT ->
+          List.of(
+              new CodePatch(
+                  REPLICATION + "Applier",
+                  "applyCommitted",
+                  "getCommitIndex",
+                  redirectTo("getLastIndex")));
+      case RELEASING_BEFORE_QUORUM ->
+          List.of(
+              new CodePatch(
+                  "io.nereid.peer.watchtower.BlockReleaser",
+                  "advanceRelease",
+                  "min",
+                  redirectTo("max")));
+      case REPLICA_ACKNOWLEDGING_BEFORE_SYNC ->
+          List.of(
+              new CodePatch(
+                  REPLICATION + "RaftLog",
+                  "appendEntries",
+                  "getDurableIndex",
+                  redirectTo("getLastIndex")));
+      case WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC ->
+          List.of(
+              new CodePatch(
+                  WATCHTOWER + "store.ZoneStore",
+                  "appendBlocks",
+                  "flush",
+                  Defect::runCallbackAtOnce));
+      case NO_STARTUP_GUARD ->
+          List.of(
+              new CodePatch(
+                  REPLICATION + "RaftLog$Events",
+                  "onProbeReply",
+                  "recordReply",
+                  (code, _) -> code.pop2().pop()),
+              new CodePatch(
+                  REPLICATION + "StartupGuard",
+                  "hasAllReplies",
+                  "size",
+                  (code, _) -> code.pop().iconst_0()));
+      case LINK_ENTRY_APPLIED_TWICE ->
+          List.of(
+              // A new leader pulls its links from the start, and the state machine accepts that.
+              new CodePatch(
+                  ZONE + "leader.Link",
+                  "<init>",
+                  "receivedCount",
+                  (code, _) -> code.pop().lconst_0()),
+              new CodePatch(
+                  ZONE + "state.BatchExecution",
+                  "consumeArrival",
+                  "receivedCount",
+                  (code, _) -> loadPriorLinkSequence(code.pop())));
+      case READ_FROM_DEPOSED_LEADER ->
+          List.of(
+              new CodePatch(
+                  ZONE + "leader.ZoneReads", "read", "addBarrier", Defect::runCallbackAtOnce));
+      case NO_CHALLENGE ->
+          List.of(
+              new CodePatch(
+                  WATCHTOWER + "duty.ExitDuty",
+                  "buildChallenge",
+                  "findStateHead",
+                  (code, _) -> code.pop2().lconst_0()));
+    };
+  }
+
+  /** Calls the method {@code name} of the same class and type instead. */
+  private static BiConsumer<CodeBuilder, InvokeInstruction> redirectTo(String name) {
+    return (code, call) ->
+        code.invoke(
+            call.opcode(), call.owner().asSymbol(), name, call.typeSymbol(), call.isInterface());
+  }
+
+  /** Replaces {@code target.method(callback)} with {@code callback.run()}. */
+  private static void runCallbackAtOnce(CodeBuilder code, InvokeInstruction call) {
+    code.invokeinterface(call.typeSymbol().parameterType(0), "run", ConstantDescs.MTD_void).pop();
+  }
+
+  /** Loads {@code segment.firstLinkSequence() - 1}, where the segment is the first parameter. */
+  private static void loadPriorLinkSequence(CodeBuilder code) {
+    code.aload(code.parameterSlot(0))
+        .invokevirtual(
+            ClassDesc.of(DebitSegment.class.getName()),
+            "firstLinkSequence",
+            MethodTypeDesc.of(ConstantDescs.CD_long))
+        .lconst_1()
+        .lsub();
+  }
+
+  /** Returns a function from a seed to the names of the invariants that its run violates. */
+  @SuppressWarnings("unchecked")
+  LongFunction<List<String>> loadSimulation() throws ReflectiveOperationException {
+    return (LongFunction<List<String>>)
+        new PatchingClassLoader(listPatches())
+            .loadClass(EntryPoint.class.getName())
+            .getConstructor()
+            .newInstance();
+  }
+
+  /** Runs in the patched classes. Its signature has only JDK types, which both loaders share. */
+  public static final class EntryPoint implements LongFunction<List<String>> {
+    @Override
+    public List<String> apply(long seed) {
+      return SimulationRun.runSeed(seed, _ -> {}).violations().stream()
+          .map(Violation::invariant)
+          .distinct()
+          .toList();
+    }
+  }
+}
