@@ -209,7 +209,7 @@ public final class ChaosRun {
   private ChaosReport runScenario(Scenario scenario) {
     List<Violation> violations;
     try {
-      log.accept("Funding " + options.workload().getAccountCount() + " accounts");
+      log.accept("Funding the accounts");
       clients.start(random);
       startTime = System.nanoTime();
       scenario.run(this);

@@ -85,6 +85,11 @@ final class ControlledWorkload implements Workload {
   }
 
   @Override
+  public boolean allowsCrossZoneFunding() {
+    return delegate.allowsCrossZoneFunding();
+  }
+
+  @Override
   public Duration getDuration() {
     return delegate.getDuration();
   }

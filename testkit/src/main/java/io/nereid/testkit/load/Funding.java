@@ -78,7 +78,8 @@ final class Funding {
   }
 
   private int getFundingZone(int ordinal) {
-    int offset = ordinal < CROSS_ZONE_ACCOUNTS ? ordinal / context.getZoneCount() : 0;
+    boolean isCrossZone = ordinal < CROSS_ZONE_ACCOUNTS && workload.allowsCrossZoneFunding();
+    int offset = isCrossZone ? ordinal / context.getZoneCount() : 0;
     return (context.keys().getZone(shard.getAccount(ordinal)) + offset) % context.getZoneCount();
   }
 

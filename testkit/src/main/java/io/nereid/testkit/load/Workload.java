@@ -11,6 +11,11 @@ public interface Workload {
 
   long getInitialBalance(int account);
 
+  /** Returns false if the initial balances are too large to pass the zones' net debit caps. */
+  default boolean allowsCrossZoneFunding() {
+    return true;
+  }
+
   /** Returns the length of the measured interval. */
   Duration getDuration();
 

@@ -80,6 +80,11 @@ record DrainWorkload(
   }
 
   @Override
+  public boolean allowsCrossZoneFunding() {
+    return false;
+  }
+
+  @Override
   public Duration getDuration() {
     return Duration.ofMillis((long) (countFundedPayments() * 1e3 / rate));
   }
