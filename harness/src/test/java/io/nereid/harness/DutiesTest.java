@@ -3,6 +3,7 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -12,6 +13,7 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,6 +101,30 @@ class DutiesTest {
     assertThat(audit.provedExitPayouts().add(audit.attestedExitPayouts()))
         .isEqualTo(Int128.of(6_750));
     assertThat(audit.pool()).isEqualTo(Int128.of(15_000 - 6_750));
+  }
+
+  /** The zone is never sealed, and with one peer lost the restarted watchtower never recovers. */
+  @Test
+  void challengesAnAcknowledgedExitWhenNoWatchtowerLearnedOfTheRelease() {
+    Claim.Exit staleExit = ledger.signExit(alice);
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    SimulatedNetwork network = simulation.getNetwork();
+    network.partition(watchtowers.subList(0, 1), watchtowers.subList(1, 3));
+    network.partition(watchtowers.subList(1, 2), watchtowers.subList(2, 3));
+    network.dropMessages(
+        message ->
+            message.decode(ReleaseTopics.NOTICES).orElse(null) instanceof ReleaseTopics.Released);
+    pay(alice, bob, 1_000);
+    cluster.submitClaim(staleExit);
+    ledger.waitUntil("the exit", () -> ledger.readZone(0).openExitCount() == 1);
+    ledger.waitUntil("its acknowledgement", () -> ledger.readZone(0).unacknowledgedSince() == 0);
+
+    destroyZone(0);
+    watchtowers.get(0).crash();
+    watchtowers.get(1).restart();
+    network.heal();
+
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_000);
   }
 
   @Test

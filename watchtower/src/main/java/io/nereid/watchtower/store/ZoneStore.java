@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.BlockInbox.Slot;
 import io.nereid.watchtower.store.BlockInbox.Source;
@@ -165,7 +166,7 @@ final class ZoneStore implements ZoneArchive {
       recovery.clearHeights();
       dropVoidBlocks(newFence);
     }
-    releaseIfSealed();
+    releaseSettledBlocks();
   }
 
   private void dropVoidBlocks(ZoneFence newFence) {
@@ -298,13 +299,20 @@ final class ZoneStore implements ZoneArchive {
   private void finishSync(BlockId id) {
     chain.markSynced(id);
     syncListeners.forEach(Runnable::run);
-    releaseIfSealed();
+    releaseSettledBlocks();
     appendBlocks();
   }
 
-  private void releaseIfSealed() {
-    if (fence != null && fence.account().isSealed()) {
-      releaseUpTo(chain.getSyncedHeight());
+  /**
+   * No cut can void a sealed zone's blocks, or those up to its books on the ledger. Those books may
+   * have started an exit's window, so its challenge must not wait for a quorum that is gone.
+   */
+  private void releaseSettledBlocks() {
+    if (fence != null) {
+      ZoneAccount account = fence.account();
+      long syncedHeight = chain.getSyncedHeight();
+      releaseUpTo(
+          account.isSealed() ? syncedHeight : Math.min(syncedHeight, account.booksHeight()));
     }
   }
 
