@@ -16,6 +16,8 @@ public enum Fault {
   PARTITION,
   ONE_WAY_PARTITION,
   ZONE_PARTITION,
+  /** A host sends or receives nothing of one topic, such as acknowledgements. */
+  TOPIC_LOSS,
   /** Every link drops, delays, duplicates and reorders messages. */
   UNRELIABLE_NETWORK,
   SLOW_DISK,

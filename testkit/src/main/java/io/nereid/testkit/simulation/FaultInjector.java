@@ -1,14 +1,17 @@
 package io.nereid.testkit.simulation;
 
 import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
-import io.nereid.simulator.SimulatedDrive;
+import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -22,6 +25,7 @@ final class FaultInjector {
   private final Supervisor supervisor;
   private final Partitions partitions;
   private final DiskLosses disks;
+  private final TrafficObserver traffic;
   private final RandomGenerator random;
   private final List<Host> hosts;
   private Duration roundEnd = Duration.ZERO;
@@ -31,13 +35,17 @@ final class FaultInjector {
       Supervisor supervisor,
       Partitions partitions,
       DiskLosses disks,
+      TrafficObserver traffic,
       List<Host> walletHosts) {
     this.context = context;
     this.supervisor = supervisor;
     this.partitions = partitions;
     this.disks = disks;
+    this.traffic = traffic;
     this.random = context.getRandom();
     this.hosts = Stream.concat(context.listServers().stream(), walletHosts.stream()).toList();
+    context.getSimulation().getNetwork().setConditions(context.scenario().network());
+    hosts.forEach(host -> host.getDrive().setLatency(context.scenario().diskLatency()));
   }
 
   /** Starts a round, all of whose faults have ended after {@code length}. */
@@ -68,6 +76,7 @@ final class FaultInjector {
       case ISOLATION -> scheduleEnd(fault, host, partitions.block(List.of(host), hosts));
       case PARTITION, ONE_WAY_PARTITION -> partitionHosts(fault, host);
       case ZONE_PARTITION -> partitionZone(zone);
+      case TOPIC_LOSS -> dropTopic();
       case UNRELIABLE_NETWORK -> degradeNetwork();
       case SLOW_DISK -> slowDisk(host);
       case FULL_DISK -> fillDisk(host);
@@ -151,6 +160,29 @@ final class FaultInjector {
     scheduleEnd(Fault.ZONE_PARTITION, replicas + " | " + others, getRemainingTime(), partition);
   }
 
+  private void dropTopic() {
+    SentMessage sample = traffic.drawMessage();
+    boolean isBySource = random.nextBoolean();
+    Function<SentMessage, NodeId> endpoint =
+        isBySource ? SentMessage::source : SentMessage::destination;
+    NodeId node = endpoint.apply(sample);
+    boolean isWholeGroup = random.nextBoolean();
+    Predicate<NodeId> isAffected =
+        other ->
+            isWholeGroup
+                ? other.role() == node.role() && other.zone() == node.zone()
+                : other.equals(node);
+    scheduleEnd(
+        Fault.TOPIC_LOSS,
+        sample.topicId()
+            + (isBySource ? " from " : " to ")
+            + (isWholeGroup ? "the group of " : "")
+            + node,
+        partitions.dropMessages(
+            message ->
+                message.topicId() == sample.topicId() && isAffected.test(endpoint.apply(message))));
+  }
+
   private void degradeNetwork() {
     Duration minDelay = NetworkConditions.RELIABLE.minDelay();
     NetworkConditions conditions =
@@ -165,13 +197,13 @@ final class FaultInjector {
     scheduleEnd(
         Fault.UNRELIABLE_NETWORK,
         conditions,
-        () -> network.setConditions(NetworkConditions.RELIABLE));
+        () -> network.setConditions(context.scenario().network()));
   }
 
   private void slowDisk(Host host) {
     host.getDrive().setLatency(Duration.ofMillis(random.nextInt(5, 300)));
     scheduleEnd(
-        Fault.SLOW_DISK, host, () -> host.getDrive().setLatency(SimulatedDrive.DEFAULT_LATENCY));
+        Fault.SLOW_DISK, host, () -> host.getDrive().setLatency(context.scenario().diskLatency()));
   }
 
   private void fillDisk(Host host) {

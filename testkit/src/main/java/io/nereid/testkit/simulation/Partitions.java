@@ -2,34 +2,46 @@ package io.nereid.testkit.simulation;
 
 import io.nereid.runtime.Cancellable;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
-/** Partitions that overlap in time, and end one by one. */
+/** Partitions and message filters that overlap in time, and end one by one. */
 final class Partitions {
   private final SimulatedNetwork network;
   private final List<Runnable> activePartitions = new ArrayList<>();
+  private final List<Predicate<SentMessage>> activeFilters = new ArrayList<>();
 
   Partitions(SimulatedNetwork network) {
     this.network = network;
   }
 
   Cancellable block(List<Host> side, List<Host> otherSide) {
-    return addPartition(() -> network.partition(side, otherSide));
+    return addFault(activePartitions, () -> network.partition(side, otherSide));
   }
 
   Cancellable blockOneWay(List<Host> sources, List<Host> destinations) {
-    return addPartition(() -> network.partitionOneWay(sources, destinations));
+    return addFault(activePartitions, () -> network.partitionOneWay(sources, destinations));
   }
 
-  private Cancellable addPartition(Runnable partition) {
-    activePartitions.add(partition);
-    partition.run();
+  Cancellable dropMessages(Predicate<SentMessage> filter) {
+    return addFault(activeFilters, filter);
+  }
+
+  private <T> Cancellable addFault(List<T> faults, T fault) {
+    faults.add(fault);
+    updateNetwork();
     return () -> {
-      activePartitions.remove(partition);
-      network.heal();
-      activePartitions.forEach(Runnable::run);
+      faults.remove(fault);
+      updateNetwork();
     };
+  }
+
+  private void updateNetwork() {
+    network.heal();
+    activePartitions.forEach(Runnable::run);
+    activeFilters.stream().reduce(Predicate::or).ifPresent(network::dropMessages);
   }
 }

@@ -3,6 +3,8 @@ package io.nereid.testkit.simulation;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.replication.SnapshotPolicy;
+import io.nereid.simulator.NetworkConditions;
+import io.nereid.simulator.SimulatedDrive;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;
@@ -14,19 +16,26 @@ import java.util.stream.Stream;
  * The sizes and the fault mix of one run. Each seed enables its own subset of the faults, since a
  * run with all of them spends its time recovering and reaches few deep states.
  *
+ * @param network the conditions without a fault
+ * @param diskLatency the mean duration of a disk operation without a fault
  * @param walletsPerZone honest wallets; each zone also has one malicious wallet
  * @param paymentGapMillis the mean time between two bursts of payments in the whole network
  * @param faultGapMillis the mean time between two faults of a round
+ * @param minRoundCount rounds of faults; more follow while the incident lasts
  */
 public record Scenario(
     SimulatedCluster.Options cluster,
     ZoneOptions zoneOptions,
     StoreOptions storeOptions,
+    NetworkConditions network,
+    Duration diskLatency,
     int walletsPerZone,
     int paymentGapMillis,
     int faultGapMillis,
     List<Fault> faults,
+    int minRoundCount,
     Incident incident,
+    boolean losesWatchtower,
     boolean hasExits) {
 
   /** What happens to one whole zone, beside the faults of single hosts and links. */
@@ -62,11 +71,19 @@ public record Scenario(
         cluster,
         isSmall ? drawZoneOptions(random) : ZoneOptions.DEFAULT,
         isSmall ? drawStoreOptions(random) : StoreOptions.DEFAULT,
+        NetworkConditions.RELIABLE.withDelay(
+            NetworkConditions.RELIABLE.minDelay(),
+            Duration.ofMillis(Draws.drawElement(random, List.of(1, 1, 4, 15)))),
+        Draws.drawElement(
+            random,
+            List.of(SimulatedDrive.DEFAULT_LATENCY, Duration.ofMillis(3), Duration.ofMillis(12))),
         random.nextInt(1, 3),
         random.nextInt(60, 250),
         Draws.drawElement(random, List.of(120, 300, 600)),
         faults.isEmpty() ? List.of(Fault.CRASH) : faults,
+        Draws.drawElement(random, List.of(1, 1, 1, 1, 1, 2, 2, 4)),
         incident,
+        random.nextInt(6) == 0,
         random.nextInt(3) == 0 || incident == Incident.LEDGER_CUTOFF);
   }
 

@@ -34,7 +34,7 @@ public final class SimulationRun {
 
   private static final Duration READ_PERIOD = Duration.ofMillis(40);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_ROUNDS = 8;
+  private static final int MAX_ROUNDS = 12;
 
   private final RunContext context;
   private final Simulation simulation;
@@ -56,11 +56,13 @@ public final class SimulationRun {
     HistoryChecker checker =
         new HistoryChecker(cluster.getGenesis(), () -> simulation.getElapsedTime().toMillis());
     context = new RunContext(scenario, cluster, checker, new Coverage(), trace);
-    wallets = new Wallets(context, new TrafficObserver(context));
+    TrafficObserver traffic = new TrafficObserver(context);
+    wallets = new Wallets(context, traffic);
     supervisor = new Supervisor(context);
     Partitions partitions = new Partitions(simulation.getNetwork());
     DiskLosses disks = new DiskLosses(context, supervisor, wallets);
-    faults = new FaultInjector(context, supervisor, partitions, disks, wallets.listHosts());
+    faults =
+        new FaultInjector(context, supervisor, partitions, disks, traffic, wallets.listHosts());
     incident = new ZoneIncident(context, supervisor, partitions, disks, wallets);
     probes =
         new ProbeContext(context.createClient(cluster.getClientHost()), checker, wallets::getKey);
@@ -130,23 +132,28 @@ public final class SimulationRun {
             streams.start(context.drawElement(channels)));
     context.checker().recordFault();
     wallets.startWorkload(() -> !isHealed, roundLength);
-    incident.start(context.drawDuration(roundLength));
-    faults.startRound(roundLength);
-    runUnlessViolated(roundLength);
-    for (int round = 1; incident.isActive() && !hasViolation(); round++) {
-      if (round == MAX_ROUNDS) {
-        context.reportViolation("P4", "Progress", "the operator cannot replace the key");
-      } else if (!simulation.tryRunUntil(() -> !incident.isActive(), ROUND_GAP)) {
-        faults.startRound(roundLength);
-        runUnlessViolated(roundLength);
-      }
-    }
+    incident.start(roundLength);
+    runRounds(roundLength);
     isHealed = true;
     clients.forEach(Cancellable::cancel);
     context.checker().recordHeal();
     context.traceEvent("all faults have ended");
     context.coverage().add("read.answers", reads.getAnswerCount());
     context.coverage().add("read.stream_elements", streams.getElementCount());
+  }
+
+  private void runRounds(Duration roundLength) {
+    for (int round = 1; !hasViolation(); round++) {
+      faults.startRound(roundLength);
+      simulation.runFor(roundLength);
+      boolean mayEnd = round >= context.scenario().minRoundCount();
+      if (simulation.tryRunUntil(() -> mayEnd && !incident.isActive(), ROUND_GAP)) {
+        return;
+      }
+      if (round == MAX_ROUNDS) {
+        context.reportViolation("P4", "Progress", "the operator cannot replace the key");
+      }
+    }
   }
 
   private void runHealedPhase() {
@@ -157,14 +164,15 @@ public final class SimulationRun {
       return;
     }
     healed.checkSettlement();
-    cluster.await(ledger.readNextAudit(TIMEOUT));
     cluster.await(new FinalReads(probes).readEverything());
     LedgerHead head = cluster.await(ledger.readBlocks());
     healed.checkSupply(head);
     wallets.listHonestWallets().forEach(healed::checkVerdicts);
     checkKeys(head);
     supervisor.finish();
-    context.checker().finish();
+    if (context.checker().finish().isEmpty()) {
+      cluster.await(ledger.readNextAudit(TIMEOUT));
+    }
     context.coverage().add("audit.verified", ledger.getAuditCount());
     context.coverage().add("ledger.exits_paid", context.checker().countExitsPaidExactly());
   }
@@ -177,16 +185,10 @@ public final class SimulationRun {
       context.coverage().add("zone.rebuilds", account.isSealed() ? 0 : account.getGeneration());
       account.reclaimed().forEach(it -> context.coverage().add("ledger.reclaims", it.count()));
       long retiredCount = account.keys().stream().filter(ZoneKey::retired).count();
-      if (retiredCount > (incident.isKeyReplaced(zone) ? 1 : 0)) {
+      if (retiredCount > incident.getRetirementCount(zone)) {
         context.reportViolation(
             "P2", "NoEquivocationClaim", "zone " + zone + " has the keys " + account.keys());
       }
-    }
-  }
-
-  private void runUnlessViolated(Duration duration) {
-    if (!hasViolation()) {
-      simulation.runFor(duration);
     }
   }
 

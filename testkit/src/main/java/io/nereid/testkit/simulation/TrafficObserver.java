@@ -25,8 +25,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Sees every signature at the moment when it leaves a replica, whether or not it arrives, and
@@ -36,6 +38,7 @@ final class TrafficObserver {
   private final RunContext context;
   private final DurabilityRules durability;
   private final Set<Bytes> seenBlocks = new HashSet<>();
+  private final Map<Integer, SentMessage> lastMessageByTopic = new TreeMap<>();
   private final List<SignedHeader> headers = new ArrayList<>();
   private final List<Submission> submissions = new ArrayList<>();
   private final List<DebitEvidence> debits = new ArrayList<>();
@@ -45,6 +48,11 @@ final class TrafficObserver {
     this.durability = new DurabilityRules(context);
     context.getSimulation().getNetwork().addMessageObserver(this::observeMessage);
     context.getSimulation().getNetwork().addResponseObserver(this::observeResponse);
+  }
+
+  /** Returns the last message of a random topic. */
+  SentMessage drawMessage() {
+    return context.drawElement(List.copyOf(lastMessageByTopic.values()));
   }
 
   Optional<Submission> drawSubmission() {
@@ -67,6 +75,7 @@ final class TrafficObserver {
 
   private void observeMessage(SentMessage message) {
     int topicId = message.topicId();
+    lastMessageByTopic.put(topicId, message);
     if (topicId == ReleaseTopics.BLOCKS.id() && seenBlocks.add(message.payload())) {
       message.decode(ReleaseTopics.BLOCKS).ifPresent(this::observeBlock);
     }

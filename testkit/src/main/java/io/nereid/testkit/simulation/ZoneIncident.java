@@ -7,16 +7,21 @@ import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Carries out the scenario's {@link Scenario.Incident}, including the operator's part. */
+/**
+ * Carries out the scenario's {@link Scenario.Incident} and its loss of a watchtower, including the
+ * operator's part.
+ */
 final class ZoneIncident {
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
-  private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration MAX_REACTION_TIME = Duration.ofSeconds(2);
 
   private final RunContext context;
@@ -27,9 +32,12 @@ final class ZoneIncident {
   private final int zone;
   private final List<Host> replicas;
   private final NetworkClient operatorClient;
-  private final SigningKey nextKey;
+
+  /** The keys of generations 1 and later that the operator has set out to register. */
+  private final List<SigningKey> newKeys = new ArrayList<>();
+
+  private @Nullable Host lostWatchtower;
   private int openStepCount;
-  private boolean isKeyReplaced;
 
   ZoneIncident(
       RunContext context,
@@ -45,32 +53,54 @@ final class ZoneIncident {
     this.zone = context.getRandom().nextInt(context.getZoneCount());
     this.replicas = context.cluster().listReplicas(zone);
     this.operatorClient = context.createClient(context.cluster().getClientHost());
-    this.nextKey = SigningKey.generate(context.getRandom());
   }
 
-  void start(Duration delay) {
+  void start(Duration maxDelay) {
     context.coverage().increment("incident", context.scenario().incident());
-    scheduleStep(delay, this::beginIncident);
+    scheduleStep(context.drawDuration(maxDelay), this::beginIncident);
+    if (context.scenario().losesWatchtower()) {
+      scheduleStep(context.drawDuration(maxDelay), this::loseWatchtower);
+    }
   }
 
   boolean isActive() {
     return openStepCount > 0;
   }
 
-  /** Returns whether the operator may have retired the key of {@code otherZone}. */
-  boolean isKeyReplaced(int otherZone) {
-    return isKeyReplaced && otherZone == zone;
+  /** Returns how many keys of {@code anyZone} the operator may have retired. */
+  int getRetirementCount(int anyZone) {
+    return anyZone == zone ? newKeys.size() : 0;
   }
 
   private void beginIncident() {
     context.traceEvent(context.scenario().incident() + " of zone " + zone);
     switch (context.scenario().incident()) {
       case NONE -> {}
-      case KEY_ROTATION -> replaceKey(() -> {});
+      case KEY_ROTATION -> replaceKey(this::maybeRotateAgain);
       case REBUILD -> destroyZone(this::rebuildZone);
       case OLD_REPLICAS_RETURN -> replaceUnreachableZone();
-      case DESTRUCTION -> destroyZone(() -> wallets.exitZone(zone));
+      case DESTRUCTION -> destroyZone(this::abandonZone);
       case LEDGER_CUTOFF -> cutOffLedger();
+    }
+  }
+
+  /** The watchtower stays away to the end of the run, unless a rebuild needs its replacement. */
+  private void loseWatchtower() {
+    Host watchtower = context.drawElement(context.cluster().listWatchtowers(zone));
+    if (disks.isLossAllowed(watchtower) && supervisor.tryHold(watchtower)) {
+      context.traceEvent(watchtower + " is lost");
+      context.coverage().increment("incident.watchtower_loss");
+      watchtower.losePower();
+      disks.loseDisk(watchtower, Fault.EMPTY_DISK);
+      lostWatchtower = watchtower;
+    }
+  }
+
+  private void replaceWatchtower() {
+    if (lostWatchtower != null) {
+      context.traceEvent(lostWatchtower + " is replaced");
+      supervisor.release(lostWatchtower);
+      lostWatchtower = null;
     }
   }
 
@@ -90,13 +120,29 @@ final class ZoneIncident {
     onDestroyed.run();
   }
 
+  /** If the owners are slow, a watchtower's close request starts the seal countdown. */
+  private void abandonZone() {
+    Duration maxDelay =
+        context.getRandom().nextInt(3) == 0
+            ? context.scenario().getChallengeWindow()
+            : MAX_REACTION_TIME;
+    scheduleStep(context.drawDuration(maxDelay), () -> wallets.exitZone(zone));
+  }
+
   /** The empty replicas may start before the key is retired, and still hold that key. */
   private void rebuildZone() {
     for (Host replica : replicas) {
       scheduleStep(context.drawDuration(MAX_REACTION_TIME), () -> supervisor.release(replica));
     }
     scheduleStep(
-        context.drawDuration(MAX_REACTION_TIME.multipliedBy(2)), () -> replaceKey(() -> {}));
+        context.drawDuration(MAX_REACTION_TIME.multipliedBy(3)),
+        () -> replaceKey(this::maybeRotateAgain));
+  }
+
+  private void maybeRotateAgain() {
+    if (context.getRandom().nextInt(4) == 0) {
+      scheduleStep(context.drawDuration(MAX_REACTION_TIME), () -> replaceKey(() -> {}));
+    }
   }
 
   /** The old replicas come back to everyone but the ledger first, so they keep the old key. */
@@ -112,6 +158,7 @@ final class ZoneIncident {
   /** An exit that the zone cannot acknowledge seals it one challenge window later. */
   private void cutOffLedger() {
     List<Host> side = new ArrayList<>(replicas);
+
     if (context.getRandom().nextInt(3) == 0) {
       side.addAll(context.cluster().listWatchtowers(zone));
     }
@@ -126,22 +173,27 @@ final class ZoneIncident {
     scheduleStep(duration, cutoff::cancel);
   }
 
-  /** Repeats the operator's command until the key is replaced, or the zone is sealed. */
   private void replaceKey(Runnable onDone) {
-    isKeyReplaced = true;
+    newKeys.add(SigningKey.generate(context.getRandom()));
+    runOperatorCommand(onDone);
+  }
+
+  /** Repeats the command until the newest key is registered, or the zone is sealed. */
+  private void runOperatorCommand(Runnable onDone) {
     openStepCount++;
     ZoneOperator operator =
         new ZoneOperator(
             operatorClient, context.cluster().getOperatorKey(), zone, context::traceEvent);
+    NodeId lost = lostWatchtower == null ? null : lostWatchtower.getNodeId();
     Futures.observe(
         operatorClient.getLoop(),
         operator
             .readAccount(OPERATOR_TIMEOUT)
             .thenCompose(
                 account ->
-                    account.isSealed() || account.getGeneration() > 0
+                    account.isSealed() || account.getGeneration() == newKeys.size()
                         ? CompletableFuture.completedFuture(account)
-                        : operator.replaceKey(this::installKey, null, OPERATOR_TIMEOUT)),
+                        : operator.replaceKey(this::installKey, lost, OPERATOR_TIMEOUT)),
         _ -> {
           openStepCount--;
           onDone.run();
@@ -152,13 +204,19 @@ final class ZoneIncident {
           if (!(failure instanceof ClusterException)) {
             context.requireApiError("replaceKey", failure);
           }
-          scheduleStep(POLL_PERIOD, () -> replaceKey(onDone));
+          replaceWatchtower();
+          scheduleStep(POLL_PERIOD, () -> runOperatorCommand(onDone));
         });
   }
 
+  /** A repeated command may find its earlier order executed, and go on to the next generation. */
   private PublicKey installKey(int generation) {
-    context.cluster().installZoneKey(zone, generation, nextKey);
-    return nextKey.getPublicKey();
+    if (generation > newKeys.size()) {
+      newKeys.add(SigningKey.generate(context.getRandom()));
+    }
+    SigningKey key = newKeys.get(generation - 1);
+    context.cluster().installZoneKey(zone, generation, key);
+    return key.getPublicKey();
   }
 
   private void scheduleStep(Duration delay, Runnable step) {
