@@ -25,30 +25,40 @@ import java.util.function.BiConsumer;
  */
 final class ChainStream implements ChannelWatchers.Watcher {
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
-  private static final int PAGE_LIMIT = 500;
+  private static final int MIN_PAGE_LIMIT = 8;
+  private static final int MAX_PAGE_LIMIT = 500;
 
   /** Consecutive records, of a chain whose head is {@code headSequence}. */
   record Page(List<?> records, long headSequence) {}
 
   private final ScopedLoop loop;
   private final HttpExchange exchange;
+  private final StreamBudget budget;
+
+  /** Outlives the stream, so that a page in progress still returns its share of the budget. */
+  private final EventLoop nodeLoop;
+
   private final ChannelWatchers watchers;
   private final Address channel;
   private final long expiresAt;
   private final BiConsumer<PageQuery, Reply<Page>> source;
   private long nextSequence;
+  private int pageLimit = MIN_PAGE_LIMIT;
   private boolean changed;
   private boolean reading;
 
   ChainStream(
       EventLoop loop,
       HttpExchange exchange,
+      StreamBudget budget,
       ChannelWatchers watchers,
       PageQuery start,
       ReadAuthorization token,
       BiConsumer<PageQuery, Reply<Page>> source) {
     this.loop = new ScopedLoop(loop);
     this.exchange = exchange;
+    this.budget = budget;
+    this.nodeLoop = loop;
     this.watchers = watchers;
     this.channel = start.channel();
     this.nextSequence = start.from();
@@ -103,19 +113,37 @@ final class ChainStream implements ChannelWatchers.Watcher {
       return;
     }
     reading = true;
+    int limit = pageLimit;
+    budget.acquire(limit, () -> fetchPage(limit));
+  }
+
+  private void fetchPage(int limit) {
+    if (!checkOpen()) {
+      budget.release(limit);
+      return;
+    }
     changed = false;
     source.accept(
-        new PageQuery(channel, nextSequence, PAGE_LIMIT, null),
+        new PageQuery(channel, nextSequence, limit, null),
         new Reply<>() {
           @Override
           public void succeed(Page page) {
             nextSequence += page.records.size();
-            changed |= nextSequence <= page.headSequence;
-            loop.compute(() -> encodeLines(page), ChainStream.this::writePage);
+            long backlog = page.headSequence - nextSequence + 1;
+            changed |= backlog > 0;
+            pageLimit =
+                Math.clamp(backlog + 2L * page.records.size(), MIN_PAGE_LIMIT, MAX_PAGE_LIMIT);
+            nodeLoop.compute(
+                () -> encodeLines(page),
+                lines -> {
+                  budget.release(limit);
+                  loop.execute(() -> writePage(lines));
+                });
           }
 
           @Override
           public void fail(ApiError error) {
+            budget.release(limit);
             onClosed();
           }
         });

@@ -40,10 +40,12 @@ public final class ZoneApi implements ChannelHistory {
   private static final int MAX_SUBMISSION_BYTES = 16_384;
 
   private final ZoneContext context;
+  private final StreamBudget streamBudget;
   private final Supplier<@Nullable Replica> currentReplica;
 
   public ZoneApi(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     this.context = context;
+    this.streamBudget = new StreamBudget(context.env().loop());
     this.currentReplica = currentReplica;
   }
 
@@ -176,6 +178,7 @@ public final class ZoneApi implements ChannelHistory {
                               new ChainStream(
                                       context.env().loop(),
                                       exchange,
+                                      streamBudget,
                                       leader.getWatchers(),
                                       start,
                                       token,
