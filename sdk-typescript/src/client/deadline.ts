@@ -1,0 +1,89 @@
+import { rejectValue } from '../encoding/codec.js';
+import { TimeoutError } from '../errors.js';
+
+export interface CallOptions {
+  /** The limit of the whole call, retries included. The default is the client's: 30 s. */
+  readonly timeoutMillis?: number;
+  /** Ends the call early, as if its timeout had elapsed. */
+  readonly signal?: AbortSignal;
+}
+
+const childrenBySignal = new WeakMap<AbortSignal, Set<Deadline>>();
+
+/** Many calls may share a signal, and Node warns about more than 10 listeners, so they share one. */
+function getChildren(signal: AbortSignal): Set<Deadline> {
+  const existing = childrenBySignal.get(signal);
+  if (existing) return existing;
+  const children = new Set<Deadline>();
+  childrenBySignal.set(signal, children);
+  signal.addEventListener('abort', () => {
+    for (const child of children) child.abort();
+  });
+  return children;
+}
+
+/** A signal that aborts after a timeout or with its parent. `dispose` releases the timer and listener. */
+export class Deadline {
+  readonly #controller = new AbortController();
+  readonly signal = this.#controller.signal;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    private readonly timeoutMillis: number,
+    private readonly parent?: AbortSignal,
+  ) {
+    // A larger delay overflows setTimeout, which then fires at once.
+    if (!(timeoutMillis > 0 && timeoutMillis < 2 ** 31))
+      rejectValue('a timeoutMillis of 1 to 2^31 - 1', timeoutMillis);
+    if (parent?.aborted) this.abort();
+    if (parent) getChildren(parent).add(this);
+    this.restartTimer();
+  }
+
+  readonly abort = (): void => this.#controller.abort();
+
+  restartTimer(): void {
+    this.stopTimer();
+    this.#timer = setTimeout(this.abort, this.timeoutMillis);
+  }
+
+  stopTimer(): void {
+    clearTimeout(this.#timer);
+  }
+
+  dispose(): void {
+    this.stopTimer();
+    if (this.parent) getChildren(this.parent).delete(this);
+  }
+}
+
+export async function runWithDeadline<T>(
+  options: CallOptions,
+  defaultTimeoutMillis: number,
+  run: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const deadline = new Deadline(options.timeoutMillis ?? defaultTimeoutMillis, options.signal);
+  try {
+    return await run(deadline.signal);
+  } finally {
+    deadline.dispose();
+  }
+}
+
+/** Waits for `delayMillis`, or throws a `TimeoutError` that names `cause` once `signal` is aborted. */
+export async function sleep(
+  delayMillis: number,
+  signal: AbortSignal | undefined,
+  cause: Error | string,
+): Promise<void> {
+  const deadline = new Deadline(Math.max(delayMillis, 1), signal);
+  if (!deadline.signal.aborted) {
+    await new Promise((resolve) => deadline.signal.addEventListener('abort', resolve));
+  }
+  deadline.dispose();
+  if (signal?.aborted) {
+    throw new TimeoutError(`timed out or aborted: ${typeof cause === 'string' ? cause : cause.message}`, {
+      cause,
+    });
+  }
+}

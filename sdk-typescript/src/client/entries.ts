@@ -1,0 +1,97 @@
+// The elements of a channel's two chains, as the SDK returns them after verification.
+import type { Address } from '../encoding/address.js';
+import type { Codec } from '../encoding/codec.js';
+import type { Hex } from '../encoding/primitives.js';
+import { CreditPage, StatePage } from '../protocol/api-types.js';
+import { CreditRecord, type Receipt, StateRecord } from '../protocol/channel-types.js';
+import type { Verifier } from '../protocol/verifier.js';
+
+export interface ChainEntry {
+  /** The entry's 1-based index in its chain, and so a cursor. */
+  readonly sequence: bigint;
+  /** The transfer's or deposit's id. */
+  readonly id: Hex;
+  readonly channel: Address;
+  readonly amount: bigint;
+  readonly time: Date;
+  readonly reference?: string;
+  /** Present for a final payment. */
+  readonly receipt?: Receipt;
+  readonly stateHash: Hex;
+  readonly priorStateHash: Hex;
+}
+
+/** An outgoing payment or withdrawal. */
+export interface Debit extends ChainEntry {
+  readonly status: StateRecord['status'];
+  readonly recipient: Address;
+  readonly reference: string;
+  readonly record: StateRecord;
+}
+
+/** An incoming payment, deposit or reclaim. Only a payment has a sender and a reference. */
+export interface Credit extends ChainEntry {
+  readonly source: CreditRecord['source'];
+  readonly sender?: Address;
+  readonly record: CreditRecord;
+}
+
+export interface ChainFormat<R, E extends ChainEntry> {
+  readonly path: string;
+  readonly recordCodec: Codec<R>;
+  readonly pageCodec: Codec<{ readonly records: readonly R[]; readonly headSequence: bigint }>;
+  verifyRecord(verifier: Verifier, record: R): Promise<E>;
+}
+
+export const DEBIT_CHAIN: ChainFormat<StateRecord, Debit> = {
+  path: '/states',
+  recordCodec: StateRecord,
+  pageCodec: StatePage,
+  async verifyRecord(verifier, record) {
+    const { debit } = record.state;
+    const { sequence, sender, recipient, amount, reference, nextStateHash, priorStateHash } =
+      debit.transfer.terms;
+    return {
+      sequence,
+      id: await verifier.verifyStateRecord(record),
+      status: record.status,
+      channel: sender,
+      recipient,
+      amount,
+      reference,
+      time: new Date(Number(debit.inclusion.block.header.time)),
+      receipt: record.credit && { debit, credit: record.credit },
+      stateHash: nextStateHash,
+      priorStateHash,
+      record,
+    };
+  },
+};
+
+export const CREDIT_CHAIN: ChainFormat<CreditRecord, Credit> = {
+  path: '/credits',
+  recordCodec: CreditRecord,
+  pageCodec: CreditPage,
+  async verifyRecord(verifier, record) {
+    const {
+      source,
+      debit,
+      credit: { state, inclusion },
+    } = record;
+    const creditStateHash = await verifier.verifyCreditRecord(record);
+    return {
+      sequence: state.opening.creditSequence,
+      id: state.sourceId,
+      source,
+      channel: state.channel,
+      sender: debit?.transfer.terms.sender,
+      amount: state.amount,
+      reference: debit?.transfer.terms.reference,
+      time: new Date(Number(inclusion.block.header.time)),
+      receipt: debit && { debit, credit: { creditStateHash, inclusion } },
+      stateHash: creditStateHash,
+      priorStateHash: state.opening.priorCreditHash,
+      record,
+    };
+  },
+};

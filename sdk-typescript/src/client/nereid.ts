@@ -1,0 +1,101 @@
+import { formatAddress } from '../encoding/address.js';
+import { checkField } from '../encoding/codec.js';
+import { type Hex, u64 } from '../encoding/primitives.js';
+import { requireEqual } from '../errors.js';
+import { formatAmount, parseAmount } from '../merchant/amounts.js';
+import { type Invoice, parseInvoice } from '../merchant/invoice.js';
+import { verifyWebhook, type WebhookEvent, type WebhookRequest } from '../merchant/webhook.js';
+import type { AuditResult } from '../protocol/audit.js';
+import type { SigningKey } from '../protocol/ed25519.js';
+import { AuditProof, type Genesis } from '../protocol/ledger-types.js';
+import type { Delegation } from '../protocol/signing.js';
+import type { Verifier } from '../protocol/verifier.js';
+import { Wallet, type WalletOptions } from '../wallet/wallet.js';
+import { Channel } from './channel.js';
+import type { CallOptions } from './deadline.js';
+import { Ledger } from './ledger.js';
+import { ClientConfig, type ClientOptions, Network } from './network.js';
+
+export type ChannelOptions = {
+  readonly key: SigningKey;
+  /** Reads from the zone's watchtowers, which outlive it. They serve no stream, view or title proof. */
+  readonly useWatchtowers?: boolean;
+} & ({ readonly zone: number } | { readonly delegation: Delegation });
+
+export interface AuditOptions extends CallOptions {
+  /** A past epoch, or `next` for a cut after every payment that is final now. Default: the newest. */
+  readonly epoch?: bigint | 'next';
+}
+
+/** A client of one network. Creating it makes no request. */
+export class Nereid {
+  readonly genesis: Genesis;
+  readonly networkId: Hex;
+  /** Verifies evidence, and follows the zones' key rotations. */
+  readonly verifier: Verifier;
+  readonly ledger: Ledger;
+  readonly #network: Network;
+
+  /** `clientJson` is the parsed `client.json`. It is the root of trust, so get it from the operator. */
+  constructor(clientJson: unknown, options: ClientOptions = {}) {
+    this.#network = new Network(ClientConfig.fromJson(clientJson), options);
+    this.genesis = this.#network.genesis;
+    this.verifier = this.#network.verifier;
+    this.networkId = this.verifier.networkId;
+    this.ledger = new Ledger(this.#network);
+  }
+
+  /** Opens the wallet of `key` in `zone`. It takes ownership of the store. */
+  openWallet(options: WalletOptions): Promise<Wallet> {
+    return Wallet.open(this.#network, options);
+  }
+
+  /** Returns read access to the channel of `key` in `zone`, or to one that delegated to `key`. */
+  getChannel(options: ChannelOptions): Channel {
+    const address =
+      'delegation' in options
+        ? options.delegation.terms.channel
+        : formatAddress(options.zone, options.key.publicKey);
+    return new Channel(this.#network, { ...options, address });
+  }
+
+  /** Fetches a proof of solvency from a watchtower, and verifies it. */
+  async getAudit(options: AuditOptions = {}): Promise<AuditResult & { readonly proof: AuditProof }> {
+    const { epoch } = options;
+    const query =
+      epoch === undefined
+        ? ''
+        : epoch === 'next'
+          ? '?after=now'
+          : `?epoch=${checkField('epoch', u64, epoch)}`;
+    const idleTimeoutMillis = 4000 + (epoch === 'next' ? 3 * this.genesis.blockIntervalMillis : 0);
+    const proof = await this.#network.runCall(options, (signal) =>
+      this.#network.watchtowers.fetchJson(AuditProof, {
+        path: `/v1/audit${query}`,
+        signal,
+        idleTimeoutMillis,
+      }),
+    );
+    if (typeof epoch === 'bigint') requireEqual('epoch', proof.epoch, epoch);
+    return { ...(await this.verifier.verifyAudit(proof)), proof };
+  }
+
+  /** Decodes an invoice's URI, and verifies its network and its merchant's signature. */
+  parseInvoice(uri: string): Promise<Invoice> {
+    return parseInvoice(uri, this.networkId);
+  }
+
+  /** Verifies a request from `nereid listen`: its signature, its age and the receipt in it. */
+  verifyWebhook(request: WebhookRequest): Promise<WebhookEvent> {
+    return verifyWebhook(request, this.verifier);
+  }
+
+  /** Converts a decimal amount such as `12.50` to minor units. An ambiguous one is an error. */
+  parseAmount(text: string): bigint {
+    return parseAmount(text, this.genesis.currency);
+  }
+
+  formatAmount(amount: bigint): string {
+    return formatAmount(amount, this.genesis.currency);
+  }
+}

@@ -1,0 +1,44 @@
+export type { Chain, ListOptions, Page, PageOptions, StreamOptions } from './client/chain.js';
+export type { Channel } from './client/channel.js';
+export type { CallOptions } from './client/deadline.js';
+export type { Credit, Debit } from './client/entries.js';
+export type { Ledger } from './client/ledger.js';
+export { type AuditOptions, type ChannelOptions, Nereid } from './client/nereid.js';
+export type { ClientOptions } from './client/network.js';
+export { ApiError, ConnectionError, type Fetch } from './client/node-group.js';
+export { type Address, formatAddress, LEDGER_ZONE, parseAddress } from './encoding/address.js';
+export { type Codec, decode, encode, type Json } from './encoding/codec.js';
+export type { Hex } from './encoding/primitives.js';
+export { InputError, NereidError, TimeoutError, VerificationError } from './errors.js';
+export { formatAmount, parseAmount } from './merchant/amounts.js';
+export type { Invoice } from './merchant/invoice.js';
+export type { WebhookEvent, WebhookRequest } from './merchant/webhook.js';
+export type { ChannelView, ErrorCode } from './protocol/api-types.js';
+export type { AuditResult, Liabilities, ZoneAudit } from './protocol/audit.js';
+export {
+  ChannelEvidence,
+  CreditRecord,
+  DebitEvidence,
+  Receipt,
+  Refusal,
+  type RefusalReason,
+  StateRecord,
+  TitleProof,
+  Transfer,
+} from './protocol/channel-types.js';
+export { SigningKey } from './protocol/ed25519.js';
+export { AuditProof, type Currency, Genesis, LedgerHead } from './protocol/ledger-types.js';
+export { Delegation } from './protocol/signing.js';
+export { Verifier } from './protocol/verifier.js';
+export { IndexedDbStore } from './wallet/indexed-db-store.js';
+export type { PaymentResult } from './wallet/payment.js';
+export { MemoryStore, type WalletStore } from './wallet/store.js';
+export type {
+  DepositParams,
+  InvoiceParams,
+  PaymentParams,
+  RefundParams,
+  Wallet,
+  WalletOptions,
+  WithdrawalParams,
+} from './wallet/wallet.js';

@@ -1,0 +1,187 @@
+// Transfers and their evidence. Each constant is the codec of the type of the same name, and
+// docs/formats.txt fixes the order of its fields. Times are milliseconds since the Unix epoch.
+import { address } from '../encoding/address.js';
+import {
+  type Codec,
+  enumeration,
+  FORMAT_VERSION,
+  list,
+  optional,
+  rejectValue,
+  struct,
+  type ValueOf,
+} from '../encoding/codec.js';
+import {
+  createStringCodec,
+  cumulativeTotal,
+  hash,
+  int128,
+  positiveU64,
+  signature,
+  u32,
+  u64,
+} from '../encoding/primitives.js';
+import { Tag } from './messages.js';
+
+export const referenceText = createStringCodec(128);
+
+export const Totals = struct({
+  debitTotal: cumulativeTotal,
+  creditTotal: cumulativeTotal,
+  depositTotal: cumulativeTotal,
+});
+export type Totals = ValueOf<typeof Totals>;
+
+export const StateOpening = struct({ totals: Totals, salt: hash });
+export type StateOpening = ValueOf<typeof StateOpening>;
+
+export const transferPrefixFields = {
+  networkId: hash,
+  sender: address,
+  recipient: address,
+  amount: positiveU64,
+  sequence: positiveU64,
+  priorStateHash: hash,
+};
+export const transferSuffixFields = { expiresAt: u64, reference: referenceText };
+
+export const Transfer = struct({ ...transferPrefixFields, nextStateHash: hash, ...transferSuffixFields });
+export type Transfer = ValueOf<typeof Transfer>;
+
+const transferMessage: Codec<Transfer> = {
+  ...Transfer,
+  write(writer, value) {
+    writer.writeByte(Tag.TRANSFER);
+    writer.writeByte(FORMAT_VERSION);
+    Transfer.write(writer, value);
+  },
+  read(reader) {
+    for (const expected of [Tag.TRANSFER, FORMAT_VERSION]) {
+      const byte = reader.readByte();
+      if (byte !== expected) rejectValue(`the byte ${expected} of a transfer's tag and version`, byte);
+    }
+    return Transfer.read(reader);
+  },
+};
+
+export const SignedTransfer = struct({ terms: transferMessage, signature });
+export type SignedTransfer = ValueOf<typeof SignedTransfer>;
+
+export const Submission = struct({ transfer: SignedTransfer, opening: StateOpening });
+export type Submission = ValueOf<typeof Submission>;
+
+export const BlockHeader = struct({
+  networkId: hash,
+  zone: u32,
+  generation: u32,
+  height: u64,
+  priorHash: hash,
+  epoch: u64,
+  ledgerHeight: u64,
+  time: u64,
+  entryCount: u32,
+  entriesRoot: hash,
+  booksHash: hash,
+});
+export type BlockHeader = ValueOf<typeof BlockHeader>;
+
+export const SignedHeader = struct({ header: BlockHeader, signature });
+export type SignedHeader = ValueOf<typeof SignedHeader>;
+
+export const Inclusion = struct({ block: SignedHeader, index: u32, path: list(hash) });
+export type Inclusion = ValueOf<typeof Inclusion>;
+
+export const DebitEvidence = struct({ transfer: SignedTransfer, linkSequence: u64, inclusion: Inclusion });
+export type DebitEvidence = ValueOf<typeof DebitEvidence>;
+
+export const Countersignature = struct({ creditStateHash: hash, inclusion: Inclusion });
+export type Countersignature = ValueOf<typeof Countersignature>;
+
+export const Receipt = struct({ debit: DebitEvidence, credit: Countersignature });
+export type Receipt = ValueOf<typeof Receipt>;
+
+export const RefusalReason = enumeration([
+  'expired',
+  'insufficient_funds',
+  'invalid_totals',
+  'channel_exiting',
+  'link_down',
+  'link_full',
+  'net_debit_cap',
+  'below_minimum_withdrawal',
+]);
+export type RefusalReason = ValueOf<typeof RefusalReason>;
+
+export const Refusal = struct({ reason: RefusalReason, inclusion: Inclusion });
+export type Refusal = ValueOf<typeof Refusal>;
+
+export const StateEvidence = struct({ debit: DebitEvidence, opening: StateOpening });
+export type StateEvidence = ValueOf<typeof StateEvidence>;
+
+export const StateRecord = struct({
+  state: StateEvidence,
+  status: enumeration(['final', 'pending', 'withdrawal', 'reclaimed']),
+  credit: optional(Countersignature),
+});
+export type StateRecord = ValueOf<typeof StateRecord>;
+
+export const CreditState = struct({
+  channel: address,
+  sourceId: hash,
+  amount: u64,
+  opening: struct({
+    creditSequence: u64,
+    priorCreditHash: hash,
+    stateSequence: u64,
+    totals: Totals,
+    salt: hash,
+  }),
+});
+export type CreditState = ValueOf<typeof CreditState>;
+
+export const CreditEvidence = struct({ state: CreditState, inclusion: Inclusion });
+export type CreditEvidence = ValueOf<typeof CreditEvidence>;
+
+export const CreditRecord = struct({
+  credit: CreditEvidence,
+  source: enumeration(['payment', 'deposit', 'reclaim']),
+  debit: optional(DebitEvidence),
+});
+export type CreditRecord = ValueOf<typeof CreditRecord>;
+
+export const ChannelEvidence = struct({ state: optional(StateRecord), credit: optional(CreditRecord) });
+export type ChannelEvidence = ValueOf<typeof ChannelEvidence>;
+
+const LinkTotals = struct({
+  sentCount: u64,
+  sentAmount: cumulativeTotal,
+  receivedCount: u64,
+  receivedAmount: cumulativeTotal,
+});
+
+export const Books = struct({
+  titlesTotal: int128,
+  exitPayoutsSeen: int128,
+  ledger: LinkTotals,
+  peers: list(LinkTotals),
+});
+export type Books = ValueOf<typeof Books>;
+
+export const SumNode = struct({ hash, sum: int128 });
+export type SumNode = ValueOf<typeof SumNode>;
+
+export const Checkpoint = struct({ nextEpoch: u64, titlesRoot: SumNode, books: Books });
+export type Checkpoint = ValueOf<typeof Checkpoint>;
+
+export const CheckpointEvidence = struct({ block: SignedHeader, checkpoint: Checkpoint });
+export type CheckpointEvidence = ValueOf<typeof CheckpointEvidence>;
+
+export const TitleProof = struct({
+  checkpoint: CheckpointEvidence,
+  channel: address,
+  title: int128,
+  salt: hash,
+  index: u32,
+  path: list(SumNode),
+});
+export type TitleProof = ValueOf<typeof TitleProof>;

@@ -1,0 +1,100 @@
+import { sha256 } from '@noble/hashes/sha2.js';
+import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
+import { type Address, address } from '../encoding/address.js';
+import { encode, FORMAT_VERSION, struct } from '../encoding/codec.js';
+import { hash, type Hex, int128, u64 } from '../encoding/primitives.js';
+import { requireEqual, requireEvidence } from '../errors.js';
+import {
+  Books,
+  Checkpoint,
+  CreditState,
+  type Inclusion,
+  RefusalReason,
+  StateOpening,
+  SumNode,
+  type TitleProof,
+  Transfer,
+  transferPrefixFields,
+  transferSuffixFields,
+} from './channel-types.js';
+import { Genesis } from './ledger-types.js';
+import { hashBytes, hashMessage, Tag } from './messages.js';
+
+const CHECKPOINT_VARIANT = 8;
+
+const State = struct({ ...transferPrefixFields, ...transferSuffixFields, opening: StateOpening });
+const InitialState = struct({ networkId: hash, channel: address });
+const DebitLeaf = struct({ id: hash, linkSequence: u64 });
+const CreditLeaf = struct({ id: hash, creditStateHash: hash });
+const RefusalLeaf = struct({ id: hash, reason: RefusalReason });
+const TitleLeaf = struct({ channel: address, title: int128, salt: hash });
+const TitleNode = struct({ left: SumNode, right: SumNode });
+
+export const computeNetworkId = (genesis: Genesis): Hex => hashMessage(Tag.GENESIS, Genesis, genesis);
+
+export const computeTransferId = (transfer: Transfer): Hex => hashMessage(Tag.TRANSFER, Transfer, transfer);
+
+export const hashState = (transfer: Omit<Transfer, 'nextStateHash'>, opening: StateOpening): Hex =>
+  hashMessage(Tag.STATE, State, { ...transfer, opening });
+
+export const hashInitialState = (networkId: Hex, channel: Address): Hex =>
+  hashMessage(Tag.INITIAL_STATE, InitialState, { networkId, channel });
+
+export const hashInitialCreditState = (networkId: Hex, channel: Address): Hex =>
+  hashMessage(Tag.INITIAL_CREDIT_STATE, InitialState, { networkId, channel });
+
+export const hashCreditState = (state: CreditState): Hex => hashMessage(Tag.CREDIT_STATE, CreditState, state);
+
+export const hashBooks = (books: Books): Hex => hashMessage(Tag.BOOKS, Books, books);
+
+export const hashDebitLeaf = (id: Hex, linkSequence: bigint): Hex =>
+  hashMessage(Tag.DEBIT_LEAF, DebitLeaf, { id, linkSequence });
+
+export const hashCreditLeaf = (id: Hex, creditStateHash: Hex): Hex =>
+  hashMessage(Tag.CREDIT_LEAF, CreditLeaf, { id, creditStateHash });
+
+export const hashRefusalLeaf = (id: Hex, reason: RefusalReason): Hex =>
+  hashMessage(Tag.REFUSAL_LEAF, RefusalLeaf, { id, reason });
+
+export const hashCheckpointLeaf = (checkpoint: Checkpoint): Hex =>
+  hashBytes(encode(Checkpoint, checkpoint, [Tag.ENTRY_LEAF, FORMAT_VERSION, CHECKPOINT_VARIANT]));
+
+const merkleNodeMessage = new Uint8Array(66);
+merkleNodeMessage.set([Tag.MERKLE_NODE, FORMAT_VERSION]);
+
+/** Returns the root that `leaf` and the inclusion's path yield. */
+export function computeMerkleRoot(leaf: Hex, { block, index, path }: Inclusion): Hex {
+  let width = block.header.entryCount;
+  requireEvidence(
+    Number.isInteger(index) && index >= 0 && index < width,
+    `index ${index} is not below entry_count ${width}`,
+  );
+  let node: Uint8Array = hexToBytes(leaf);
+  let siblingCount = 0;
+  for (; width > 1; index >>>= 1, width = (width + 1) >>> 1) {
+    if ((index ^ 1) >= width) continue;
+    const sibling = path[siblingCount++];
+    requireEvidence(sibling?.length === 64, 'the Merkle path lacks a hash');
+    const isRightChild = (index & 1) === 1;
+    merkleNodeMessage.set(node, isRightChild ? 34 : 2);
+    merkleNodeMessage.set(hexToBytes(sibling), isRightChild ? 2 : 34);
+    node = sha256(merkleNodeMessage);
+  }
+  requireEqual('the length of the Merkle path', path.length, siblingCount);
+  return bytesToHex(node);
+}
+
+/** Returns the root of the sum tree that the proof's title and path yield. */
+export function computeTitlesRoot(proof: TitleProof): SumNode {
+  requireEvidence(proof.title >= 0n, `title ${proof.title} is negative`);
+  let node: SumNode = { hash: hashMessage(Tag.TITLE_LEAF, TitleLeaf, proof), sum: proof.title };
+  let index = proof.index;
+  for (const sibling of proof.path) {
+    requireEvidence(sibling.sum >= 0n, `a sibling's sum ${sibling.sum} is negative`);
+    const children = (index & 1) === 1 ? { left: sibling, right: node } : { left: node, right: sibling };
+    node = { hash: hashMessage(Tag.TITLE_NODE, TitleNode, children), sum: node.sum + sibling.sum };
+    index >>>= 1;
+  }
+  requireEvidence(index === 0, `index ${proof.index} does not fit a path of ${proof.path.length} nodes`);
+  return node;
+}

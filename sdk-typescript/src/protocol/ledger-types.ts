@@ -1,0 +1,102 @@
+// The genesis, the ledger's blocks and the audit proof, as docs/formats.txt lists them.
+import { address } from '../encoding/address.js';
+import { list, struct, union, type ValueOf } from '../encoding/codec.js';
+import {
+  bool,
+  hash,
+  int128,
+  positiveU64,
+  publicKey,
+  signature,
+  text,
+  u32,
+  u64,
+} from '../encoding/primitives.js';
+import { Books, CheckpointEvidence, SignedHeader } from './channel-types.js';
+
+export const Currency = struct({ code: text, decimals: u32 });
+export type Currency = ValueOf<typeof Currency>;
+
+export const Genesis = struct({
+  version: u32,
+  name: text,
+  currency: Currency,
+  ledgerKey: publicKey,
+  operatorKey: publicKey,
+  blockIntervalMillis: u32,
+  challengeWindow: u32,
+  minimumWithdrawal: u64,
+  zones: list(struct({ key: publicKey, bond: u64 })),
+  accounts: list(struct({ key: publicKey, balance: u64 })),
+});
+export type Genesis = ValueOf<typeof Genesis>;
+
+export const ZoneAccount = struct({
+  keys: list(struct({ key: publicKey, cutHeight: u64, cutHash: hash, retired: bool })),
+  slice: int128,
+  bond: int128,
+  booksHeight: u64,
+  booksLedgerHeight: u64,
+  booksIncludedAt: u64,
+  unacknowledgedSince: u64,
+  sealedAt: u64,
+  depositsTotal: int128,
+  withdrawalsPaid: int128,
+  exitPayoutsPaid: int128,
+  payoutsWaiting: int128,
+  openExitCount: u64,
+  reclaimed: list(struct({ recipientZone: u32, count: u64, amount: int128 })),
+});
+export type ZoneAccount = ValueOf<typeof ZoneAccount>;
+
+export const LedgerSummary = struct({ pool: int128, zones: list(ZoneAccount) });
+
+export const LedgerHeader = struct({
+  networkId: hash,
+  height: u64,
+  priorHash: hash,
+  time: u64,
+  claimCount: u32,
+  claimsRoot: hash,
+  eventsHash: hash,
+  summaryHash: hash,
+});
+
+export const LedgerHead = struct({
+  signedHeader: struct({ header: LedgerHeader, signature }),
+  summary: LedgerSummary,
+});
+export type LedgerHead = ValueOf<typeof LedgerHead>;
+
+export const DepositOrder = struct({
+  networkId: hash,
+  account: publicKey,
+  recipient: address,
+  amount: positiveU64,
+  nonce: hash,
+});
+export type DepositOrder = ValueOf<typeof DepositOrder>;
+
+export const DepositClaim = struct({ order: DepositOrder, signature });
+export type DepositClaim = ValueOf<typeof DepositClaim>;
+
+export const ZoneStatement = struct({
+  position: union('type', {
+    checkpoint: struct({ evidence: CheckpointEvidence }),
+    latest_block: struct({ block: SignedHeader, books: Books }),
+    no_block: struct({}),
+  }),
+  exits: struct({ comparedTotal: int128, overpaidTotal: int128 }),
+});
+export type ZoneStatement = ValueOf<typeof ZoneStatement>;
+
+export const AuditProof = struct({
+  version: u32,
+  epoch: u64,
+  ageBlocks: u64,
+  missing: list(text),
+  ledger: LedgerHead,
+  latestLedger: LedgerHead,
+  zones: list(ZoneStatement),
+});
+export type AuditProof = ValueOf<typeof AuditProof>;

@@ -1,0 +1,43 @@
+import { sha256 } from '@noble/hashes/sha2.js';
+import { bytesToHex } from '@noble/hashes/utils.js';
+import type { Bytes } from '../encoding/bytes.js';
+import { type Codec, encode, FORMAT_VERSION } from '../encoding/codec.js';
+import type { Hex } from '../encoding/primitives.js';
+
+/** The first byte of everything that is hashed or signed. */
+export const Tag = {
+  GENESIS: 0x01,
+  TRANSFER: 0x02,
+  STATE: 0x03,
+  INITIAL_STATE: 0x04,
+  CREDIT_STATE: 0x05,
+  INITIAL_CREDIT_STATE: 0x06,
+  BLOCK_HEADER: 0x10,
+  BOOKS: 0x11,
+  DEBIT_LEAF: 0x12,
+  CREDIT_LEAF: 0x13,
+  REFUSAL_LEAF: 0x14,
+  ENTRY_LEAF: 0x15,
+  MERKLE_NODE: 0x16,
+  TITLE_LEAF: 0x17,
+  TITLE_NODE: 0x18,
+  LEDGER_HEADER: 0x20,
+  LEDGER_SUMMARY: 0x21,
+  DEPOSIT_ORDER: 0x25,
+  READ_REQUEST: 0x30,
+  DELEGATION: 0x31,
+  INVOICE: 0x32,
+} as const;
+export type Tag = (typeof Tag)[keyof typeof Tag];
+
+export function encodeMessage<T>(tag: Tag, codec: Codec<T>, value: T): Bytes {
+  return encode(codec, value, [tag, FORMAT_VERSION]);
+}
+
+export function hashBytes(bytes: Uint8Array): Hex {
+  return bytesToHex(sha256(bytes));
+}
+
+export function hashMessage<T>(tag: Tag, codec: Codec<T>, value: T): Hex {
+  return hashBytes(encodeMessage(tag, codec, value));
+}

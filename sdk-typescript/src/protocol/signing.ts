@@ -1,0 +1,67 @@
+// The messages that a client signs: transfers, deposits, read tokens and delegations.
+import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
+import { address } from '../encoding/address.js';
+import { encodeVersioned, optional, struct, type ValueOf } from '../encoding/codec.js';
+import { hash, type Hex, publicKey, signature, u64 } from '../encoding/primitives.js';
+import { type Submission, type Totals, Transfer } from './channel-types.js';
+import type { SigningKey } from './ed25519.js';
+import { hashState } from './hashes.js';
+import { type DepositClaim, DepositOrder } from './ledger-types.js';
+import { encodeMessage, hashMessage, Tag } from './messages.js';
+
+export const ReadRequest = struct({ networkId: hash, channel: address, expiresAt: u64 });
+const DelegationTerms = struct({ networkId: hash, channel: address, delegate: publicKey, expiresAt: u64 });
+
+/** An owner's permission for another key to read, but not spend from, a channel. */
+export const Delegation = struct({ terms: DelegationTerms, signature });
+export type Delegation = ValueOf<typeof Delegation>;
+
+const ReadAuthorization = struct({ request: ReadRequest, signature, delegation: optional(Delegation) });
+
+export interface UnsignedSubmission {
+  readonly terms: Transfer;
+  readonly opening: Submission['opening'];
+}
+
+export const generateRandomHex = (byteCount: number): Hex => bytesToHex(randomBytes(byteCount));
+
+/** Computes the next state's hash, on which a successor can be built before this is signed. */
+export function buildTransfer(
+  terms: Omit<Transfer, 'nextStateHash'>,
+  totals: Totals,
+  salt = generateRandomHex(32),
+): UnsignedSubmission {
+  const opening = { totals, salt };
+  return { terms: { ...terms, nextStateHash: hashState(terms, opening) }, opening };
+}
+
+export async function signTransfer(
+  key: SigningKey,
+  { terms, opening }: UnsignedSubmission,
+): Promise<Submission> {
+  return {
+    transfer: { terms, signature: await key.sign(encodeMessage(Tag.TRANSFER, Transfer, terms)) },
+    opening,
+  };
+}
+
+export const computeDepositId = (order: DepositOrder): Hex =>
+  hashMessage(Tag.DEPOSIT_ORDER, DepositOrder, order);
+
+export async function signDeposit(key: SigningKey, order: DepositOrder): Promise<DepositClaim> {
+  return { order, signature: await key.sign(encodeMessage(Tag.DEPOSIT_ORDER, DepositOrder, order)) };
+}
+
+export async function signDelegation(key: SigningKey, terms: Delegation['terms']): Promise<Delegation> {
+  return { terms, signature: await key.sign(encodeMessage(Tag.DELEGATION, DelegationTerms, terms)) };
+}
+
+/** Returns the value of the `Authorization` header. */
+export async function signReadRequest(
+  key: SigningKey,
+  request: ValueOf<typeof ReadRequest>,
+  delegation?: Delegation,
+): Promise<string> {
+  const signature = await key.sign(encodeMessage(Tag.READ_REQUEST, ReadRequest, request));
+  return `Nereid ${bytesToHex(encodeVersioned(ReadAuthorization, { request, signature, delegation }))}`;
+}

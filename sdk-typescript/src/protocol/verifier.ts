@@ -1,0 +1,174 @@
+import { BoundedCache } from '../bounded-cache.js';
+import { LEDGER_ZONE, parseAddress } from '../encoding/address.js';
+import type { Hex } from '../encoding/primitives.js';
+import { requireEqual, requireEvidence } from '../errors.js';
+import { type AuditResult, checkAuditTerms } from './audit.js';
+import {
+  BlockHeader,
+  type Books,
+  type CheckpointEvidence,
+  type Countersignature,
+  type CreditRecord,
+  type DebitEvidence,
+  type Inclusion,
+  type Receipt,
+  type Refusal,
+  type SignedHeader,
+  type StateRecord,
+  type TitleProof,
+  Transfer,
+} from './channel-types.js';
+import { verifySignature } from './ed25519.js';
+import {
+  computeMerkleRoot,
+  computeTitlesRoot,
+  computeTransferId,
+  hashBooks,
+  hashCheckpointLeaf,
+  hashCreditLeaf,
+  hashCreditState,
+  hashDebitLeaf,
+  hashRefusalLeaf,
+  hashState,
+} from './hashes.js';
+import type { AuditProof, Genesis, LedgerHead } from './ledger-types.js';
+import { encodeMessage, hashBytes, Tag } from './messages.js';
+import { ZoneKeys } from './zone-keys.js';
+
+/** Verifies evidence against a genesis. Each method rejects with a `VerificationError`. */
+export class Verifier {
+  readonly networkId: Hex;
+  readonly #zoneKeys: ZoneKeys;
+  /** A block holds many entries, so each header's signature is checked once. */
+  readonly #headerChecks = new BoundedCache<string, Promise<boolean>>(1024);
+
+  /**
+   * Without `fetchLedgerHead` the verifier is offline: it knows the genesis keys and those of the
+   * heads passed to `verifyLedgerHead`.
+   */
+  constructor(genesis: Genesis, fetchLedgerHead?: () => Promise<LedgerHead>) {
+    this.#zoneKeys = new ZoneKeys(genesis, fetchLedgerHead);
+    this.networkId = this.#zoneKeys.networkId;
+  }
+
+  /** Also adopts the head's zone keys if it is the newest so far. */
+  verifyLedgerHead(head: LedgerHead): Promise<void> {
+    return this.#zoneKeys.verifyLedgerHead(head);
+  }
+
+  /** Proves that both zones signed the transfer. Returns its id. */
+  async verifyReceipt({ debit, credit }: Receipt): Promise<Hex> {
+    const id = await this.verifyDebit(debit);
+    await this.#verifyCountersignature(id, debit.transfer.terms.recipient, credit);
+    return id;
+  }
+
+  /** Proves that the sender and its zone signed the transfer. Returns its id. */
+  async verifyDebit({
+    transfer: { terms, signature },
+    linkSequence,
+    inclusion,
+  }: DebitEvidence): Promise<Hex> {
+    requireEqual("the transfer's network_id", terms.networkId, this.networkId);
+    const message = encodeMessage(Tag.TRANSFER, Transfer, terms);
+    const id = hashBytes(message);
+    const sender = parseAddress(terms.sender);
+    const [isSigned] = await Promise.all([
+      verifySignature(sender.publicKey, message, signature),
+      this.#verifyInclusion(sender.zone, hashDebitLeaf(id, linkSequence), inclusion),
+    ]);
+    requireEvidence(isSigned, `the sender's signature of transfer ${id} is invalid`);
+    return id;
+  }
+
+  /** Proves that the sender's zone will never sign `transfer`. */
+  async verifyRefusal(transfer: Transfer, { reason, inclusion }: Refusal): Promise<void> {
+    const leaf = hashRefusalLeaf(computeTransferId(transfer), reason);
+    await this.#verifyInclusion(parseAddress(transfer.sender).zone, leaf, inclusion);
+  }
+
+  /** Verifies an element of a state chain. Returns its transfer's id. */
+  async verifyStateRecord({ state: { debit, opening }, status, credit }: StateRecord): Promise<Hex> {
+    const { terms } = debit.transfer;
+    requireEqual('next_state_hash', terms.nextStateHash, hashState(terms, opening));
+    requireEvidence(
+      (status === 'withdrawal') === (parseAddress(terms.recipient).zone === LEDGER_ZONE) &&
+        (status === 'final') === (credit !== undefined),
+      `status ${status} contradicts the evidence of state ${terms.sequence}`,
+    );
+    return credit ? this.verifyReceipt({ debit, credit }) : this.verifyDebit(debit);
+  }
+
+  /** Verifies an element of a credit chain. Returns its credit state's hash. */
+  async verifyCreditRecord({ credit: { state, inclusion }, source, debit }: CreditRecord): Promise<Hex> {
+    requireEvidence(
+      (source === 'payment') === (debit !== undefined),
+      `source ${source} contradicts the evidence of credit ${state.opening.creditSequence}`,
+    );
+    const creditStateHash = hashCreditState(state);
+    await this.#verifyCountersignature(state.sourceId, state.channel, { creditStateHash, inclusion });
+    if (debit) {
+      requireEqual('source_id', state.sourceId, await this.verifyDebit(debit));
+      requireEqual("the credit's channel", state.channel, debit.transfer.terms.recipient);
+      requireEqual("the credit's amount", state.amount, debit.transfer.terms.amount);
+    }
+    return creditStateHash;
+  }
+
+  /** Proves that a channel's title is inside the sum that its zone signed at a checkpoint. */
+  async verifyTitleProof(proof: TitleProof): Promise<void> {
+    const root = computeTitlesRoot(proof);
+    const { titlesRoot } = proof.checkpoint.checkpoint;
+    requireEqual("the sum tree's root", root.hash, titlesRoot.hash);
+    requireEqual("the sum tree's sum", root.sum, titlesRoot.sum);
+    await this.#verifyCheckpoint(parseAddress(proof.channel).zone, proof.checkpoint);
+  }
+
+  /** Proves that the pool covers every title and every transfer in flight (docs/audit.md). */
+  async verifyAudit(proof: AuditProof): Promise<AuditResult> {
+    await Promise.all([this.verifyLedgerHead(proof.ledger), this.verifyLedgerHead(proof.latestLedger)]);
+    const result = checkAuditTerms(proof);
+    await Promise.all(
+      proof.zones.map(async ({ position }, zone) => {
+        if (position.type === 'checkpoint') await this.#verifyCheckpoint(zone, position.evidence);
+        if (position.type === 'latest_block') await this.#verifyBooks(zone, position.block, position.books);
+      }),
+    );
+    return result;
+  }
+
+  async #verifyCountersignature(id: Hex, channel: string, credit: Countersignature): Promise<void> {
+    await this.#verifyInclusion(
+      parseAddress(channel).zone,
+      hashCreditLeaf(id, credit.creditStateHash),
+      credit.inclusion,
+    );
+  }
+
+  async #verifyCheckpoint(zone: number, { block, checkpoint }: CheckpointEvidence): Promise<void> {
+    requireEqual("the checkpoint's entry_count", block.header.entryCount, 1);
+    requireEqual("the checkpoint's hash", hashCheckpointLeaf(checkpoint), block.header.entriesRoot);
+    await this.#verifyBooks(zone, block, checkpoint.books);
+  }
+
+  async #verifyBooks(zone: number, block: SignedHeader, books: Books): Promise<void> {
+    requireEqual(`the hash of zone ${zone}'s books`, hashBooks(books), block.header.booksHash);
+    await this.#verifyHeader(zone, block);
+  }
+
+  async #verifyInclusion(zone: number, leaf: Hex, inclusion: Inclusion): Promise<void> {
+    requireEqual('the Merkle root', computeMerkleRoot(leaf, inclusion), inclusion.block.header.entriesRoot);
+    await this.#verifyHeader(zone, inclusion.block);
+  }
+
+  async #verifyHeader(zone: number, { header, signature }: SignedHeader): Promise<void> {
+    requireEqual("the header's network_id", header.networkId, this.networkId);
+    requireEqual("the header's zone", header.zone, zone);
+    const key = await this.#zoneKeys.findKey(header);
+    const message = encodeMessage(Tag.BLOCK_HEADER, BlockHeader, header);
+    const isSigned = await this.#headerChecks.getOrCompute(hashBytes(message) + signature, () =>
+      verifySignature(key, message, signature),
+    );
+    requireEvidence(isSigned, `the signature of block ${header.height} of zone ${zone} is invalid`);
+  }
+}

@@ -1,0 +1,66 @@
+import type { Hex } from '../encoding/primitives.js';
+import { requireEqual, requireEvidence } from '../errors.js';
+import type { BlockHeader } from './channel-types.js';
+import { verifySignature } from './ed25519.js';
+import { computeNetworkId } from './hashes.js';
+import { type Genesis, type LedgerHead, LedgerHeader, LedgerSummary } from './ledger-types.js';
+import { encodeMessage, hashMessage, Tag } from './messages.js';
+
+const REFRESH_INTERVAL_MILLIS = 60_000;
+
+/** Each zone's keys by generation, from the genesis and the newest ledger head seen so far. */
+export class ZoneKeys {
+  readonly networkId: Hex;
+  #keysByZone: readonly (readonly { key: Hex; cutHeight: bigint }[])[];
+  #ledgerHeight = -1n;
+  #refreshedAt = -Infinity;
+  #refresh: Promise<void> | undefined;
+
+  constructor(
+    private readonly genesis: Genesis,
+    private readonly fetchLedgerHead?: () => Promise<LedgerHead>,
+  ) {
+    this.networkId = computeNetworkId(genesis);
+    this.#keysByZone = genesis.zones.map(({ key }) => [{ key, cutHeight: 0n }]);
+  }
+
+  async verifyLedgerHead({ signedHeader: { header, signature }, summary }: LedgerHead): Promise<void> {
+    requireEqual("the ledger header's network_id", header.networkId, this.networkId);
+    requireEqual('summary_hash', header.summaryHash, hashMessage(Tag.LEDGER_SUMMARY, LedgerSummary, summary));
+    requireEqual("the ledger summary's zone count", summary.zones.length, this.genesis.zones.length);
+    requireEvidence(
+      await verifySignature(
+        this.genesis.ledgerKey,
+        encodeMessage(Tag.LEDGER_HEADER, LedgerHeader, header),
+        signature,
+      ),
+      `the signature of ledger block ${header.height} is invalid`,
+    );
+    if (header.height > this.#ledgerHeight) {
+      this.#ledgerHeight = header.height;
+      this.#keysByZone = summary.zones.map((zone) => zone.keys);
+    }
+  }
+
+  /** Returns the key that must have signed `header`, or throws if no key is valid at its height. */
+  async findKey({ zone, generation, height }: BlockHeader): Promise<Hex> {
+    const isUnknown = this.#keysByZone[zone]?.[generation] === undefined;
+    if (this.fetchLedgerHead && (isUnknown || Date.now() - this.#refreshedAt > REFRESH_INTERVAL_MILLIS)) {
+      this.#refresh ??= this.fetchLedgerHead()
+        .then((head) => this.verifyLedgerHead(head))
+        .finally(() => {
+          this.#refreshedAt = Date.now();
+          this.#refresh = undefined;
+        });
+      // Known keys stay usable while no node serves a ledger head.
+      await (isUnknown ? this.#refresh : this.#refresh.catch(() => undefined));
+    }
+    const [current, ...successors] = this.#keysByZone[zone]?.slice(generation) ?? [];
+    requireEvidence(current !== undefined, `zone ${zone} has no known key of generation ${generation}`);
+    requireEvidence(
+      height > current.cutHeight && successors.every(({ cutHeight }) => height <= cutHeight),
+      `generation ${generation} of zone ${zone} is not valid at height ${height}`,
+    );
+    return current.key;
+  }
+}

@@ -1,0 +1,67 @@
+import { type Chain, MAX_PAGE_SIZE } from '../client/chain.js';
+import { sleep } from '../client/deadline.js';
+import type { Debit } from '../client/entries.js';
+import type { Hex } from '../encoding/primitives.js';
+import { requireEqual, TimeoutError } from '../errors.js';
+import type { StateRecord } from '../protocol/channel-types.js';
+import type { PaymentCall } from './payment.js';
+
+const POLL_INTERVAL_MILLIS = 100;
+
+interface Watch {
+  readonly call: PaymentCall;
+  readonly id: Hex;
+  readonly sequence: bigint;
+  readonly duplicate: boolean;
+}
+
+/** Completes debited payments. Pending ones share one poll of the state chain, and block nothing. */
+export class FinalityWatcher {
+  #watches: Watch[] = [];
+  #isPolling = false;
+
+  /** `getSignal` returns a signal that aborts once the wallet has no unsettled call. */
+  constructor(
+    private readonly debits: Chain<Debit>,
+    private readonly getSignal: () => AbortSignal,
+  ) {}
+
+  completeCall(call: PaymentCall, id: Hex, record: StateRecord, duplicate: boolean): void {
+    call.acceptRecord(id, record, duplicate);
+    if (call.isSettled) return;
+    this.#watches.push({ call, id, duplicate, sequence: record.state.debit.transfer.terms.sequence });
+    if (!this.#isPolling) void this.#pollUntilSettled();
+  }
+
+  async #pollUntilSettled(): Promise<void> {
+    this.#isPolling = true;
+    while ((this.#watches = this.#watches.filter(({ call }) => !call.isSettled)).length > 0) {
+      const signal = this.getSignal();
+      const watches = [...this.#watches].sort((first, second) => Number(first.sequence - second.sequence));
+      try {
+        await sleep(POLL_INTERVAL_MILLIS, signal, 'the payment is pending');
+        await this.#pollOnce(watches, signal);
+      } catch (error) {
+        if (!(error instanceof TimeoutError)) for (const { call } of watches) call.interrupt(error);
+      }
+    }
+    this.#isPolling = false;
+  }
+
+  async #pollOnce(watches: readonly Watch[], signal: AbortSignal): Promise<void> {
+    const lastSequence = watches.at(-1)?.sequence ?? 0n;
+    let from = 0n;
+    let entries: readonly Debit[] = [];
+    for (const { call, id, sequence, duplicate } of watches) {
+      if (sequence >= from + BigInt(entries.length)) {
+        from = sequence;
+        const limit = Math.min(Number(lastSequence - from) + 1, MAX_PAGE_SIZE);
+        ({ entries } = await this.debits.getPage({ from, limit, signal }));
+      }
+      const debit = entries[Number(sequence - from)];
+      if (!debit) continue;
+      requireEqual(`the transfer id at sequence ${sequence}`, debit.id, id);
+      call.acceptRecord(id, debit.record, duplicate);
+    }
+  }
+}
