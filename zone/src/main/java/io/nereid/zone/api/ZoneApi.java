@@ -189,7 +189,9 @@ public final class ZoneApi implements ChannelHistory {
 
   private void submit(HttpExchange exchange) {
     Leader leader = requireLeader();
-    leader.requireCapacity();
+    if (!leader.checkCapacity(new JsonReply<>(exchange), exchange.getRequest().body().size())) {
+      return;
+    }
     Bytes body = exchange.getRequest().body();
     if (body.size() > MAX_SUBMISSION_BYTES) {
       throw new ApiException(
@@ -201,7 +203,9 @@ public final class ZoneApi implements ChannelHistory {
 
   private void submitBatch(HttpExchange exchange) {
     Leader leader = requireLeader();
-    leader.requireCapacity();
+    if (!leader.checkCapacity(new JsonReply<>(exchange), exchange.getRequest().body().size())) {
+      return;
+    }
     List<Submission> submissions =
         BatchFormat.SUBMISSIONS.decode(exchange.getRequest().body().array());
     Ranges.require("submission count", submissions.size(), 1, BatchFormat.MAX_ITEMS);

@@ -3,7 +3,6 @@ package io.nereid.zone.leader;
 import io.nereid.crypto.Ed25519;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -35,9 +34,6 @@ final class Admission {
       ApiError.ofRetryable(
           ErrorCode.OVERLOADED, "the zone is overloaded; submit the same transfer again", 100);
 
-  /** A queue that takes longer than this to drain only adds latency. */
-  private static final long MAX_QUEUE_NANOS = Duration.ofMillis(250).toNanos();
-
   private static final int MAX_OPEN_REQUESTS = 32_768;
   private static final int MAX_HELD_REQUESTS = 8_192;
 
@@ -49,6 +45,8 @@ final class Admission {
   private final ZoneState state;
   private final OpenReplies replies;
   private final Consumer<Request> onSequenceTaken;
+  private final OverloadControl overload = new OverloadControl();
+  private final DelayedRejections rejections;
   private final Deque<Request> queue = new ArrayDeque<>();
 
   /** The next states of the transfers that are proposed but not applied. */
@@ -70,24 +68,34 @@ final class Admission {
     this.state = state;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
+    this.rejections = new DelayedRejections(loop);
+    loop.scheduleRepeating(OverloadControl.INTERVAL, overload::startInterval);
     loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
   }
 
-  /** Throws {@link #OVERLOADED} before a request is even parsed. */
-  void requireCapacity() {
-    if (replies.size() >= MAX_OPEN_REQUESTS
-        || (!queue.isEmpty()
-            && loop.nanoTime() - queue.getFirst().arrivalNanos > MAX_QUEUE_NANOS)) {
-      context.metrics().shedCount++;
-      throw new ApiException(OVERLOADED);
+  /** Decides before a request is even parsed. Returns false if it will fail {@code reply}. */
+  boolean checkCapacity(Reply<?> reply, int bodyBytes) {
+    if (replies.size() - rejections.size() < MAX_OPEN_REQUESTS
+        && queue.size() < overload.getMaxQueueLength()) {
+      return true;
     }
+    context.metrics().shedCount++;
+    overload.onShed();
+    rejections.reject(replies.track(reply), bodyBytes);
+    return false;
   }
 
   void enqueue(Submission submission, Reply<Outcome> reply) {
+    if (overload.isShedding() && lacksPredecessor(submission.terms())) {
+      // Its predecessor was probably shed, so verifying its signature would be wasted.
+      rejections.reject(replies.track(reply), 0);
+      return;
+    }
     ApiError error = findError(submission);
     if (error != null) {
       reply.fail(error);
     } else {
+      overload.onQueued(submission.terms().nextStateHash());
       queue.add(new Request(replies, reply, submission, loop.nanoTime()));
     }
   }
@@ -99,6 +107,7 @@ final class Admission {
   void takeRequests(Round round, int maxCount) {
     for (int i = 0; i < maxCount && !queue.isEmpty(); i++) {
       round.addRequest(queue.remove());
+      overload.onTaken();
     }
   }
 
@@ -153,6 +162,14 @@ final class Admission {
       request.failUnknownPriorState();
     }
     return false;
+  }
+
+  private boolean lacksPredecessor(Transfer terms) {
+    Channel channel = state.findChannel(terms.sender().key());
+    return channel != null
+        && terms.sequence() > channel.sequence() + 1
+        && !proposedStates.contains(terms.priorStateHash())
+        && !overload.isQueued(terms.priorStateHash());
   }
 
   private void expireHeld() {

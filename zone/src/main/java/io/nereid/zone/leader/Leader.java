@@ -83,9 +83,9 @@ public final class Leader {
     }
   }
 
-  /** Throws {@link ErrorCode#OVERLOADED} if no more submissions fit. */
-  public void requireCapacity() {
-    admission.requireCapacity();
+  /** Returns false if no more submissions fit; {@code reply} then fails as overloaded. */
+  public boolean checkCapacity(Reply<?> reply, int bodyBytes) {
+    return admission.checkCapacity(reply, bodyBytes);
   }
 
   public void submit(Submission submission, Reply<Outcome> reply) {
