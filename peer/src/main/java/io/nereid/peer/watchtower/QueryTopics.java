@@ -28,6 +28,7 @@ public final class QueryTopics {
   public static final Codec<List<SnapshotId>> SNAPSHOT_IDS =
       Codec.of(SnapshotId.class).toListCodec();
   public static final Codec<Integer> CHUNK_INDEX = Codec.of(Integer.class);
+  public static final Codec<Long> HEIGHT = Codec.of(Long.class);
 
   public record Request(long requestId, int zone, Query query) {}
 
@@ -77,6 +78,13 @@ public final class QueryTopics {
   /** {@link #CHUNK_INDEX}: the chunk to send next, or the chunk count if none is needed. */
   @Variant(8)
   public record PutChunk(SnapshotId snapshot, int index, Bytes chunk) implements Query {}
+
+  /**
+   * {@link #HEIGHT}: the last stored block, released or not. A watchtower that has not seen {@code
+   * generation} gives no answer, since it may hold blocks that the cut made void.
+   */
+  @Variant(9)
+  public record StoredHeight(int generation) implements Query {}
 
   private QueryTopics() {}
 }

@@ -150,6 +150,15 @@ public final class WatchtowerClient {
   }
 
   /**
+   * Reads the highest block that any of at least two watchtowers stores, or null if fewer answer.
+   * One answer is not enough, since that watchtower may have lost its disk.
+   */
+  public void queryStoredHeight(int zone, int generation, Consumer<@Nullable Long> callback) {
+    new StoredHeightQuery(environment.loop(), callback)
+        .send(dispatcher, topology.getWatchtowers(zone), zone, generation);
+  }
+
+  /**
    * Uploads the state after the released block {@code height}. {@code onDone} runs once each
    * watchtower has stored it or failed; a snapshot only shortens a rebuild.
    */

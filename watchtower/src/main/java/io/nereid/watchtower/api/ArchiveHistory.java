@@ -32,7 +32,7 @@ final class ArchiveHistory implements ChannelHistory {
   @Override
   public void requireServing(Address channel) {
     ArchiveStatus status = getArchive(channel.zone()).getStatus();
-    if (status.isAwaitingBackfill()) {
+    if (status.awaitingBackfill()) {
       throw new ApiException(
           ApiError.ofRetryable(
               ErrorCode.UNAVAILABLE,

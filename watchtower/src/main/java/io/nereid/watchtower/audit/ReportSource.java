@@ -33,7 +33,7 @@ public final class ReportSource {
     ZoneHead head = archive.getHead();
     ZoneReport unknown = new ZoneReport(null, 0, exits);
     // A recovering archive's checkpoints are valid, but its head need not be the zone's latest.
-    boolean recovering = archive.getStatus().isAwaitingBackfill();
+    boolean recovering = archive.getStatus().awaitingBackfill();
     archive.<ZoneReport>read(
         history -> {
           CheckpointEvidence checkpoint = history.readCheckpoint(epoch);

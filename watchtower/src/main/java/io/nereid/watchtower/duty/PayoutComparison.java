@@ -72,7 +72,7 @@ final class PayoutComparison {
   }
 
   private void startBatch() {
-    if (!batch.isEmpty() || queue.isEmpty() || context.archive().getStatus().isAwaitingBackfill()) {
+    if (!batch.isEmpty() || queue.isEmpty() || context.archive().getStatus().awaitingBackfill()) {
       return;
     }
     batch = new ArrayList<>();

@@ -10,6 +10,7 @@ import io.nereid.peer.watchtower.BlockId;
  * @param retired the key of {@code generation} is retired, so no new block is acknowledged
  * @param recovering blocks acknowledged before this process started may still be missing, so {@code
  *     stored} is no basis for a cut
+ * @param awaitingBackfill it is recovering, and the zone is not sealed or a peer may offer more
  * @param ledgerFresh a fresh ledger head arrived within half a challenge window
  */
 public record ArchiveStatus(
@@ -20,9 +21,5 @@ public record ArchiveStatus(
     boolean retired,
     boolean sealed,
     boolean recovering,
-    boolean ledgerFresh) {
-  /** Once the zone is sealed, a lone watchtower acts on all that it holds and awaits no peer. */
-  public boolean isAwaitingBackfill() {
-    return recovering && !sealed;
-  }
-}
+    boolean awaitingBackfill,
+    boolean ledgerFresh) {}

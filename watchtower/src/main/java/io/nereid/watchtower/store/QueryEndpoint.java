@@ -72,6 +72,11 @@ final class QueryEndpoint {
                       QueryTopics.ENCODED_BLOCKS.encode(
                           blocks.readPayloads(fromHeight, Long.MAX_VALUE))),
               responder);
+      case QueryTopics.StoredHeight(int generation) ->
+          responder.accept(
+              zoneStore.hasValidChain(generation)
+                  ? new Bytes(QueryTopics.HEIGHT.encode(zoneStore.getChain().getLastHeight()))
+                  : null);
       case FindSnapshot(long maxHeight) -> snapshots.findSnapshot(maxHeight, responder);
       case GetChunk get -> snapshots.getChunk(get.snapshot(), get.index(), responder);
       case PutChunk put -> snapshots.putChunk(put, responder);

@@ -1,5 +1,7 @@
 package io.nereid.watchtower.store;
 
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.index.IndexView;
@@ -12,9 +14,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs reads of the store on a few blocking threads, in batches. Owned by the event loop. */
 final class ReadPool {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadPool.class);
   private static final int MAX_THREADS = 4;
   private static final int MAX_BATCH_READS = 16;
   private static final int MAX_QUEUED_READS = 32_768;
@@ -98,6 +103,9 @@ final class ReadPool {
         result = query.apply(new BlockReader(zone, view, store.getKeys(), store.getLog(), cache));
       } catch (DamagedBlockException e) {
         damagedHeight = e.height;
+      } catch (MalformedException | VerificationException e) {
+        // Only a stolen key signs such a block. It must not stop the other zones' watchtower.
+        LOG.error("A stored block of zone {} holds invalid evidence: {}", zone, e.getMessage());
       } catch (CorruptDataException e) {
         store.invalidateIndex();
         throw e;

@@ -15,6 +15,7 @@ import io.nereid.watchtower.store.BlockInbox.Source;
 import io.nereid.watchtower.store.PeerTopics.ChainReport;
 import io.nereid.watchtower.store.ZoneChain.KnownHeader;
 import io.nereid.watchtower.store.ZoneChain.StoredBlock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -37,6 +38,9 @@ final class ZoneStore implements ZoneArchive {
   private static final int MAX_EARLY_RELEASES = 1_024;
   private static final int MAX_COMPARISONS = 4;
 
+  /** Covers a new connection to a peer and several of its heartbeats. */
+  private static final Duration BACKFILL_TIMEOUT = Duration.ofSeconds(2);
+
   private final StoreContext context;
   private final BlockStore store;
   private final int zone;
@@ -53,6 +57,9 @@ final class ZoneStore implements ZoneArchive {
 
   /** Null until the first fresh ledger head. */
   private @Nullable ZoneFence fence;
+
+  /** When a peer last reported more than this watchtower holds; at first, the first head's time. */
+  private long lastBehindNanos;
 
   private boolean forkSuspected;
   private boolean contradictsLedger;
@@ -88,6 +95,7 @@ final class ZoneStore implements ZoneArchive {
         fence != null && fence.isRetired(),
         fence != null && fence.account().isSealed(),
         isRecovering(),
+        isAwaitingBackfill(),
         context.lease().isFresh());
   }
 
@@ -139,12 +147,32 @@ final class ZoneStore implements ZoneArchive {
         : isRecovering() ? Standing.RECOVERING : Standing.ACTIVE;
   }
 
+  /**
+   * Returns whether the stored blocks are known to be valid under the cut of {@code generation}.
+   */
+  boolean hasValidChain(int generation) {
+    return fence != null && fence.getGeneration() >= generation && !contradictsLedger;
+  }
+
   private boolean isAccepting() {
     return fence != null && fence.isOpen() && !contradictsLedger && context.lease().isFresh();
   }
 
   private boolean isRecovering() {
     return !recovery.isComplete(chain.getSyncedHeight());
+  }
+
+  /** Once the zone is sealed, a lone watchtower acts on all that it holds and awaits no peer. */
+  private boolean isAwaitingBackfill() {
+    boolean alone =
+        fence != null
+            && fence.account().isSealed()
+            && getNanos() - lastBehindNanos > BACKFILL_TIMEOUT.toNanos();
+    return isRecovering() && !alone;
+  }
+
+  private long getNanos() {
+    return context.environment().loop().nanoTime();
   }
 
   /** Returns whether the unreleased blocks may differ from a peer's, and clears that state. */
@@ -164,6 +192,7 @@ final class ZoneStore implements ZoneArchive {
     fence = newFence;
     if (newGeneration) {
       recovery.clearHeights();
+      lastBehindNanos = getNanos();
       dropVoidBlocks(newFence);
     }
     releaseSettledBlocks();
@@ -211,6 +240,9 @@ final class ZoneStore implements ZoneArchive {
     }
     BlockId peerBlock = report.synced();
     recovery.addPeerHeight(peer, peerBlock.height());
+    if (peerBlock.height() > chain.getSyncedHeight()) {
+      lastBehindNanos = getNanos();
+    }
     if (chain.containsRecent(peerBlock)) {
       if (report.standing() == Standing.ACTIVE && getStanding() == Standing.ACTIVE) {
         releaseUpTo(Math.min(peerBlock.height(), chain.getSyncedHeight()));
@@ -285,7 +317,7 @@ final class ZoneStore implements ZoneArchive {
     }
     try {
       store.appendBlock(chain, block);
-    } catch (MalformedException | VerificationException e) {
+    } catch (MalformedException | VerificationException | ArithmeticException e) {
       LOG.warn("Dropped block {} of zone {}: {}", header.height(), zone, e.getMessage());
       rejectedCount++;
       return;

@@ -16,6 +16,7 @@ import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
@@ -93,6 +94,9 @@ public final class ZoneApi implements ChannelHistory {
           Hash id = Hash.parse(path.getLast());
           long sequence =
               PageQuery.parsePositive(exchange.getRequest(), "sequence", 0, Long.MAX_VALUE / 2);
+          if (sequence == 0) {
+            throw new MalformedException("the query parameter sequence is missing");
+          }
           reads.<Outcome>serve(
               exchange,
               channel,

@@ -99,22 +99,29 @@ final class Links {
     return links.stream().anyMatch(Link::hasConfirmations);
   }
 
-  /** Moves segments to {@code round} until it has {@code maxTransfers} of each kind. */
+  /** Moves segments to {@code round} until it has {@code maxTransfers} of each kind, or is full. */
   void takeSegments(Round round, int maxTransfers) {
     int arrivedCount = 0;
     int confirmedCount = 0;
+    long byteCount = 0;
     firstLinkIndex = links.isEmpty() ? 0 : (firstLinkIndex + 1) % links.size();
     for (int i = 0; i < links.size(); i++) {
       Link link = links.get((firstLinkIndex + i) % links.size());
       DebitSegment debits;
-      while (arrivedCount < maxTransfers && (debits = link.peekArrival()) != null) {
+      while (arrivedCount < maxTransfers
+          && byteCount < SegmentSizes.BATCH_BYTES
+          && (debits = link.peekArrival()) != null) {
         link.advanceArrival();
         arrivedCount += debits.transfers().size();
+        byteCount += SegmentSizes.estimateBytes(debits);
         round.addArrival(link, debits);
       }
       CreditSegment credits;
-      while (confirmedCount < maxTransfers && (credits = link.pollConfirmation()) != null) {
+      while (confirmedCount < maxTransfers
+          && byteCount < SegmentSizes.BATCH_BYTES
+          && (credits = link.pollConfirmation()) != null) {
         confirmedCount += credits.credits().size();
+        byteCount += SegmentSizes.estimateBytes(credits);
         round.addConfirmation(link, credits);
       }
     }

@@ -93,6 +93,7 @@ final class Round {
 
           @Override
           void collect(SignatureBatch batch) {
+            SegmentSizes.requireAcceptable(SegmentSizes.estimateBytes(segment));
             collectHeader(segment.block(), link.getPeer(), batch);
             segment.rebuildTree();
             for (SignedTransfer transfer : segment.transfers()) {
@@ -127,6 +128,7 @@ final class Round {
 
           @Override
           void collect(SignatureBatch batch) {
+            SegmentSizes.requireAcceptable(SegmentSizes.estimateBytes(segment));
             collectHeader(segment.block(), link.getPeer(), batch);
           }
 

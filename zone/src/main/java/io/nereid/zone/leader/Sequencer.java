@@ -15,8 +15,8 @@ import java.util.function.Consumer;
  * verified while earlier batches commit and are stored. Owned by the event loop.
  */
 final class Sequencer {
-  /** With at most twice as many arrivals, a command stays below 3 MiB. */
-  private static final int MAX_SUBMISSIONS = 1_024;
+  /** A batch holds up to twice as many, with the held requests. See {@link SegmentSizes}. */
+  static final int MAX_SUBMISSIONS = 1_024;
 
   private static final int MAX_SEGMENT_TRANSFERS = 2_048;
   private static final int MAX_UNCOMMITTED_BATCHES = 2;

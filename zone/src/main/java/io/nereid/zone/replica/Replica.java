@@ -57,7 +57,6 @@ public final class Replica implements ReplicatedLog.StateMachine {
   private @Nullable ScopedLoop term;
 
   private @Nullable Leader leader;
-  private boolean hasFollowed;
 
   public Replica(ZoneContext context, int generation, SigningKey key) {
     this.context = context;
@@ -120,8 +119,6 @@ public final class Replica implements ReplicatedLog.StateMachine {
       leader.applyProposal();
       return;
     }
-    NodeId logLeader = log.getLeader();
-    hasFollowed |= logLeader != null && !logLeader.equals(context.env().network().getLocalNode());
     switch (COMMAND.decode(command)) {
       case Command.Execute(Batch batch) -> Objects.requireNonNull(machine).execute(batch);
       case Command.LoadChunk chunk -> loadChunk(chunk);
@@ -160,8 +157,6 @@ public final class Replica implements ReplicatedLog.StateMachine {
               scope.bind(
                   head ->
                       new Rebuilder(context, scope, generation, head, this::proposeState).start()));
-    } else if (hasFollowed) {
-      startLeading(machine);
     } else {
       checkWatchtowers(scope, machine);
     }
@@ -183,25 +178,27 @@ public final class Replica implements ReplicatedLog.StateMachine {
 
   /**
    * If all three disks were lost or rolled back, Raft elects a leader that would sign heights a
-   * second time. The watchtowers reveal that, and the zone then waits for a rebuild.
+   * second time. The watchtowers reveal that, and the zone then waits for a rebuild. Every term
+   * checks, because a follower of such a leader, or one that has loaded a cut, knows no more.
    */
   private void checkWatchtowers(ScopedLoop scope, ZoneStateMachine current) {
     long height = current.getState().getHead().height();
     context
         .watchtowers()
-        .queryBlocks(
+        .queryStoredHeight(
             context.getZone(),
-            height + 1,
+            generation,
             scope.bind(
-                blocks -> {
-                  if (blocks == null) {
-                    scope.schedule(Duration.ofMillis(100), () -> checkWatchtowers(scope, current));
-                  } else if (blocks.isEmpty()) {
+                storedHeight -> {
+                  if (storedHeight == null) {
+                    scope.schedule(Duration.ofMillis(50), () -> checkWatchtowers(scope, current));
+                  } else if (storedHeight <= height) {
                     startLeading(current);
                   } else {
                     LOG.error(
-                        "The log ends at block {}, but the watchtowers hold later ones; the zone needs a rebuild",
-                        height);
+                        "The log ends at block {}, but a watchtower holds block {}; the zone needs a rebuild",
+                        height,
+                        storedHeight);
                   }
                 }));
   }
@@ -236,7 +233,7 @@ public final class Replica implements ReplicatedLog.StateMachine {
       ZoneStateMachine loaded = loadState(ZoneSnapshot.fromChunks(loadedChunks.iterator()));
       loadedChunks.clear();
       if (term != null) {
-        startLeading(loaded);
+        checkWatchtowers(term, loaded);
       }
     } else if (!chunksToPropose.isEmpty()) {
       log.propose(COMMAND.encode(chunksToPropose.remove()));

@@ -1,0 +1,83 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.simulator.DiskImage;
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A zone whose three disks are all old or empty must not sign a height a second time. */
+class LostDisksTest extends ZoneFixture {
+  @AfterEach
+  void assertOneHeaderPerHeight() {
+    assertThat(conflictingHeaders).isEmpty();
+  }
+
+  @Test
+  void ignoresTheAnswerOfOneWatchtowerThatLostItsDiskToo() {
+    pay(alice, bob, 300);
+    replicas.forEach(ZoneFixture::wipeDisk);
+    wipeDisk(watchtowers.getFirst());
+    watchtowers.subList(1, 3).forEach(Host::crash);
+    watchtowers.getFirst().start();
+    replicas.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void checksAgainWhenAFollowerOfTheOldLogIsElected() {
+    List<DiskImage> images = replicas.stream().map(host -> host.getDrive().copyImage()).toList();
+    pay(alice, bob, 300);
+    replicas.forEach(Host::losePower);
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get(index).getDrive().restoreImage(images.get(index));
+    }
+    replicas.forEach(Host::start);
+    for (Host replica : replicas) {
+      simulation.runFor(Duration.ofSeconds(2));
+      replica.pause();
+      simulation.runFor(Duration.ofSeconds(2));
+      replica.resume();
+    }
+  }
+
+  @Test
+  void doesNotRebuildFromTheSameCutTwice() {
+    rebuildZone();
+    pay(alice, bob, 300);
+    replicas.forEach(ZoneFixture::wipeDisk);
+    replicas.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private void rebuildZone() {
+    submitOrder(new OperatorOrder.RetireKey(0));
+    ledger.runForBlocks(4);
+    long cutHeight =
+        watchtowers.stream()
+            .mapToLong(
+                host -> host.getMetrics().getValue("nereid_watchtower_synced_height", "zone", "0"))
+            .max()
+            .orElseThrow();
+    Hash cutHash = sentBlocks.get(cutHeight).header().computeHash();
+    SigningKey key = SigningKey.generate(simulation.getRandom());
+    cluster.installZoneKey(0, 1, key);
+    replicas.forEach(Host::crash);
+    sentBlocks.tailMap(cutHeight, false).clear();
+    submitOrder(new OperatorOrder.RegisterKey(1, key.getPublicKey(), cutHeight, cutHash));
+    replicas.forEach(Host::start);
+    ledger.runForBlocks(8);
+  }
+
+  private void submitOrder(OperatorOrder.Action action) {
+    cluster.submitClaim(
+        new OperatorOrder(cluster.getGenesis().computeNetworkId(), 0, action)
+            .sign(cluster.getOperatorKey()));
+  }
+}
