@@ -62,7 +62,7 @@ final class WalletExit extends CrowdScenario {
       ledger.waitUntil("both exits", 0, _ -> ledger.getExits().size() == 2);
       ledger.waitForPayouts();
       // A ledger account receives its key's withdrawals and its exit payout.
-      long exactCount =
+      int exactCount =
           countExact(run, first, DEPOSIT - SAME_ZONE_PAYMENT - CROSS_ZONE_PAYMENT)
               + countExact(run, second, SAME_ZONE_PAYMENT);
       run.recordMeasurement("exits", 2);
