@@ -14,7 +14,7 @@ const LOOKUP_CONCURRENCY = 16;
 
 export interface BatchPlan {
   readonly transfers: readonly { call: PaymentCall; unsigned: UnsignedSubmission }[];
-  /** Calls whose result depends on the outcomes of `transfers`. */
+  /** The first call whose result depends on the outcomes of `transfers`, and all later ones. */
   readonly deferred: readonly PaymentCall[];
 }
 
@@ -91,10 +91,9 @@ export class BatchPlanner {
       evidence.state?.state.debit.transfer.terms.nextStateHash ?? hashInitialState(networkId, sender);
     let totals = mergeTotals(evidence);
     const transfers: BatchPlan['transfers'][number][] = [];
-    const deferred: PaymentCall[] = [];
     const batchKeys = new Set<string>();
 
-    for (const call of calls) {
+    for (const [index, call] of calls.entries()) {
       if (call.isSettled) continue;
       const { recipient, amount, reference } = call.terms;
       const { refundOf, expiresAt: invoiceExpiry } = call.constraints;
@@ -105,8 +104,9 @@ export class BatchPlanner {
         : amount;
       const isFunded = amount <= computeBalance(totals);
       if (batchKeys.has(batchKey) || (!isFunded && transfers.length > 0)) {
-        deferred.push(call);
-      } else if (amount > refundable) {
+        return { transfers, deferred: calls.slice(index) };
+      }
+      if (amount > refundable) {
         call.settle({ status: 'abandoned', reason: 'refund_exceeds_payment' });
       } else if (invoiceExpiry !== undefined && invoiceExpiry <= zoneTime) {
         call.settle({ status: 'abandoned', reason: 'invoice_expired' });
@@ -127,6 +127,6 @@ export class BatchPlanner {
         transfers.push({ call, unsigned });
       }
     }
-    return { transfers, deferred };
+    return { transfers, deferred: [] };
   }
 }

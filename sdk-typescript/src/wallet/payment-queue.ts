@@ -90,20 +90,17 @@ export class PaymentQueue {
   async #runRounds(): Promise<void> {
     // Lets the calls made in the same tick join the first batch.
     await Promise.resolve();
-    let calls: PaymentCall[] = [];
-    while (
-      (this.#waitingCalls = [...calls, ...this.#waitingCalls].filter((call) => !call.isSettled)).length > 0 ||
-      this.#hasCallInFlight()
-    ) {
+    for (;;) {
+      this.#waitingCalls = this.#waitingCalls.filter((call) => !call.isSettled);
+      if (this.#waitingCalls.length === 0 && this.#listCallsInFlight().every((call) => call.isSettled)) break;
       const { signal } = this.#activity;
-      calls = this.state.unresolved.length > 0 ? [] : this.#waitingCalls.splice(0, this.#batchSize);
       try {
-        if (calls.length > 0) calls = await this.#signBatch(calls, signal);
+        if (this.state.unresolved.length === 0) await this.#signBatch(signal);
         await this.#resolveBatch(signal);
       } catch (error) {
         // Each call has its own deadline, so a request's timeout only starts another round.
         if (error instanceof TimeoutError) continue;
-        for (const call of [...calls, ...this.#waitingCalls, ...this.#listCallsInFlight()]) call.fail(error);
+        for (const call of [...this.#listCallsInFlight(), ...this.#waitingCalls]) call.fail(error);
       }
     }
     this.#runner = undefined;
@@ -113,13 +110,11 @@ export class PaymentQueue {
     return this.state.unresolved.flatMap((submission) => this.#callBySubmission.get(submission) ?? []);
   }
 
-  #hasCallInFlight(): boolean {
-    return this.#listCallsInFlight().some((call) => !call.isSettled);
-  }
-
-  /** Returns the calls that must wait for the next round. */
-  async #signBatch(calls: readonly PaymentCall[], signal: AbortSignal): Promise<PaymentCall[]> {
+  async #signBatch(signal: AbortSignal): Promise<void> {
+    const calls = this.#waitingCalls.slice(0, this.#batchSize);
     const { transfers, deferred } = await this.#planner.planBatch(calls, signal);
+    // Bounds the lookups that are repeated for deferred calls.
+    if (deferred.length > 0) this.#batchSize = transfers.length;
     this.state.unresolved = await Promise.all(
       transfers.map(async ({ call, unsigned }) => {
         const submission = await signTransfer(this.key, unsigned);
@@ -128,7 +123,7 @@ export class PaymentQueue {
         return submission;
       }),
     );
-    return [...deferred];
+    this.#waitingCalls.splice(0, calls.length, ...deferred);
   }
 
   /** Decides the unresolved transfers, which may be those of an earlier call or process. */

@@ -1,0 +1,74 @@
+// Times the SDK against its own development cluster: npm run bench -- [HISTORY_LENGTH]
+import assert from 'node:assert/strict';
+import { join } from 'node:path';
+import { FileStore, loadClient } from '../src/node/index.js';
+import { DevCluster } from '../test/support/dev-cluster.js';
+import { assertStatus, openWallet, runConcurrently } from '../test/support/test-wallets.js';
+
+const historyLength = Number(process.argv[2] ?? 100_000);
+
+async function measure(name: string, runCount: number, run: () => Promise<unknown>): Promise<void> {
+  const durations: number[] = [];
+  for (let runIndex = 0; runIndex < runCount; runIndex++) {
+    const start = performance.now();
+    await run();
+    durations.push(performance.now() - start);
+  }
+  durations.sort((first, second) => first - second);
+  const [minimum, median, maximum] = [0, runCount >> 1, runCount - 1].map((index) =>
+    durations[index]?.toFixed(1),
+  );
+  console.log(
+    `${name}: median ${String(median)} ms, ${String(minimum)} to ${String(maximum)} in ${runCount} runs`,
+  );
+}
+
+const cluster = await DevCluster.start();
+try {
+  const nereid = await loadClient(cluster.clientFile);
+  const payer = await openWallet(cluster, {
+    balance: 10n ** 9n,
+    store: await FileStore.open(join(cluster.directory, 'payer')),
+  });
+  const [archive, payee] = await Promise.all([
+    openWallet(cluster, { zone: 1 }),
+    openWallet(cluster, { zone: 1 }),
+  ]);
+  let referenceCount = 0;
+  const pay = async (recipient: string, hasReference: boolean) =>
+    assertStatus(
+      await payer.pay({
+        recipient,
+        amount: 1n,
+        reference: hasReference ? `order-${referenceCount++}` : undefined,
+      }),
+      'final',
+    );
+
+  // This comes first, so that it also warms up the servers.
+  await measure(`${historyLength} payments, 10,000 at a time`, 1, async () => {
+    for (let paidCount = 0; paidCount < historyLength; paidCount += 10_000) {
+      await runConcurrently(Math.min(10_000, historyLength - paidCount), () => pay(archive.address, false));
+    }
+  });
+  for (const hasReference of [false, true]) {
+    const suffix = hasReference ? 'with a reference' : 'without a reference';
+    await measure(`1 payment ${suffix}`, 201, () => pay(payee.address, hasReference));
+    await measure(`1,000 concurrent payments ${suffix}`, 5, () =>
+      runConcurrently(1000, () => pay(payee.address, hasReference)),
+    );
+  }
+  await measure('balance', 101, () => payer.getBalance());
+  await measure('audit', 21, () => nereid.getAudit());
+  await measure(`stream of ${historyLength} credits`, 3, async () => {
+    let total = 0n;
+    for await (const credit of archive.credits.stream()) {
+      total += credit.amount;
+      if (credit.sequence === BigInt(historyLength)) break;
+    }
+    assert.equal(total, BigInt(historyLength));
+  });
+  await payer.close();
+} finally {
+  await cluster.stop();
+}
