@@ -85,9 +85,8 @@ final class Admission {
     return false;
   }
 
-  void enqueue(Submission submission, Reply<Outcome> reply) {
-    if (overload.isShedding() && lacksPredecessor(submission.terms())) {
-      // Its predecessor was probably shed, so verifying its signature would be wasted.
+  void enqueue(Submission submission, Reply<Outcome> reply, boolean hasLookupCapacity) {
+    if (isVerificationWasted(submission.terms(), hasLookupCapacity)) {
       rejections.reject(replies.track(reply), 0);
       return;
     }
@@ -164,9 +163,21 @@ final class Admission {
     return false;
   }
 
-  private boolean lacksPredecessor(Transfer terms) {
-    Channel channel = state.findChannel(terms.sender().key());
-    return channel != null
+  /**
+   * Returns true for a resubmission that cannot be looked up, and for the successor of a shed one.
+   */
+  private boolean isVerificationWasted(Transfer terms, boolean hasLookupCapacity) {
+    Channel channel =
+        hasLookupCapacity && !overload.isShedding()
+            ? null
+            : state.findChannel(terms.sender().key());
+    if (channel == null) {
+      return false;
+    }
+    if (terms.sequence() <= channel.sequence()) {
+      return !hasLookupCapacity;
+    }
+    return overload.isShedding()
         && terms.sequence() > channel.sequence() + 1
         && !proposedStates.contains(terms.priorStateHash())
         && !overload.isQueued(terms.priorStateHash());

@@ -89,7 +89,7 @@ public final class Leader {
   }
 
   public void submit(Submission submission, Reply<Outcome> reply) {
-    admission.enqueue(submission, reply);
+    admission.enqueue(submission, reply, getReads().hasLookupCapacity());
     sequencer.wake();
   }
 

@@ -177,9 +177,13 @@ public final class ZoneReads {
             }));
   }
 
+  boolean hasLookupCapacity() {
+    return lookups.size() < MAX_OPEN_LOOKUPS;
+  }
+
   /** Answers a resubmission, or a transfer that lost its sequence to another. */
   void resolveTakenSequence(Request request) {
-    if (lookups.size() >= MAX_OPEN_LOOKUPS) {
+    if (!hasLookupCapacity()) {
       request.fail(Admission.OVERLOADED);
     } else {
       readOutcome(
