@@ -1,5 +1,7 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.VerificationException;
@@ -78,13 +80,25 @@ public final class RefreshingVerifier {
               if (used != verifier) {
                 return verifyAll(zone, items, check, deadline);
               }
-              return refreshKeys(zone)
+              CompletableFuture<Void> refresh = refreshKeys(zone);
+              return refresh
                   .acceptEither(Futures.delay(loop, deadline.clamp(REFRESH_TIMEOUT)), _ -> {})
                   .thenCompose(
-                      _ ->
-                          used == verifier
-                              ? CompletableFuture.failedFuture(failure)
-                              : verifyAll(zone, items, check, deadline));
+                      _ -> {
+                        if (used != verifier) {
+                          return verifyAll(zone, items, check, deadline);
+                        }
+                        // Without an answer about the keys, the evidence is not known to be forged.
+                        return CompletableFuture.failedFuture(
+                            deadline.isExpired() && !refresh.isDone()
+                                ? new ApiException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "the timeout elapsed before the keys of zone "
+                                        + zone
+                                        + " were read: "
+                                        + Futures.describeFailure(failure))
+                                : failure);
+                      });
             });
   }
 

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
  * nor abandoned until that date.
  */
 final class ZoneClock {
-  /** At a drift of 1,000 ppm, a sample of this age is wrong by 0.6 s. */
-  private static final Duration MAX_SAMPLE_AGE = Duration.ofMinutes(10);
+  /** After a leader whose clock was ahead, zone time runs at 7/8 speed: 7.5 s less in this age. */
+  private static final Duration MAX_SAMPLE_AGE = Duration.ofMinutes(1);
 
   private final EventLoop loop;
   private long sampleMillis;

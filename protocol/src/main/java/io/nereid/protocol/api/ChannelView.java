@@ -11,7 +11,8 @@ import io.nereid.protocol.core.Int128;
  *
  * @param totals the state chain's debit total and the credit chain's other totals
  * @param balance the title: {@code totals}' balance minus exit payouts
- * @param zoneTime the zone's clock, which {@code expires_at} is compared with
+ * @param zoneTime the zone's clock, which {@code expires_at} is compared with, but at most 10 s
+ *     after its last block's time
  */
 public record ChannelView(
     Address channel,

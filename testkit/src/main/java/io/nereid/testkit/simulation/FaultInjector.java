@@ -82,7 +82,8 @@ final class FaultInjector {
       case FULL_DISK -> fillDisk(host);
       case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> loseDisk(fault, host);
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(drawGroup(zone));
-      case CLOCK_SKEW -> skewClock(host);
+      case CLOCK_SKEW ->
+          skewClock(random.nextBoolean() ? supervisor.findLeader(zone).orElse(host) : host);
     }
   }
 

@@ -30,11 +30,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Checks, once all faults have ended, that the network makes progress and has lost no money. */
 final class HealedPhase {
   private static final Duration PROGRESS_BOUND = Duration.ofSeconds(30);
+  private static final Duration RECLAIM_BOUND = Duration.ofSeconds(8);
   private static final Duration POLL_PERIOD = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -60,17 +62,21 @@ final class HealedPhase {
     this.simulation = context.getSimulation();
   }
 
-  /** P4: within 30 s, every payment has a verdict and every wallet has made a new one. */
+  /**
+   * P4: within 30 s, every wallet has made a new payment, and every payment between live zones has
+   * a verdict. One to a zone that is gone for good has it soon after the ledger allows its reclaim.
+   */
   void checkProgress() {
-    pollUntilNoProblem("P4", "Progress", PROGRESS_BOUND, this::findStalledWallet);
+    pollUntilNoProblem("P4", "Progress", PROGRESS_BOUND, _ -> findStalledWallet());
+    if (findOpenPayment(_ -> true).isPresent()) {
+      pollUntilNoProblem("P5", "Seal", getSettlementTimeout(), this::findUnreclaimableZone);
+      pollUntilNoProblem("P4", "Reclaim", RECLAIM_BOUND, _ -> findOpenPayment(_ -> true));
+    }
   }
 
   /** P3 and P5: each slice comes to equal its zone's titles, and exits are paid in full. */
   void checkSettlement() {
-    Duration timeout =
-        PROGRESS_BOUND.plus(
-            context.scenario().getChallengeWindow().multipliedBy(SETTLEMENT_WINDOWS));
-    pollUntilNoProblem("P3", "Settlement", timeout, this::findUnsettledZone);
+    pollUntilNoProblem("P3", "Settlement", getSettlementTimeout(), this::findUnsettledZone);
   }
 
   /** P3: the ledger's accounts and its pool hold the money of the genesis, no more and no less. */
@@ -140,17 +146,44 @@ final class HealedPhase {
     }
   }
 
-  private Optional<String> findStalledWallet(LedgerHead head) {
+  private Duration getSettlementTimeout() {
+    return PROGRESS_BOUND.plus(
+        context.scenario().getChallengeWindow().multipliedBy(SETTLEMENT_WINDOWS));
+  }
+
+  private List<HonestWallet> listLiveWallets() {
+    return wallets.listHonestWallets().stream()
+        .filter(wallet -> !wallets.isExiting(wallet.getAddress().zone()))
+        .toList();
+  }
+
+  private Optional<String> findStalledWallet() {
     List<String> problems = new ArrayList<>();
-    for (HonestWallet wallet : wallets.listHonestWallets()) {
-      if (!wallets.isExiting(wallet.getAddress().zone())) {
-        if (!tryPayment(wallet)) {
-          problems.add(wallet.getHost() + " cannot pay");
-        }
-        wallet.getOpenPayments().forEach(payment -> problems.add(payment + " has no verdict"));
+    for (HonestWallet wallet : listLiveWallets()) {
+      if (!tryPayment(wallet)) {
+        problems.add(wallet.getHost() + " cannot pay");
       }
     }
-    return problems.stream().findFirst();
+    return findOpenPayment(zone -> !wallets.isExiting(zone))
+        .or(() -> problems.stream().findFirst());
+  }
+
+  private Optional<String> findOpenPayment(IntPredicate recipientZoneFilter) {
+    return listLiveWallets().stream()
+        .flatMap(wallet -> wallet.getOpenPayments().stream())
+        .filter(payment -> recipientZoneFilter.test(payment.recipient().zone()))
+        .map(payment -> payment + " has no verdict")
+        .findFirst();
+  }
+
+  private Optional<String> findUnreclaimableZone(LedgerHead head) {
+    long latestSeal = head.getHeight() - cluster.getGenesis().challengeWindow();
+    return IntStream.range(0, context.getZoneCount())
+        .filter(wallets::isExiting)
+        .mapToObj(head::getZone)
+        .filter(account -> !account.isSealed() || account.sealedAt() >= latestSeal)
+        .map(account -> "the ledger allows no reclaim from " + account)
+        .findFirst();
   }
 
   /** Returns whether the wallet has paid another zone, or has been refused for a lasting reason. */
@@ -170,7 +203,7 @@ final class HealedPhase {
               .filter(channel -> !channel.equals(sender) && !wallets.isExiting(channel.zone()))
               .min(Comparator.comparing(channel -> channel.zone() == sender.zone()))
               .orElseThrow();
-      wallet.startPayment(recipient, 1).ifPresent(payment -> trialPayments.put(wallet, payment));
+      trialPayments.put(wallet, wallet.startPayment(recipient, 1));
     }
     return false;
   }

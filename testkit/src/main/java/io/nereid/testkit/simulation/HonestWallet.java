@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * it has a verdict. The owner's memory survives the faults of the wallet's host.
  */
 final class HonestWallet {
-  private static final int MAX_OPEN_PAYMENTS = 8;
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(400);
@@ -80,15 +79,11 @@ final class HonestWallet {
     forgottenPayments.addAll(openPayments);
   }
 
-  /** Returns the payment, or empty if too many are open. */
-  Optional<Payment> startPayment(Address recipient, long amount) {
-    if (openPayments.size() >= MAX_OPEN_PAYMENTS) {
-      return Optional.empty();
-    }
+  Payment startPayment(Address recipient, long amount) {
     Payment payment = new Payment(recipient, amount, createReference());
     openPayments.add(payment);
     runOnLoop(current -> requestPayment(current, payment));
-    return Optional.of(payment);
+    return payment;
   }
 
   void startDeposit(long amount) {

@@ -97,7 +97,7 @@ final class Supervisor {
   private void tick() {
     for (Host host : context.getSimulation().listHosts()) {
       if (!host.isRunning() && !isHeld(host)) {
-        context.traceEvent("restart of " + host + " after " + host.listIoFailures());
+        context.traceEvent("restart of " + host + " after " + host.listIoFailures().getLast());
         host.start();
       }
     }

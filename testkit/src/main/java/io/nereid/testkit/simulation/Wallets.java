@@ -21,6 +21,8 @@ final class Wallets {
   /** What each channel starts with. Payments are up to a tenth of it. */
   static final long DEPOSIT = 100_000;
 
+  private static final int MAX_OPEN_PAYMENTS = 6;
+
   private final RunContext context;
   private final List<HonestWallet> honestWallets = new ArrayList<>();
   private final List<MaliciousWallet> maliciousWallets = new ArrayList<>();
@@ -100,6 +102,9 @@ final class Wallets {
   private void runHonestStep() {
     RandomGenerator random = context.getRandom();
     HonestWallet wallet = context.drawElement(honestWallets);
+    if (wallet.getOpenPayments().size() >= MAX_OPEN_PAYMENTS) {
+      return;
+    }
     Address sender = wallet.getAddress();
     switch (random.nextInt(20)) {
       case 0 -> wallet.startPayment(Address.ofLedgerAccount(sender.key()), drawAmount());

@@ -9,6 +9,7 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
@@ -40,6 +41,13 @@ public final class ZoneReads {
 
   private static final Duration FIRST_PENDING_RETRY = Duration.ofMillis(10);
   private static final int MAX_OPEN_LOOKUPS = 2_048;
+
+  /**
+   * Clients date transfers by the time in a view, and the next leader is bound only by the last
+   * block's. If this leader's clock is ahead, a later date would block the channel until it
+   * arrives.
+   */
+  private static final long MAX_TIME_LEAD_MILLIS = Transfer.MAX_LIFETIME_MILLIS / 3;
 
   private final ZoneContext context;
   private final ScopedLoop loop;
@@ -273,6 +281,6 @@ public final class ZoneReads {
         channel.computeTitle(),
         channel.exiting(),
         state.getHead().height(),
-        clock.getTime());
+        Math.min(clock.getTime(), state.getHead().time() + MAX_TIME_LEAD_MILLIS));
   }
 }

@@ -1,0 +1,38 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A leader whose clock is ahead, and which fails before any block records that time. */
+class ClockSkewTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(1));
+  private final Account alice = new Account(cluster, 0, 10_000);
+  private final Account bob = new Account(cluster, 0, 0);
+
+  @Test
+  void theNextLeaderAcceptsATransferThatIsDatedByItsView() {
+    // Without new ledger blocks, the zone writes no checkpoint.
+    simulation.getHost(NodeId.LEDGER).pause();
+    simulation.runFor(Duration.ofSeconds(1));
+    Host leader = simulation.getHost(cluster.waitForLeader(0));
+    leader.setClockSkew(Duration.ofSeconds(50));
+    ChannelView view = alice.readView();
+    leader.crash();
+    simulation.getHost(NodeId.LEDGER).resume();
+
+    Submission payment =
+        alice.sign(bob.address, 700, 1, view.stateHash(), view.totals(), view.zoneTime() + 20_000);
+
+    assertThat(alice.submit(payment)).isInstanceOf(Outcome.Final.class);
+  }
+}

@@ -1,0 +1,55 @@
+package io.nereid.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Locale;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The seeds that CI runs. docs/simulation.md describes longer runs. */
+class SimulationTest {
+  private static final int RUN_COUNT = 80;
+
+  /** Every seed that has ever failed; see journal/bugs-found-by-simulation.md. */
+  static LongStream listFailedSeeds() {
+    return LongStream.of(415, 542, 841, 1159, 1339, 1367, 1466, 5831, 7583);
+  }
+
+  @Test
+  void keepsThePromisesAndReachesEveryFaultAndRecoveryPath() {
+    SimulationReport report = SeedRunner.runSeeds(1, RUN_COUNT, 2, _ -> {}, _ -> {});
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.coverage())
+        .containsKeys(listNames("fault", Fault.values()))
+        .containsKeys(listNames("incident", Scenario.Incident.values()))
+        .containsKeys(
+            "audit.verified",
+            "claim.challenge",
+            "claim.withdrawal",
+            "ledger.exits_paid",
+            "ledger.reclaims",
+            "ledger.seals",
+            "outcome.conflict",
+            "payment.final",
+            "raft.snapshots_installed",
+            "watchtower.blocks_repaired",
+            "zone.link_pulls",
+            "zone.rebuilds");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFailedSeeds")
+  void passesASeedThatOnceFailed(long seed) {
+    assertThat(SimulationRun.runSeed(seed, _ -> {}).violations()).isEmpty();
+  }
+
+  private static String[] listNames(String prefix, Enum<?>[] values) {
+    return Stream.of(values)
+        .map(value -> prefix + "." + value.name().toLowerCase(Locale.ROOT))
+        .toArray(String[]::new);
+  }
+}
