@@ -27,9 +27,9 @@ final class ZoneSubmitter implements Exchange.Owner {
    * Each open request delays the next by this much. An idle zone gets a transfer at once; a busy
    * one gets batches whose delay grows with the square root of its latency.
    */
-  private static final long SPACING_PER_REQUEST_NANOS = 500_000;
+  private static final long SPACING_PER_REQUEST_NANOS = 200_000;
 
-  private static final long MAX_SPACING_NANOS = 5_000_000;
+  private static final long MAX_SPACING_NANOS = 10_000_000;
 
   /** Enough for requests that all stay open for 2 s, because a peer zone is unreachable. */
   private static final int MAX_OPEN_REQUESTS = 1_024;

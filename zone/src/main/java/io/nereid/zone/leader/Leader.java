@@ -129,9 +129,7 @@ public final class Leader {
       outcomes.onDecision(request, result.decisions().get(i), lastBlock);
     }
     proposal.barriers().forEach(Runnable::run);
-    if (lastBlock != null) {
-      releases.runWhenReleased(() -> sequencer.onReleased(proposal));
-    }
+
     if (machine.getState().getEntryCount() / entriesPerUpload > uploadCount) {
       uploadSnapshot();
     }

@@ -3,15 +3,19 @@ package io.nereid.zone.leader;
 import java.time.Duration;
 
 /**
- * Spaces batches by what a batch costs. An idle zone starts one at once. On a loaded machine
- * batches take longer, so they become fewer and larger, and their fixed cost is shared by more
- * payments.
+ * Spaces batches. An idle zone starts one at once. When CPU is scarce, timers fire late, and
+ * batches become fewer and larger so that more payments share their fixed cost. Network and disk
+ * latency do not slow it, because batches overlap (journal/pacing.md).
  */
 final class Pacer {
-  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
+  private static final int INTERVAL_PER_LATENESS = 10;
 
-  private long averageBatchNanos;
+  /** Keeps one long pause from slowing the batches that follow it. */
+  private static final long MAX_LATENESS_NANOS = MAX_INTERVAL_NANOS / INTERVAL_PER_LATENESS * 2;
+
+  private long averageLatenessNanos;
   private long lastStartNanos;
 
   Pacer(long now) {
@@ -21,16 +25,15 @@ final class Pacer {
   /** Returns how long the next batch must wait; zero or less means that it may start. */
   long getDelayNanos(long now) {
     return lastStartNanos
-        + Math.clamp(averageBatchNanos * 3 / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
+        + Math.min(
+            MIN_INTERVAL_NANOS + INTERVAL_PER_LATENESS * averageLatenessNanos, MAX_INTERVAL_NANOS)
         - now;
   }
 
-  void onStarted(long now) {
+  /** Records that a batch that was due at {@code dueNanos} starts. */
+  void onStarted(long dueNanos, long now) {
+    averageLatenessNanos +=
+        (Math.min(now - dueNanos, MAX_LATENESS_NANOS) - averageLatenessNanos) / 16;
     lastStartNanos = now;
-  }
-
-  /** Records the time from a batch's proposal to its release. */
-  void onReleased(long elapsedNanos) {
-    averageBatchNanos += (Math.min(elapsedNanos, MAX_INTERVAL_NANOS) - averageBatchNanos) / 16;
   }
 }

@@ -19,7 +19,7 @@ import java.util.Set;
 /** The inputs of one batch, while their signatures and proofs are verified on the workers. */
 final class Round {
   /** Below this, the fixed cost of a signature batch outweighs the gain of another worker. */
-  private static final int MIN_SIGNATURES_PER_TASK = 192;
+  private static final int MIN_SIGNATURES_PER_TASK = 64;
 
   /** One input. A worker writes {@code valid}, and the event loop reads it after the callback. */
   private abstract static class Input {

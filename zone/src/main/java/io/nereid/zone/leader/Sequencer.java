@@ -19,7 +19,7 @@ final class Sequencer {
   static final int MAX_SUBMISSIONS = 1_024;
 
   private static final int MAX_SEGMENT_TRANSFERS = 2_048;
-  private static final int MAX_UNCOMMITTED_BATCHES = 2;
+  private static final int MAX_UNCOMMITTED_BATCHES = 4;
 
   /** Nobody waits for confirmations, so they ride on other batches for this long. */
   private static final long CONFIRMATION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -106,10 +106,11 @@ final class Sequencer {
     scheduled = true;
     long delayNanos =
         admission.getQueueLength() >= MAX_SUBMISSIONS ? 0 : pacer.getDelayNanos(loop.nanoTime());
+    long dueNanos = loop.nanoTime() + Math.max(0, delayNanos);
     if (delayNanos > 0) {
-      loop.schedule(Duration.ofNanos(delayNanos), this::startRound);
+      loop.schedule(Duration.ofNanos(delayNanos), () -> startRound(dueNanos));
     } else {
-      loop.execute(this::startRound);
+      loop.execute(() -> startRound(dueNanos));
     }
   }
 
@@ -118,10 +119,6 @@ final class Sequencer {
     Proposal proposal = uncommitted.remove();
     context.metrics().commitTime.accept(loop.nanoTime() - proposal.proposedNanos);
     return proposal;
-  }
-
-  void onReleased(Proposal proposal) {
-    pacer.onReleased(loop.nanoTime() - proposal.proposedNanos);
   }
 
   private boolean hasInput() {
@@ -133,11 +130,11 @@ final class Sequencer {
             && links.hasConfirmations());
   }
 
-  private void startRound() {
+  private void startRound(long dueNanos) {
     scheduled = false;
     verifying = true;
     lastStartNanos = loop.nanoTime();
-    pacer.onStarted(lastStartNanos);
+    pacer.onStarted(dueNanos, lastStartNanos);
     Round round = new Round(context.getZone(), ledger.getRegistry());
     links.takeSegments(round, MAX_SEGMENT_TRANSFERS);
     admission.takeRequests(round, MAX_SUBMISSIONS);

@@ -146,9 +146,9 @@ public final class ZoneReads {
                 () ->
                     tracked.fail(
                         ApiError.ofRetryable(
-                            ErrorCode.NOT_FOUND,
-                            "channel " + channel + " is not in a checkpoint yet",
-                            context.genesis().blockIntervalMillis()))));
+                            ErrorCode.UNAVAILABLE,
+                            "the proof of channel " + channel + " needs a later checkpoint",
+                            context.genesis().blockIntervalMillis() / 4))));
   }
 
   /** Reads the outcome of the transfer {@code transferId}, which names {@code sequence}. */

@@ -115,6 +115,14 @@ public final class Replica implements ReplicatedLog.StateMachine {
 
   @Override
   public void apply(byte[] command) {
+    applyCommand(command);
+    if (machine != null) {
+      // Deferred, so that the command's messages are sent first.
+      context.env().loop().execute(machine::prepareCheckpoint);
+    }
+  }
+
+  private void applyCommand(byte[] command) {
     if (leader != null) {
       leader.applyProposal();
       return;

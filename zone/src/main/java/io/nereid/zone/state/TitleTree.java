@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The Merkle sum tree of a zone's titles as of its last checkpoint. Leaf {@code i} is row {@code
@@ -17,36 +18,62 @@ import java.util.stream.IntStream;
 final class TitleTree {
   private static final int WORDS_PER_NODE = 6;
 
+  /** Above this level, most nodes would be stale again by the checkpoint. */
+  private static final int PREPARED_LEVELS = 8;
+
   /** From the leaves up. A node that was never written is all zeros: {@link SumNode#EMPTY}. */
   private final List<long[]> levels = new ArrayList<>();
 
-  private BitSet changedLeaves = new BitSet();
+  /** By level, the nodes that are out of date. Their ancestors are marked when they are hashed. */
+  private final List<BitSet> staleNodes =
+      Stream.generate(BitSet::new).limit(Integer.SIZE + 1).toList();
+
   private int leafCount;
+  private int nextPreparedLeaf;
 
   void markChanged(int fromLeaf, int toLeafExclusive) {
-    changedLeaves.set(fromLeaf, toLeafExclusive);
+    staleNodes.getFirst().set(fromLeaf, toLeafExclusive);
+  }
+
+  int countChangedLeaves() {
+    return staleNodes.getFirst().cardinality();
+  }
+
+  /** Does part of the work of {@link #update}. Until that follows, paths are inconsistent. */
+  void prepare(int newLeafCount, IntFunction<SumNode> leafOfRow, int maxLeaves) {
+    leafCount = newLeafCount;
+    nextPreparedLeaf = Math.max(0, hashLevel(0, nextPreparedLeaf, maxLeaves, leafOfRow));
+    for (int level = 1; level <= Math.min(PREPARED_LEVELS, getDepth()); level++) {
+      hashLevel(level, 0, Integer.MAX_VALUE, leafOfRow);
+    }
   }
 
   /** Recomputes the changed leaves and their ancestors, and returns the root. */
   SumNode update(int newLeafCount, IntFunction<SumNode> leafOfRow) {
     leafCount = newLeafCount;
-    BitSet changed = changedLeaves;
-    changedLeaves = new BitSet();
     for (int level = 0; level <= getDepth(); level++) {
-      BitSet parents = new BitSet();
-      for (int index = changed.nextSetBit(0); index >= 0; index = changed.nextSetBit(index + 1)) {
-        setNode(
-            level,
-            index,
-            level == 0
-                ? leafOfRow.apply(index)
-                : SumNode.ofChildren(
-                    getNode(level - 1, 2 * index), getNode(level - 1, 2 * index + 1)));
-        parents.set(index / 2);
-      }
-      changed = parents;
+      hashLevel(level, 0, Integer.MAX_VALUE, leafOfRow);
     }
     return getNode(getDepth(), 0);
+  }
+
+  /** Hashes up to {@code maxNodes} stale nodes, and returns the next stale index, or -1. */
+  private int hashLevel(int level, int fromIndex, int maxNodes, IntFunction<SumNode> leafOfRow) {
+    BitSet stale = staleNodes.get(level);
+    int index = stale.nextSetBit(fromIndex);
+    for (int count = 0; index >= 0 && count < maxNodes; count++) {
+      setNode(
+          level,
+          index,
+          level == 0
+              ? leafOfRow.apply(index)
+              : SumNode.ofChildren(
+                  getNode(level - 1, 2 * index), getNode(level - 1, 2 * index + 1)));
+      staleNodes.get(level + 1).set(index / 2);
+      index = stale.nextSetBit(index + 1);
+    }
+    stale.clear(fromIndex, index >= 0 ? index : Math.max(fromIndex, stale.length()));
+    return index;
   }
 
   int getLeafCount() {

@@ -28,13 +28,17 @@ public final class ZoneStateMachine {
   /** A checkpoint block if the epoch changed, then a block if the batch yielded any entry. */
   public record Result(List<Block> blocks, List<Decision> decisions) {}
 
+  private static final int LEAVES_PER_SLICE = 128;
+
   private final ZoneState state;
   private final int generation;
   private final long minimumWithdrawal;
+  private final long blockIntervalMillis;
 
   /** Every replica keeps these, because the next leader may have to store them. */
   private final Deque<Block> unreleasedBlocks;
 
+  private long preparationTime = Long.MAX_VALUE;
   private Hash titleSeed;
   private Int128 netDebitCap;
   private @Nullable SignedLedgerHeader epochHeader;
@@ -45,6 +49,7 @@ public final class ZoneStateMachine {
       Genesis genesis, int zone, int generation, ZoneSnapshot snapshot, long slotSeed) {
     this.generation = generation;
     minimumWithdrawal = genesis.minimumWithdrawal();
+    blockIntervalMillis = genesis.blockIntervalMillis();
     state =
         new ZoneState(
             genesis.computeNetworkId(),
@@ -122,7 +127,22 @@ public final class ZoneStateMachine {
     }
   }
 
-  /** Returns null if the last checkpoint predates the channel or this replica's start. */
+  /**
+   * Hashes a slice of the title tree if a checkpoint is due soon, so that the checkpoint does not
+   * stall payments (journal/title-tree.md). Calling it or not changes no block.
+   */
+  public void prepareCheckpoint() {
+    if (state.getHead().time() >= preparationTime
+        && state.titles.countChangedLeaves() >= LEAVES_PER_SLICE) {
+      lastCheckpoint = null;
+      state.titles.prepare(
+          state.channels.size(),
+          this::computeTitleLeaf,
+          LEAVES_PER_SLICE + state.titles.countChangedLeaves() / 32);
+    }
+  }
+
+  /** Returns null if the tree is between two checkpoints, or the last one predates the channel. */
   public @Nullable TitleProof proveTitle(Address channel, SigningKey zoneKey) {
     int row = state.channels.findRow(channel.key());
     if (lastCheckpoint == null || row < 0 || row >= state.titles.getLeafCount()) {
@@ -160,6 +180,7 @@ public final class ZoneStateMachine {
     Entry checkpoint = new Entry.Checkpoint(nextEpoch.header().height(), root, books);
     MerkleTree tree = MerkleTree.fromLeaves(new Hash[] {state.apply(checkpoint)});
     epochHeader = nextEpoch;
+    preparationTime = time + blockIntervalMillis * 3 / 4;
     lastCheckpoint = createBlock(List.of(checkpoint), tree, time);
     return lastCheckpoint;
   }

@@ -164,6 +164,38 @@ class ZoneStateMachineTest {
   }
 
   @Test
+  void preparesTheSameCheckpointInSlices() {
+    ZoneFixture twin = new ZoneFixture(0);
+    twin.createOwner(10_000);
+    twin.createOwner(0);
+    for (int epoch = 0; epoch < 6; epoch++) {
+      Submission payment = alice.sign(bob.address, 1);
+      for (ZoneFixture zone : List.of(home, twin)) {
+        zone.random.setSeed(epoch);
+        zone.consumeLedgerBlock(
+            zone.random
+                .ints(700 << (epoch / 2), 0, 4_000)
+                .mapToObj(
+                    key ->
+                        new LedgerEvent.Credited(
+                            new Address(0, new PublicKey(new Hash(key, 0, 0, 0))),
+                            Hash.ZERO,
+                            1,
+                            null))
+                .toArray(LedgerEvent[]::new));
+        zone.time += 1_900;
+        zone.submit(payment);
+      }
+      for (int slice = 0; slice <= epoch; slice++) {
+        home.machine.prepareCheckpoint();
+      }
+      assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY) == null).isTrue();
+      assertThat(home.blocks.getLast().getHeader()).isEqualTo(twin.blocks.getLast().getHeader());
+    }
+    assertThat(twin.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY)).isNotNull();
+  }
+
+  @Test
   void restoresAndReplaysTheSameState() {
     LedgerEvent[] deposits =
         IntStream.range(0, 3_000)
