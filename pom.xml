@@ -24,6 +24,7 @@
     <module>client</module>
     <module>cluster</module>
     <module>testkit</module>
+    <module>console</module>
     <module>cli</module>
   </modules>
 
@@ -89,6 +90,11 @@
       <dependency>
         <groupId>io.nereid</groupId>
         <artifactId>nereid-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nereid</groupId>
+        <artifactId>nereid-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
+      <artifactId>nereid-console</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
       <artifactId>nereid-testkit</artifactId>
     </dependency>
     <dependency>

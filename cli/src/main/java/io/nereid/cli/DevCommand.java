@@ -3,9 +3,13 @@ package io.nereid.cli;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.console.ConsoleServer;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +25,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code nereid dev}. */
 @Command(
@@ -77,6 +82,12 @@ public final class DevCommand implements Callable<Integer> {
       description = "Default: 60, or two minutes of blocks if that is more.")
   @Nullable Integer challengeWindow;
 
+  @Option(
+      names = "--console-port",
+      paramLabel = "P",
+      description = "Default: the port after the nodes' ports if it is free, else any free port.")
+  @Nullable Integer consolePort;
+
   @Override
   public Integer call() throws InterruptedException {
     ClusterOptions options =
@@ -96,17 +107,40 @@ public final class DevCommand implements Callable<Integer> {
     }
     output.printProgress(
         (deployment.exists() ? "Resuming" : "Creating") + " the cluster in " + directory + "...");
-    try (LocalCluster cluster = LocalCluster.start(directory, options)) {
+    try (LocalCluster cluster = LocalCluster.start(directory, options);
+        ConsoleServer console = startConsole(cluster)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+      ObjectNode result = Json.MAPPER.valueToTree(cluster.getManifest());
       output.printResult(
-          cluster.getManifest(),
+          result.put("console_url", console.getUrl()),
           StatusCommand.formatTable(cluster.fetchStatuses(cluster.listNodes()))
+              + "\nConsole, wallet and checkout: "
+              + console.getUrl()
               + "\nReady: "
               + cluster.getManifestFile()
               + ". Press Ctrl-C to stop.");
       reportExits(cluster);
     }
     return 0;
+  }
+
+  /** A stable port keeps the browser's wallet, which is stored by origin, across restarts. */
+  private ConsoleServer startConsole(LocalCluster cluster) {
+    ClientConfig network = cluster.getClientConfig();
+    int nextPort =
+        network.topology().nodes().stream().mapToInt(Topology.Node::peerPort).max().orElseThrow()
+            + 1;
+    try {
+      return ConsoleServer.startWithFaucet(
+          network,
+          Objects.requireNonNullElse(consolePort, nextPort % 65_536),
+          cluster.getTreasuryKey());
+    } catch (UncheckedIOException bindFailure) {
+      if (consolePort != null) {
+        throw bindFailure;
+      }
+      return ConsoleServer.startWithFaucet(network, 0, cluster.getTreasuryKey());
+    }
   }
 
   /** The genesis and the ports are fixed at creation, so a differing option cannot take effect. */

@@ -30,6 +30,7 @@ final class Subcommands {
     factories.put("node", () -> new NodeCommand());
     factories.put("status", () -> new StatusCommand());
 
+    factories.put("console", () -> new ConsoleCommand());
     factories.put("operator", () -> new OperatorCommand());
     // Verification.
     factories.put("audit", () -> new AuditCommand());

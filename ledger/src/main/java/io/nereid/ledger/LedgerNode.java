@@ -33,7 +33,7 @@ public final class LedgerNode {
     new PeerService(environment, genesis, topology, ledgerKey, chain).start();
     new LedgerApi(environment, genesis, chain).start();
     LedgerNode node = new LedgerNode(chain);
-    node.registerMetrics(environment.metrics(), genesis.zones().size());
+    node.registerMetrics(environment.metrics(), genesis);
     chain.start();
     return node;
   }
@@ -43,7 +43,12 @@ public final class LedgerNode {
     return chain.getHead();
   }
 
-  private void registerMetrics(Metrics metrics, int zoneCount) {
+  private void registerMetrics(Metrics metrics, Genesis genesis) {
+    int zoneCount = genesis.zones().size();
+    metrics.registerGauge(
+        "nereid_ledger_challenge_window_blocks",
+        "The challenge window, which is also the length of the seal countdown",
+        genesis::challengeWindow);
     metrics.registerGauge(
         "nereid_ledger_height", "Height of the newest durable block", chain::getHeight);
     metrics.registerCounter(

@@ -202,6 +202,7 @@ public record Deployment(Path path) {
       getNodeDirectory(node.name()).writeRevokedSerials(revokedSerials);
       getNodeDirectory(node.name()).writeNetwork(network);
     }
+    PrometheusTargets.write(path, network.topology());
     JsonFiles.write(getClientFile(), network);
   }
 }

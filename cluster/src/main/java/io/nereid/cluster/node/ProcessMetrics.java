@@ -2,14 +2,21 @@ package io.nereid.cluster.node;
 
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.Metrics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** The metrics that every node has, whatever its role. */
 final class ProcessMetrics {
   private static final Duration LAG_PROBE_PERIOD = Duration.ofMillis(500);
+  private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
 
   private ProcessMetrics() {}
 
@@ -33,12 +40,41 @@ final class ProcessMetrics {
         "Free space for the data directory.",
         dataDirectory.toFile()::getUsableSpace);
     metrics.registerGauge(
+        "nereid_disk_size_bytes",
+        "The size of the data directory's file system.",
+        dataDirectory.toFile()::getTotalSpace);
+    metrics.registerCounter(
+        "nereid_gc_milliseconds_total",
+        "Time spent in garbage collection.",
+        () ->
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum());
+    if (Files.exists(PROCESS_STATUS_FILE)) {
+      metrics.registerGauge(
+          "process_resident_memory_bytes",
+          "Resident memory, in and outside the heap.",
+          ProcessMetrics::readResidentBytes);
+    }
+    metrics.registerGauge(
         "nereid_certificate_expiry_time_seconds",
         "Unix time at which the node's certificate expires.",
         () -> certificate.getNotAfter().toInstant().getEpochSecond());
     LongConsumer lag =
         metrics.registerTimer("nereid_event_loop_lag_seconds", "How late a timer runs.");
     loop.execute(() -> probeLag(loop, lag));
+  }
+
+  /** Returns 0 if the file cannot be read, since a scrape must not stop the node. */
+  private static long readResidentBytes() {
+    try (Stream<String> lines = Files.lines(PROCESS_STATUS_FILE)) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException | UncheckedIOException e) {
+      return 0;
+    }
   }
 
   private static void probeLag(EventLoop loop, LongConsumer lag) {

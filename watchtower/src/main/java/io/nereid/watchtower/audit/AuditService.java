@@ -5,7 +5,9 @@ import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.audit.AuditVerifier;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Cancellable;
@@ -24,9 +26,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Assembles audit proofs, and keeps the newest complete cut. Owned by the event loop. */
 public final class AuditService {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditService.class);
+
   /** Keeps a recent cut at hand for when a zone's watchtowers become unreachable. */
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
 
@@ -40,12 +46,14 @@ public final class AuditService {
 
   private final EventLoop loop;
   private final LedgerClient ledger;
+  private final Genesis genesis;
   private final ReportExchange exchange;
   private final long graceBlocks;
   private final Duration nextCutTimeout;
   private final NavigableMap<Long, LedgerHead> recentHeads = new TreeMap<>();
   private final List<Runnable> refreshCallbacks = new ArrayList<>();
   private @Nullable Complete newest;
+  private boolean hasFailed;
   private List<String> missing = List.of("the ledger has not closed an epoch yet");
 
   public AuditService(
@@ -56,11 +64,17 @@ public final class AuditService {
       ReportSource source) {
     this.loop = env.loop();
     this.ledger = ledger;
+    this.genesis = genesis;
     this.exchange = new ReportExchange(env, topology, source);
     this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
     this.nextCutTimeout = Duration.ofMillis(3L * genesis.blockIntervalMillis()).plusSeconds(5);
     ledger.followHead(this::cacheHead);
-    loop.scheduleRepeating(REFRESH_PERIOD, () -> refreshCut(() -> {}));
+    loop.scheduleRepeating(REFRESH_PERIOD, () -> refreshCut(this::verifyNewest));
+    env.metrics()
+        .registerGauge(
+            "nereid_audit_failed",
+            "1 if the newest complete cut does not verify.",
+            () -> hasFailed ? 1 : 0);
     env.metrics()
         .registerGauge(
             "nereid_audit_age_blocks",
@@ -115,6 +129,24 @@ public final class AuditService {
                     missing.isEmpty() ? List.of("epoch " + epoch + " is still open") : missing));
           }
         });
+  }
+
+  /** Clients verify for themselves; this result is for the operator's alert. */
+  private void verifyNewest() {
+    if (newest != null) {
+      AuditProof proof = createProof(newest, missing);
+      loop.compute(() -> isValid(proof), valid -> hasFailed = !valid);
+    }
+  }
+
+  private boolean isValid(AuditProof proof) {
+    try {
+      new AuditVerifier(genesis).verify(proof);
+      return true;
+    } catch (VerificationException e) {
+      LOG.error("The audit of epoch {} failed: {}", proof.epoch(), e.getMessage());
+      return false;
+    }
   }
 
   private void sendNewest(Reply<AuditProof> reply) {

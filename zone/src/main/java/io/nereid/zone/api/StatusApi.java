@@ -7,6 +7,7 @@ import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
@@ -67,6 +68,33 @@ final class StatusApi {
         "nereid_zone_pending_transfers",
         "Debits without a logged countersignature.",
         ReplicaStatus::pendingTransfers);
+    addGauge(
+        "nereid_zone_key_generation",
+        "The generation of the signing key.",
+        ReplicaStatus::generation);
+    Metrics metrics = context.env().metrics();
+    metrics.registerGauge(
+        "nereid_zone_links_down",
+        "Peer zones that this leader cannot reach, or that are sealed.",
+        this::countDownLinks);
+    metrics.registerGauge(
+        "nereid_zone_unsettled_outflow",
+        "The part of the net debit cap that is in use, in minor units.",
+        this::getUnsettledOutflow);
+  }
+
+  private long countDownLinks() {
+    Replica replica = currentReplica.get();
+    Leader leader = replica == null ? null : replica.getLeader();
+    return leader == null ? 0 : leader.countDownLinks();
+  }
+
+  private long getUnsettledOutflow() {
+    Replica replica = currentReplica.get();
+    ZoneStateMachine machine = replica == null ? null : replica.getMachine();
+    return machine == null
+        ? 0
+        : machine.getState().getUnsettledOutflow().min(Int128.of(Long.MAX_VALUE)).toLongExact();
   }
 
   private void addGauge(String name, String help, ToLongFunction<ReplicaStatus> value) {

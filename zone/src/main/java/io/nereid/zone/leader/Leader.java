@@ -105,6 +105,10 @@ public final class Leader {
     return releases.getReleasedHeight();
   }
 
+  public int countDownLinks() {
+    return links.listDownLinks().size();
+  }
+
   public void onLedgerHead(LedgerHead head) {
     ledger.onHead(head);
   }

@@ -28,6 +28,8 @@ final class Links {
   /** Rotates, so that a busy link cannot fill every batch. */
   private int firstLinkIndex;
 
+  private List<Integer> loggedDownLinks = List.of();
+
   Links(
       ZoneContext context,
       ScopedLoop loop,
@@ -42,7 +44,16 @@ final class Links {
         links.add(new Link(context, loop, state, ledger, peer, onArrival, creditListener));
       }
     }
-    loop.scheduleRepeating(Link.TICK, () -> links.forEach(Link::tick));
+    loop.scheduleRepeating(Link.TICK, this::tickLinks);
+  }
+
+  private void tickLinks() {
+    links.forEach(Link::tick);
+    List<Integer> downLinks = listDownLinks();
+    if (!downLinks.equals(loggedDownLinks)) {
+      loggedDownLinks = downLinks;
+      LOG.warn("The peer zones whose links are down are now {}", downLinks);
+    }
   }
 
   /** Tells every peer about this leader, whose released blocks end with {@code books}. */

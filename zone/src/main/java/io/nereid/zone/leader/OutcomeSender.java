@@ -126,8 +126,8 @@ final class OutcomeSender {
     if (outcome instanceof Outcome.Final) {
       metrics.finalCount++;
       metrics.paymentTime.accept(loop.nanoTime() - request.arrivalNanos);
-    } else if (outcome instanceof Outcome.Refused) {
-      metrics.refusedCount++;
+    } else if (outcome instanceof Outcome.Refused refused) {
+      metrics.refusedCountByReason.merge(refused.reason(), 1L, Long::sum);
     }
     request.succeed(outcome);
   }

@@ -1,6 +1,10 @@
 package io.nereid.zone.leader;
 
+import io.nereid.protocol.block.RefusalReason;
 import io.nereid.runtime.metrics.Metrics;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** The counters that a replica raises while it leads. Owned by the event loop. */
@@ -10,7 +14,7 @@ public final class ZoneMetrics {
   final LongConsumer releaseTime;
   final LongConsumer paymentTime;
   long finalCount;
-  long refusedCount;
+  final Map<RefusalReason, Long> refusedCountByReason = new EnumMap<>(RefusalReason.class);
   long shedCount;
   long batchCount;
   long pullCount;
@@ -27,8 +31,21 @@ public final class ZoneMetrics {
     String outcomes = "nereid_zone_submissions_total";
     String outcomesHelp = "Submissions answered, by outcome.";
     metrics.registerCounter(outcomes, outcomesHelp, () -> finalCount, "outcome", "final");
-    metrics.registerCounter(outcomes, outcomesHelp, () -> refusedCount, "outcome", "refused");
+    metrics.registerCounter(
+        outcomes,
+        outcomesHelp,
+        () -> refusedCountByReason.values().stream().mapToLong(Long::longValue).sum(),
+        "outcome",
+        "refused");
     metrics.registerCounter(outcomes, outcomesHelp, () -> shedCount, "outcome", "overloaded");
+    for (RefusalReason reason : RefusalReason.values()) {
+      metrics.registerCounter(
+          "nereid_zone_refusals_total",
+          "Refused submissions, by reason.",
+          () -> refusedCountByReason.getOrDefault(reason, 0L),
+          "reason",
+          reason.name().toLowerCase(Locale.ROOT));
+    }
     metrics.registerCounter("nereid_zone_batches_total", "Batches proposed.", () -> batchCount);
     metrics.registerCounter(
         "nereid_zone_link_pulls_total", "Segment queries to peers' watchtowers.", () -> pullCount);

@@ -1,0 +1,35 @@
+package io.nereid.cli;
+
+import io.nereid.console.ConsoleServer;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code nereid console}. */
+@Command(
+    name = "console",
+    description = "Serves the read-only web console on loopback until interrupted.")
+@SuppressWarnings("NullAway.Init")
+final class ConsoleCommand implements Callable<Integer> {
+  @Mixin Output output;
+  @Mixin ClusterOption cluster;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      defaultValue = "7380",
+      description = "0 picks a free port. Default: ${DEFAULT-VALUE}.")
+  int port;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (ConsoleServer console = ConsoleServer.start(cluster.loadConfig(), port)) {
+      output.printResult(
+          Map.of("console_url", console.getUrl()),
+          "Console: " + console.getUrl() + " Press Ctrl-C to stop.");
+      throw new CommandException("the console stopped: " + console.waitForFailure());
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.nereid.console;
+
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.netty.HttpLimits;
+import io.nereid.runtime.netty.NettyEventLoop;
+import io.nereid.runtime.netty.NettyHttpClient;
+import io.nereid.runtime.netty.NettyHttpServer;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The web console's HTTP server. It listens on loopback only, and has its own event loop. */
+public final class ConsoleServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConsoleServer.class);
+  private static final String HOST = "127.0.0.1";
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final NettyEventLoop loop;
+  private final String url;
+
+  private ConsoleServer(ClientConfig config, int port, @Nullable SigningKey faucetKey) {
+    Ranges.require("port", port, 0, 65_535);
+    loop = NettyEventLoop.start("console", 1, this::recordFailure);
+    try {
+      Router router = loop.call(() -> createRouter(config, faucetKey));
+      InetSocketAddress address =
+          new NettyHttpServer(loop, router, null, HttpLimits.DEFAULT)
+              .listen(new InetSocketAddress(HOST, port));
+      url = "http://" + HOST + ":" + address.getPort() + "/";
+    } catch (RuntimeException e) {
+      loop.close();
+      throw e;
+    }
+  }
+
+  /** Starts a read-only console, which holds no key. A {@code port} of 0 picks a free one. */
+  public static ConsoleServer start(ClientConfig config, int port) {
+    return new ConsoleServer(config, port, null);
+  }
+
+  /**
+   * Starts a development cluster's console, whose faucet spends the account of {@code faucetKey}.
+   */
+  public static ConsoleServer startWithFaucet(ClientConfig config, int port, SigningKey faucetKey) {
+    return new ConsoleServer(config, port, faucetKey);
+  }
+
+  public String getUrl() {
+    return url;
+  }
+
+  /** Blocks until the event loop fails, and returns the cause. */
+  public Throwable waitForFailure() {
+    return failure.join();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private Router createRouter(ClientConfig config, @Nullable SigningKey faucetKey) {
+    HttpClient http = new NettyHttpClient(loop, config.caCertificate());
+    NetworkClient network = new NetworkClient(loop, http, config.genesis(), config.topology());
+    SameOriginRouter routes = new SameOriginRouter();
+    // Only the development wallet talks to the nodes directly.
+    StaticFiles.addRoutes(
+        routes,
+        faucetKey == null
+            ? List.of()
+            : config.topology().nodes().stream().map(Topology.Node::url).toList());
+    ConsoleApi.addRoutes(
+        routes,
+        config,
+        network,
+        Monitor.start(loop, http, config.topology()),
+        faucetKey == null ? null : new Faucet(network, faucetKey));
+    return routes.getRouter();
+  }
+
+  private void recordFailure(Throwable cause) {
+    LOG.error("The console's event loop failed", cause);
+    failure.complete(cause);
+  }
+}

@@ -1,0 +1,129 @@
+// The console server's API. Ledger heads and audits are verified here; the rest is unsigned.
+import {
+  type Address,
+  AuditProof,
+  type AuditResult,
+  type Hex,
+  LedgerHead,
+  Nereid,
+  Verifier,
+} from '@nereid/sdk';
+import { describeError } from '../format.js';
+import { extractFlows, type Flows } from './netting.js';
+
+const TIMEOUT_MILLIS = 10_000;
+const FAUCET_TIMEOUT_MILLIS = 35_000;
+
+export interface Network {
+  /** Only the development wallet makes requests with it. */
+  readonly client: Nereid;
+  /** Takes its keys from the heads and proofs that it verifies, and contacts no node. */
+  readonly verifier: Verifier;
+  readonly hasFaucet: boolean;
+  readonly zoneWatchtowers: readonly (readonly string[])[];
+}
+
+export interface Traffic {
+  readonly final_rate: number;
+  readonly refused_rate: number;
+  readonly overloaded_rate: number;
+  readonly p50_millis?: number;
+  readonly p99_millis?: number;
+}
+
+export interface NodeReport {
+  readonly name: string;
+  readonly error?: string;
+  readonly gauges: Readonly<Record<string, number>>;
+}
+
+export interface Overview {
+  readonly ledger?: LedgerHead;
+  readonly nodes: readonly NodeReport[];
+  readonly zones: readonly Traffic[];
+  readonly history: readonly { readonly time: string; readonly traffic: Traffic }[];
+}
+
+export interface ValidAudit {
+  readonly isValid: true;
+  readonly proof: AuditProof;
+  readonly result: AuditResult;
+  readonly flows: Flows;
+  readonly verificationMillis: number;
+}
+export type Audit = ValidAudit | { readonly isValid: false; readonly reason: string };
+
+export interface Exit {
+  readonly channel: Address;
+  readonly phase: 'queued' | 'awaiting_acknowledgement' | 'challenge_window' | 'due' | 'paid';
+  readonly totals: Readonly<Record<'debit_total' | 'credit_total' | 'deposit_total', string>>;
+  readonly included_at: string;
+  readonly blocks_until_due?: string;
+  readonly held: boolean;
+  readonly paid_total: string;
+  readonly waiting_total: string;
+}
+
+async function fetchJson<T>(path: string, init: RequestInit = {}): Promise<T> {
+  const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MILLIS), ...init });
+  const body: unknown = await response.json();
+  if (!response.ok) throw new Error((body as { message: string }).message);
+  return body as T;
+}
+
+export async function loadNetwork(): Promise<Network> {
+  const config = await fetchJson<{
+    network: { topology: { zone_watchtowers: string[][] } };
+    has_faucet: boolean;
+  }>('config');
+  const client = new Nereid(config.network);
+  return {
+    client,
+    verifier: new Verifier(client.genesis),
+    hasFaucet: config.has_faucet,
+    zoneWatchtowers: config.network.topology.zone_watchtowers,
+  };
+}
+
+export async function fetchOverview({ verifier }: Network): Promise<Overview> {
+  const body = await fetchJson<Omit<Overview, 'ledger'> & { ledger?: unknown }>('overview');
+  const ledger = body.ledger === undefined ? undefined : LedgerHead.fromJson(body.ledger);
+  if (ledger) await verifier.verifyLedgerHead(ledger);
+  return { ...body, ledger };
+}
+
+/** Rejects if no proof arrives. An invalid proof is a result, so that it replaces the last valid one. */
+export async function fetchAudit({ verifier }: Network): Promise<Audit> {
+  const body = await fetchJson<unknown>('audit');
+  const startTime = performance.now();
+  try {
+    const proof = AuditProof.fromJson(body);
+    const result = await verifier.verifyAudit(proof);
+    return {
+      isValid: true,
+      proof,
+      result,
+      flows: extractFlows(proof),
+      verificationMillis: performance.now() - startTime,
+    };
+  } catch (error) {
+    return { isValid: false, reason: describeError(error) };
+  }
+}
+
+export function fetchExits(
+  zone: number,
+  fromIndex: number,
+  limit: number,
+): Promise<{ exits: Exit[]; exit_count: string }> {
+  return fetchJson(`zones/${zone}/exits?from=${fromIndex}&limit=${limit}`);
+}
+
+export function requestDeposit(address: Address): Promise<{ id: Hex; amount: string }> {
+  return fetchJson('faucet', {
+    method: 'POST',
+    headers: { 'content-type': 'application/json' },
+    body: JSON.stringify({ address }),
+    signal: AbortSignal.timeout(FAUCET_TIMEOUT_MILLIS),
+  });
+}

@@ -1,0 +1,144 @@
+import { Badge, Bar, Card, Dot, Stat, type Tone } from '../components/basic.js';
+import { LineChart } from '../components/line-chart.js';
+import { type Column, Table } from '../components/table.js';
+import { formatCount, formatDecimal, formatMillis, formatPercent, NO_VALUE } from '../format.js';
+import type { Traffic } from '../model/api.js';
+import { assessNode, assessZones, compareSeverity, type ZoneHealth } from '../model/health.js';
+import type { PageProps } from './props.js';
+
+export function OverviewPage({ network, overview }: PageProps) {
+  const { history, ledger, nodes } = overview;
+  const { currency } = network.client.genesis;
+  const zones = assessZones(overview).sort((first, second) => compareSeverity(first.status, second.status));
+  const traffic = history.at(-1)?.traffic;
+  const times = history.map(({ time }) => Number(time));
+  const createSeries = (name: string, tone: Tone, field: keyof Traffic) => ({
+    name,
+    tone,
+    values: history.map((sample) => sample.traffic[field]),
+  });
+  const channelCount = zones.reduce(
+    (sum, { replicas }) => sum + Math.max(...replicas.map(({ gauges }) => gauges.nereid_zone_channels ?? 0)),
+    0,
+  );
+  const maximumRate = Math.max(1, ...zones.map((zone) => zone.traffic.final_rate));
+
+  const columns: Column<ZoneHealth>[] = [
+    { title: 'Zone', renderCell: ({ zone }) => zone },
+    { title: 'Status', renderCell: ({ status }) => <Badge tone={status.tone}>{status.label}</Badge> },
+    { title: 'Leader', renderCell: ({ leader }) => leader?.name ?? NO_VALUE },
+    {
+      title: 'Replicas',
+      renderCell: ({ replicas }) =>
+        replicas.map((replica) => {
+          const { tone, label } = assessNode(replica);
+          return <Dot tone={tone} label={`${replica.name}: ${label}`} />;
+        }),
+    },
+    {
+      title: 'Watchtowers',
+      renderCell: ({ zone, activeWatchtowers }) =>
+        network.zoneWatchtowers[zone]?.map((name) =>
+          activeWatchtowers.includes(name) ? (
+            <Dot tone="good" label={`${name}: active`} />
+          ) : (
+            <Dot tone="critical" label={`${name}: not active`} />
+          ),
+        ),
+    },
+    { title: 'Payments/s', kind: 'numeric', renderCell: (zone) => formatCount(zone.traffic.final_rate) },
+    {
+      title: '',
+      renderCell: (zone) => <Bar tone="primary" fraction={zone.traffic.final_rate / maximumRate} />,
+    },
+    { title: 'p99', kind: 'numeric', renderCell: (zone) => formatMillis(zone.traffic.p99_millis) },
+    {
+      title: 'Height',
+      kind: 'numeric',
+      renderCell: ({ leader }) => formatCount(leader?.gauges.nereid_zone_height),
+    },
+    {
+      title: 'Replica lag',
+      hint: 'Blocks by which the slowest reachable replica is behind the leader',
+      kind: 'numeric',
+      renderCell: ({ replicaLag }) => formatCount(replicaLag),
+    },
+    {
+      title: 'Release lag',
+      hint: 'Blocks that two watchtowers have not stored yet',
+      kind: 'numeric',
+      renderCell: ({ releaseLag }) => formatCount(releaseLag),
+    },
+    {
+      title: 'Pending',
+      hint: "Transfers that await the recipient zone's signature",
+      kind: 'numeric',
+      renderCell: ({ leader }) => formatCount(leader?.gauges.nereid_zone_pending_transfers),
+    },
+    {
+      title: 'Cap used',
+      hint: 'The unsettled net outflow, as a share of the bond',
+      kind: 'numeric',
+      renderCell: ({ leader, account }) =>
+        formatPercent(
+          leader && account && (leader.gauges.nereid_zone_unsettled_outflow ?? 0) / Number(account.bond),
+        ),
+    },
+  ];
+
+  return (
+    <>
+      {network.hasFaucet && channelCount === 0 && (
+        <p class="notice primary">
+          This development cluster has no channels yet. <a href="#checkout">Make the first payment</a>.
+        </p>
+      )}
+      <div class="stats">
+        <Stat
+          label="Payments per second"
+          value={formatCount(traffic?.final_rate)}
+          detail="Final, in all zones"
+        />
+        <Stat
+          label="Latency, p99"
+          value={formatMillis(traffic?.p99_millis)}
+          detail={`Median ${formatMillis(traffic?.p50_millis)}`}
+        />
+        <Stat
+          label={`Pool, ${currency.code}`}
+          value={ledger ? formatDecimal(ledger.summary.pool, currency) : NO_VALUE}
+          detail={`${formatCount(channelCount)} channels`}
+        />
+        <Stat
+          label="Nodes ready"
+          value={`${nodes.filter((node) => assessNode(node).tone === 'good').length} of ${nodes.length}`}
+          detail={`${zones.filter(({ leader }) => leader).length} of ${zones.length} zones have a leader`}
+        />
+      </div>
+      <div class="columns">
+        <LineChart
+          title="Throughput, per second"
+          times={times}
+          formatValue={formatCount}
+          series={[
+            createSeries('Final', 'primary', 'final_rate'),
+            createSeries('Refused', 'warning', 'refused_rate'),
+            createSeries('Overloaded', 'critical', 'overloaded_rate'),
+          ]}
+        />
+        <LineChart
+          title="Latency to receipt, ms"
+          times={times}
+          formatValue={formatMillis}
+          series={[
+            createSeries('p50', 'primary', 'p50_millis'),
+            createSeries('p99', 'secondary', 'p99_millis'),
+          ]}
+        />
+      </div>
+      <Card title="Zones" aside="Zones with a problem come first">
+        <Table columns={columns} rows={zones} />
+      </Card>
+    </>
+  );
+}

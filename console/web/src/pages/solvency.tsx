@@ -1,0 +1,134 @@
+import { AuditProof, type ZoneAudit } from '@nereid/sdk';
+import { AuditNotices } from '../components/audit-notices.js';
+import { Badge, Bar, Card, Details, Legend } from '../components/basic.js';
+import { type Column, Table } from '../components/table.js';
+import {
+  formatCount,
+  formatDecimal,
+  formatMillis,
+  formatMoney,
+  formatPercent,
+  formatTime,
+} from '../format.js';
+import type { Network, ValidAudit } from '../model/api.js';
+import type { ZoneAccount } from '../model/health.js';
+import { computeFraction, findMaximum } from '../model/netting.js';
+import type { PageProps } from './props.js';
+
+export function SolvencyPage({ network, audit }: PageProps) {
+  return (
+    <>
+      <AuditNotices audit={audit} />
+      {audit.value?.isValid && <AuditReport network={network} audit={audit.value} />}
+    </>
+  );
+}
+
+function AuditReport({
+  network,
+  audit: { proof, result, verificationMillis },
+}: {
+  network: Network;
+  audit: ValidAudit;
+}) {
+  const { currency } = network.client.genesis;
+  const rows = result.zones.map((terms, zone) => ({
+    ...terms,
+    zone,
+    account: proof.ledger.summary.zones[zone] as ZoneAccount,
+  }));
+  const maximum = findMaximum(rows.flatMap(({ slice, titles }) => [slice, titles]));
+  const columns: Column<ZoneAudit & { zone: number; account: ZoneAccount }>[] = [
+    {
+      title: 'Zone',
+      renderCell: ({ zone, hasCheckpoint }) => (
+        <>
+          {zone} {!hasCheckpoint && <Badge tone="warning">No checkpoint</Badge>}
+        </>
+      ),
+    },
+    {
+      title: '',
+      kind: 'wide',
+      renderCell: ({ slice, titles }) => (
+        <>
+          <Bar tone="primary" fraction={computeFraction(slice, maximum)} />
+          <Bar tone="secondary" fraction={computeFraction(titles, maximum)} />
+        </>
+      ),
+    },
+    { title: 'Slice', kind: 'numeric', renderCell: ({ slice }) => formatDecimal(slice, currency) },
+    { title: 'Titles', kind: 'numeric', renderCell: ({ titles }) => formatDecimal(titles, currency) },
+    {
+      title: 'Difference',
+      kind: 'numeric',
+      renderCell: ({ slice, titles }) => formatDecimal(slice - titles, currency),
+    },
+    { title: 'Bond', kind: 'numeric', renderCell: ({ account }) => formatDecimal(account.bond, currency) },
+    {
+      title: 'Bond used',
+      kind: 'numeric',
+      renderCell: ({ slice, account }) =>
+        formatPercent(computeFraction(slice < 0n ? -slice : 0n, account.bond)),
+    },
+    {
+      title: 'Books age',
+      hint: 'Ledger blocks since the zone was last netted',
+      kind: 'numeric',
+      renderCell: ({ account }) => formatCount(result.epoch - account.booksIncludedAt),
+    },
+  ];
+  return (
+    <>
+      <div class="columns">
+        <Card title="The pool equation" aside={<Badge tone="good">Balanced</Badge>}>
+          <Details
+            entries={{
+              Titles: formatMoney(result.titles, currency),
+              '+ Deposits not yet credited': formatMoney(result.uncreditedDeposits, currency),
+              '+ Transfers in flight': formatMoney(result.inFlight, currency),
+              '+ Withdrawals not yet paid': formatMoney(result.unpaidWithdrawals, currency),
+              '= The pool on the ledger': <span class="amount">{formatMoney(result.pool, currency)}</span>,
+            }}
+          />
+        </Card>
+        <Card
+          title="Verified in this browser"
+          aside={<button onClick={() => downloadProof(proof)}>Download proof</button>}
+        >
+          <Details
+            entries={{
+              Cut: `Ledger block ${formatCount(result.epoch)}, at ${formatTime(result.time)}`,
+              Checked: `The ledger's and ${result.zones.length} zones' books, in ${formatMillis(verificationMillis)}`,
+              'Exit payouts': `${formatMoney(result.provedExitPayouts, currency)} proved, ${formatMoney(result.attestedExitPayouts, currency)} attested`,
+              'Network id': <code>{network.client.networkId}</code>,
+            }}
+          />
+        </Card>
+      </div>
+      <Card
+        title={`Slices against titles, ${currency.code}`}
+        aside={[
+          <Legend tone="primary">Slice of the pool</Legend>,
+          <Legend tone="secondary">Owners' titles</Legend>,
+        ]}
+      >
+        <p class="muted">
+          Titles move with each payment and slices with each netting, so they differ while payments flow. The
+          bond caps a zone's net outflow between two nettings.
+        </p>
+        <Table columns={columns} rows={rows} />
+      </Card>
+    </>
+  );
+}
+
+function downloadProof(proof: AuditProof): void {
+  const link = document.createElement('a');
+  link.href = URL.createObjectURL(
+    new Blob([JSON.stringify(AuditProof.toJson(proof))], { type: 'application/json' }),
+  );
+  link.download = `audit-${proof.epoch}.json`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}

@@ -1,0 +1,109 @@
+# Run with: promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy network fires no alert
+    interval: 1m
+    input_series:
+      - { values: 1+0x30, series: 'up{job="nereid", instance="zone-0-0", role="zone", zone="0"}' }
+      - { values: 0+0x30, series: 'nereid_audit_failed{instance="watchtower-0"}' }
+      - { values: 3+0x30, series: 'nereid_audit_age_blocks{instance="watchtower-0"}' }
+      - { values: 0+30x30, series: 'nereid_ledger_height{instance="ledger"}' }
+      - { values: 2+0x30, series: 'nereid_ledger_zone_unacknowledged_blocks{instance="ledger", zone="0"}' }
+      - { values: 0+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="0"}' }
+      - { values: 0+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="1"}' }
+      - { values: 0+0x30, series: 'nereid_ledger_zone_key_retired{instance="ledger", zone="0"}' }
+      - { values: 5+0x30, series: 'nereid_ledger_zone_books_age_blocks{instance="ledger", zone="0"}' }
+      - { values: 900+0x30, series: 'nereid_ledger_zone_slice{instance="ledger", zone="0"}' }
+      - { values: 1000+0x30, series: 'nereid_ledger_zone_bond{instance="ledger", zone="0"}' }
+      - { values: 0+0x30, series: 'nereid_ledger_zone_payouts_waiting{instance="ledger", zone="0"}' }
+      - { values: 3+0x30, series: 'nereid_ledger_zone_open_exits{instance="ledger", zone="0"}' }
+      - { values: 0+9x30, series: 'nereid_ledger_included_claims_total{instance="ledger", lane="challenges"}' }
+      - { values: 4+0x30, series: 'nereid_watchtower_claims_pending{instance="watchtower-0", zone="0", kind="challenge"}' }
+      - { values: 1+0x30, series: 'nereid_watchtower_active{instance="watchtower-0", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_watchtower_active{instance="watchtower-1", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_watchtower_rejected_blocks_total{instance="watchtower-0", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_zone_serving{instance="zone-0-0", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_zone_serving{instance="zone-2-0", zone="2"}' }
+      - { values: 100+0x30, series: 'nereid_zone_unsettled_outflow{instance="zone-2-0", zone="2"}' }
+      - { values: 1000+0x30, series: 'nereid_ledger_zone_bond{instance="ledger", zone="2"}' }
+      - { values: 0+0x30, series: 'nereid_zone_links_down{instance="zone-0-0", zone="0"}' }
+      - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="0.01"}' }
+      - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="1"}' }
+      - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="+Inf"}' }
+      - { values: 5+0x30, series: 'nereid_zone_submissions_total{instance="zone-0-0", zone="0", outcome="overloaded"}' }
+      - { values: 5+0x30, series: 'process_start_time_seconds{job="nereid", instance="zone-0-0", zone="0"}' }
+      - { values: 50+0x30, series: 'nereid_disk_available_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 100+0x30, series: 'nereid_disk_size_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 50+0x30, series: 'nereid_heap_used_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 100+0x30, series: 'nereid_heap_max_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 9000000+0x30, series: 'nereid_certificate_expiry_time_seconds{instance="zone-0-0", zone="0"}' }
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  - name: every alert fires on its fault
+    interval: 1m
+    input_series:
+      - { values: 0+0x30, series: 'up{job="nereid", instance="zone-0-0", role="zone", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_audit_failed{instance="watchtower-0"}' }
+      - { values: 40+0x30, series: 'nereid_audit_age_blocks{instance="watchtower-0"}' }
+      - { values: 7+0x30, series: 'nereid_ledger_height{instance="ledger"}' }
+      - { values: 25+0x30, series: 'nereid_ledger_zone_unacknowledged_blocks{instance="ledger", zone="0"}' }
+      - { values: 0+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="1"}' }
+      - { values: 1+0x30, series: 'nereid_ledger_zone_key_retired{instance="ledger", zone="0"}' }
+      - { values: 40+0x30, series: 'nereid_ledger_zone_books_age_blocks{instance="ledger", zone="0"}' }
+      - { values: -600+0x30, series: 'nereid_ledger_zone_slice{instance="ledger", zone="0"}' }
+      - { values: 1000+0x30, series: 'nereid_ledger_zone_bond{instance="ledger", zone="0"}' }
+      - { values: 5+0x30, series: 'nereid_ledger_zone_payouts_waiting{instance="ledger", zone="0"}' }
+      - { values: 2000+0x30, series: 'nereid_ledger_zone_open_exits{instance="ledger", zone="0"}' }
+      - { values: 9+0x30, series: 'nereid_ledger_included_claims_total{instance="ledger", lane="challenges"}' }
+      - { values: 4+0x30, series: 'nereid_watchtower_claims_pending{instance="watchtower-0", zone="0", kind="challenge"}' }
+      - { values: 0+0x30, series: 'nereid_watchtower_active{instance="watchtower-0", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_watchtower_active{instance="watchtower-1", zone="0"}' }
+      - { values: 0+1x30, series: 'nereid_watchtower_rejected_blocks_total{instance="watchtower-0", zone="0"}' }
+      - { values: 0+0x30, series: 'nereid_zone_serving{instance="zone-0-0", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_zone_serving{instance="zone-2-0", zone="2"}' }
+      - { values: 900+0x30, series: 'nereid_zone_unsettled_outflow{instance="zone-2-0", zone="2"}' }
+      - { values: 1000+0x30, series: 'nereid_ledger_zone_bond{instance="ledger", zone="2"}' }
+      - { values: 2+0x30, series: 'nereid_zone_links_down{instance="zone-0-0", zone="0"}' }
+      - { values: 0+0x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="0.01"}' }
+      - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="1"}' }
+      - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="+Inf"}' }
+      - { values: 0+600x30, series: 'nereid_zone_submissions_total{instance="zone-0-0", zone="0", outcome="overloaded"}' }
+      - { values: 0+60x30, series: 'process_start_time_seconds{job="nereid", instance="zone-0-0", zone="0"}' }
+      - { values: 5+0x30, series: 'nereid_disk_available_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 100+0x30, series: 'nereid_disk_size_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 90+0x30, series: 'nereid_heap_used_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 100+0x30, series: 'nereid_heap_max_bytes{instance="zone-0-0", zone="0"}' }
+      - { values: 86400+0x30, series: 'nereid_certificate_expiry_time_seconds{instance="zone-0-0", zone="0"}' }
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { value: 1, labels: '{alertname="AuditFailed"}' }
+          - { value: 1, labels: '{alertname="AuditStale"}' }
+          - { value: 1, labels: '{alertname="SealCountdown"}' }
+          - { value: 1, labels: '{alertname="ZoneSealed"}' }
+          - { value: 1, labels: '{alertname="ZoneKeyRetired"}' }
+          - { value: 1, labels: '{alertname="BooksOverdue"}' }
+          - { value: 1, labels: '{alertname="BondInUse"}' }
+          - { value: 1, labels: '{alertname="DebitCapNearlyReached"}' }
+          - { value: 1, labels: '{alertname="PayoutsWaiting"}' }
+          - { value: 1, labels: '{alertname="ManyExits"}' }
+          - { value: 1, labels: '{alertname="ClaimsUnconfirmed"}' }
+          - { value: 1, labels: '{alertname="ZoneWithoutLeader"}' }
+          - { value: 1, labels: '{alertname="WatchtowerQuorumLost"}' }
+          - { value: 1, labels: '{alertname="LedgerStalled"}' }
+          - { value: 1, labels: '{alertname="LinksDown"}' }
+          - { value: 1, labels: '{alertname="PaymentsSlow"}' }
+          - { value: 1, labels: '{alertname="ZoneOverloaded"}' }
+          - { value: 1, labels: '{alertname="BlocksRejected"}' }
+          - { value: 1, labels: '{alertname="NodeDown"}' }
+          - { value: 1, labels: '{alertname="NodeRestarting"}' }
+          - { value: 1, labels: '{alertname="NodeRecovering"}' }
+          - { value: 1, labels: '{alertname="DiskFilling"}' }
+          - { value: 1, labels: '{alertname="HeapNearlyFull"}' }
+          - { value: 1, labels: '{alertname="CertificateExpiring"}' }

@@ -1,0 +1,14 @@
+# Copy ca.crt and prometheus-targets.json from the output of `nereid init` to this directory.
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: nereid
+    tls_config:
+      ca_file: ca.crt
+    file_sd_configs:
+      - files: [prometheus-targets.json]
