@@ -27,7 +27,7 @@ export function BalanceCard({ client, children }: { client: Nereid; children?: C
           {faucet.isRunning ? 'Waiting for a ledger block…' : 'Get test money'}
         </button>
       </div>
-      <code class="muted">{account.value?.address}</code>
+      <code>{account.value?.address}</code>
       <ErrorNotice error={account.error ?? faucet.error} />
       {children}
     </Card>
