@@ -1,10 +1,8 @@
 package io.nereid.watchtower.duty;
 
-import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.CreditEvidence;
-import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.watchtower.store.ZoneHistory;
@@ -137,25 +135,22 @@ final class ExitDuty {
     if (history.findStateHead(channel) <= known.openedSequence) {
       return null;
     }
-    ChannelEvidence evidence = history.readEvidence(channel);
-    StateEvidence state = Objects.requireNonNull(evidence.state()).state();
-    return new Claim.Challenge(channel, state, findHigherCredit(evidence.credit(), known), null);
+    StateEvidence state = Objects.requireNonNull(history.findLatestState(channel));
+    return new Claim.Challenge(channel, state, findHigherCredit(history, channel, known), null);
   }
 
   private static @Nullable Claim buildTopUp(ZoneHistory history, Address channel, Knowledge known) {
-    if (!history.readTotals(channel).creditTotal().isGreaterThan(known.creditTotal)) {
-      return null;
-    }
-    CreditEvidence credit = findHigherCredit(history.readEvidence(channel).credit(), known);
-    return new Claim.Challenge(channel, null, credit, null);
+    CreditEvidence credit = findHigherCredit(history, channel, known);
+    return credit == null ? null : new Claim.Challenge(channel, null, credit, null);
   }
 
   private static @Nullable CreditEvidence findHigherCredit(
-      @Nullable CreditRecord latest, Knowledge known) {
+      ZoneHistory history, Address channel, Knowledge known) {
+    CreditEvidence latest = history.findLatestCredit(channel);
     if (latest == null) {
       return null;
     }
-    Int128 creditTotal = latest.credit().state().opening().totals().creditTotal();
-    return creditTotal.isGreaterThan(known.creditTotal) ? latest.credit() : null;
+    Int128 creditTotal = latest.state().opening().totals().creditTotal();
+    return creditTotal.isGreaterThan(known.creditTotal) ? latest : null;
   }
 }

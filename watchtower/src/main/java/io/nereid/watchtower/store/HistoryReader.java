@@ -8,13 +8,16 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.BooksAccumulator;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
@@ -80,6 +83,29 @@ final class HistoryReader implements ZoneHistory {
     IndexEntry credit = findLast(Kind.CREDITS, channel);
     return new ChannelEvidence(
         state == null ? null : readState(state), credit == null ? null : readCredit(credit));
+  }
+
+  @Override
+  public @Nullable StateEvidence findLatestState(Address channel) {
+    IndexEntry entry = findLast(Kind.STATES, channel);
+    return entry == null
+        ? null
+        : blocks.readBlock(entry.location()).getStateEvidence(entry.offset());
+  }
+
+  @Override
+  public @Nullable CreditEvidence findLatestCredit(Address channel) {
+    IndexEntry entry = findLast(Kind.CREDITS, channel);
+    if (entry == null) {
+      return null;
+    }
+    ProvenBlock block = blocks.readBlock(entry.location());
+    Entry stored = block.getEntry(entry.offset());
+    CreditState state =
+        stored instanceof Entry.Credit payment
+            ? payment.toCreditState()
+            : ((Entry.LedgerCredit) stored).toCreditState();
+    return new CreditEvidence(state, block.getInclusion(entry.offset()));
   }
 
   @Override

@@ -7,11 +7,11 @@ import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CheckpointEvidence;
-import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
-import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.evidence.StateEvidence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +35,20 @@ public interface ZoneHistory {
 
   /** Returns the highest of each total in the channel's two chains. */
   default Totals readTotals(Address channel) {
-    ChannelEvidence latest = readEvidence(channel);
-    StateRecord state = latest.state();
-    CreditRecord credit = latest.credit();
-    Totals totals = state == null ? Totals.ZERO : state.state().opening().totals();
-    return credit == null ? totals : totals.merge(credit.credit().state().opening().totals());
+    StateEvidence state = findLatestState(channel);
+    CreditEvidence credit = findLatestCredit(channel);
+    return (state == null ? Totals.ZERO : state.opening().totals())
+        .merge(credit == null ? Totals.ZERO : credit.state().opening().totals());
   }
+
+  /**
+   * Returns what a claim needs of the latest state. {@link #readEvidence} adds the other zone's
+   * half of the receipt, which costs another block and the rebuild of a Merkle tree.
+   */
+  @Nullable StateEvidence findLatestState(Address channel);
+
+  /** Like {@link #findLatestState}, for the credit chain. */
+  @Nullable CreditEvidence findLatestCredit(Address channel);
 
   /** Returns up to {@code limit} debits to {@code peerZone}, which may be the ledger's. */
   List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit);

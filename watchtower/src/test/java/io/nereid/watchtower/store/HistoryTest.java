@@ -153,6 +153,10 @@ class HistoryTest {
                   .toList());
       assertThat(fixture.read(1, 0, history -> history.readEvidence(channel)))
           .contains(new ChannelEvidence(chain.getLast(), creditChain.getLast()));
+      assertThat(fixture.read(1, 0, history -> history.findLatestState(channel)))
+          .contains(chain.getLast().state());
+      assertThat(fixture.read(1, 0, history -> history.findLatestCredit(channel)))
+          .contains(creditChain.getLast().credit());
     }
     assertThat(queryStates(ScriptedZone.getChannel(0, 99), 1, 10, null))
         .contains(new StatePage(List.of(), 0));

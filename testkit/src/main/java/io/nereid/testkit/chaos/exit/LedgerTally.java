@@ -10,6 +10,7 @@ import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.ScenarioFailure;
 import io.nereid.testkit.chaos.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,9 +180,7 @@ final class LedgerTally {
       exit.challengedAt = head.getHeight();
       challengeCount++;
       if (exit.paidAt > 0) {
-        run.require(
-            false,
-            "TimelyChallenge",
+        throw new ScenarioFailure(
             "%s was paid in block %d and challenged in block %d"
                 .formatted(update.channel(), exit.paidAt, exit.challengedAt));
       }
