@@ -1,0 +1,57 @@
+# Bugs found by chaos runs
+
+All figures are from one 32-core machine that other jobs kept at a load average of 40 to 115, with one run for each row. They show
+directions, not sizes.
+
+No run has broken P1 to P5. That includes 15 minutes of `random` (3 zones, 1,000 payments a second, seed 2): 210 faults, 865,299 final
+payments, 68,406 reads, 11,554 conflicts and 837 audits. The bugs were all in availability.
+
+## Streams that catch up stalled payments (fixed)
+
+`slow-clients` found that a payment took 10,205 ms while 256 streams read a merchant's history. Pages count against the limit on reads in
+progress, but a stream's pages did not, so 128,000 records could be in the watchtowers' read queue and on the workers that also verify
+payments. `StreamBudget` now allows 2,048 for all streams, and a stream at the head asks for a small page. The same payment then took 68 ms.
+
+## One fast clock made every generated payment expire (fixed in the client)
+
+`clock-skew` set a leader 40 s ahead for 5 s, and no payment became final in the next two minutes. Block time never falls, and returns to the
+wall clock at 1/8 s a second. The load generator took `expires_at` from its own clock, although the protocol says the zone's. It now follows
+block time, and the scenario has 7 expired payments.
+
+Still true of the zone: a clock error of `d` on one leader lasts for `8 d`. A client that trusts its own clock is refused for that long. A
+leader could refuse to run far ahead of its peers' and the ledger's time; that is not built.
+
+## Goodput fell to 45% under overload (improved, still open)
+
+Reading the admission code after `overload` failed gave four causes. The first three were changed together, so their shares are unknown.
+
+1. The queue was limited by the age of its oldest element, so a burst could add 32,768 transfers, about ten seconds of work, before the limit
+   applied. They timed out as pending and came back as resubmissions. The limit is now what the zone drains in 500 ms.
+2. `overloaded` was immediate, so a client without backoff uploaded the same batches in a loop. It is now sent 125 to 250 ms later.
+3. After one batch was shed, its pipelined successors were verified, held and rejected. While shedding, they are rejected before verification.
+4. A resubmission was verified before the zone found that no lookup was free. That check now comes first.
+
+| Build | Capacity | Goodput | Peak memory, MiB | Leader changes |
+| --- | --- | --- | --- | --- |
+| Before, first run | 4,844 | 114% | 1,726 | not counted |
+| Before, with GC logging | 5,809 | 44% | 1,693 | not counted |
+| Before, with `GCTimeRatio=6`, as in all later rows | 6,559 | 45% | 1,477 | 0 |
+| 1 to 3 | 4,747 | 94% | 1,312 | 0 |
+| 1 to 3, other CPUs, GC logging | 3,347 | 21% | 1,039 | not counted |
+| 1 to 3, `G1ExpandByPercentOfAvailable=1`, two runs at once | 2,918 and 2,692 | 16% and 50% | not reached | many |
+| 1 to 4, the same option | 2,646 | 7% | 841 | 16 |
+| **1 to 4, as shipped** | 4,424 | 107% | 1,178 | 0 |
+| 1 to 4, `-G1UseAdaptiveIHOP`, `InitiatingHeapOccupancyPercent=20` | 4,746 | 59% | 611 | 0 |
+
+Goodput above 100% means that other jobs or smaller batches lowered the measured capacity. Two problems remain, and `overload` fails on the first.
+
+- **Resident memory exceeds the scenario's 1 GiB.** It is not a leak: just after the overload, a zone replica had 51 MB of live objects and a
+  watchtower 88 MB. Without spare CPU, young pauses take 100 to 300 ms, G1 counts that as overhead and expands, and garbage fills the new space.
+  Both options in the table met the limit and missed the goodput, so neither was adopted.
+- **Leader changes under CPU starvation.** Such pauses are close to the election timeout, and each change turns every open transfer into a
+  resubmission. One zone reached term 18. An election timeout that grows after repeated changes is the next thing to try.
+
+## A false alarm
+
+One `random` run failed because a paused replica had exited. The kernel sends SIGHUP to an orphaned process group with a stopped member, and
+the shell that had started the run in the background had ended. Start a long run with `setsid`.
