@@ -1,6 +1,7 @@
 // Times the SDK against its own development cluster: npm run bench -- [HISTORY_LENGTH]
 import assert from 'node:assert/strict';
 import { join } from 'node:path';
+import { SigningKey } from '../src/index.js';
 import { FileStore, loadClient } from '../src/node/index.js';
 import { DevCluster } from '../test/support/dev-cluster.js';
 import { assertStatus, openWallet, runConcurrently } from '../test/support/test-wallets.js';
@@ -26,10 +27,14 @@ async function measure(name: string, runCount: number, run: () => Promise<unknow
 const cluster = await DevCluster.start();
 try {
   const nereid = await loadClient(cluster.clientFile);
-  const payer = await openWallet(cluster, {
-    balance: 10n ** 9n,
-    store: await FileStore.open(join(cluster.directory, 'payer')),
-  });
+  const key = SigningKey.generate();
+  const openPayer = async () =>
+    openWallet(cluster, {
+      key,
+      balance: 10n ** 9n,
+      store: await FileStore.open(join(cluster.directory, 'payer')),
+    });
+  let payer = await openPayer();
   const [archive, payee] = await Promise.all([
     openWallet(cluster, { zone: 1 }),
     openWallet(cluster, { zone: 1 }),
@@ -58,6 +63,12 @@ try {
       runConcurrently(1000, () => pay(payee.address, hasReference)),
     );
   }
+  // A process that starts on a long chain has no index, so the zone searches each reference.
+  await payer.close();
+  payer = await openPayer();
+  await measure('1,000 concurrent payments with a reference, after a restart', 3, () =>
+    runConcurrently(1000, () => pay(payee.address, true)),
+  );
   await measure('balance', 101, () => payer.getBalance());
   await measure('audit', 21, () => nereid.getAudit());
   await measure(`stream of ${historyLength} credits`, 3, async () => {

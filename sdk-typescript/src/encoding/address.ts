@@ -1,7 +1,8 @@
 import { sha256 } from '@noble/hashes/sha2.js';
-import { bytesToHex, concatBytes, hexToBytes } from '@noble/hashes/utils.js';
+import { concatBytes, hexToBytes } from '@noble/hashes/utils.js';
 import { base32 } from '@scure/base';
 import { BoundedCache } from '../bounded-cache.js';
+import { encodeHex } from './bytes.js';
 import { checkField, type Codec, FORMAT_VERSION, rejectValue } from './codec.js';
 import { type Hex, publicKey } from './primitives.js';
 
@@ -24,7 +25,7 @@ const textByHex = new BoundedCache<Hex, Address>(4096);
 const parsedByText = new BoundedCache<string, { bytes: Uint8Array; parts: AddressParts }>(4096);
 
 function formatBytes(bytes: Uint8Array): Address {
-  return textByHex.getOrCompute(bytesToHex(bytes), () => {
+  return textByHex.getOrCompute(encodeHex(bytes), () => {
     const checksum = sha256(concatBytes(Uint8Array.of(CHECKSUM_TAG, FORMAT_VERSION), bytes));
     return `nrd1${base32.encode(concatBytes(bytes, checksum.subarray(0, 6))).toLowerCase()}`;
   });
@@ -39,7 +40,7 @@ function parseText(text: unknown) {
     const address = formatBytes(bytes);
     if (address !== text.toLowerCase()) rejectValue('an address with a valid checksum', text);
     const zone = new DataView(bytes.buffer, bytes.byteOffset).getUint16(0);
-    return { bytes, parts: Object.freeze({ address, zone, publicKey: bytesToHex(bytes.subarray(2)) }) };
+    return { bytes, parts: Object.freeze({ address, zone, publicKey: encodeHex(bytes.subarray(2)) }) };
   });
 }
 

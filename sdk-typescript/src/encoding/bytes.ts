@@ -2,6 +2,19 @@ import { InputError } from '../errors.js';
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
+const HEX_DIGITS = '0123456789abcdef';
+
+/** Builds one flat string. Concatenating digits would leave a rope of 32 nodes for each hash. */
+export function encodeHex(bytes: Uint8Array): string {
+  const codes = new Array<number>(2 * bytes.length);
+  for (let index = 0; index < bytes.length; index++) {
+    const byte = bytes[index] as number;
+    codes[2 * index] = HEX_DIGITS.charCodeAt(byte >> 4);
+    codes[2 * index + 1] = HEX_DIGITS.charCodeAt(byte & 15);
+  }
+  return String.fromCharCode(...codes);
+}
+
 /** Appends big-endian values to a growing buffer. The codecs validate the values. */
 export class ByteWriter {
   #bytes = new Uint8Array(256);

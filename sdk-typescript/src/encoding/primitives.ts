@@ -1,5 +1,6 @@
-import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
+import { hexToBytes } from '@noble/hashes/utils.js';
 import { InputError } from '../errors.js';
+import { encodeHex } from './bytes.js';
 import { type Codec, readFlag, rejectValue } from './codec.js';
 
 /** Lower-case hexadecimal: a hash, a public key or a signature. */
@@ -98,7 +99,7 @@ function createHexCodec(byteCount: number): Codec<Hex> {
       : rejectValue(`${2 * byteCount} hexadecimal digits`, value);
   return {
     write: (writer, value) => writer.writeBytes(hexToBytes(checkHex(value))),
-    read: (reader) => bytesToHex(reader.readBytes(byteCount)),
+    read: (reader) => encodeHex(reader.readBytes(byteCount)),
     toJson: checkHex,
     fromJson: (json) => checkHex(typeof json === 'string' ? json.toLowerCase() : json),
   };

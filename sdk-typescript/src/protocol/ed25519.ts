@@ -2,9 +2,9 @@
 // signing and the acceptance of ordinary signatures faster (journal/typescript-performance.md).
 import { ed25519, ED25519_TORSION_SUBGROUP } from '@noble/curves/ed25519.js';
 import { bytesToNumberLE } from '@noble/curves/utils.js';
-import { bytesToHex, concatBytes, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
+import { concatBytes, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
 import { BoundedCache } from '../bounded-cache.js';
-import type { Bytes } from '../encoding/bytes.js';
+import { type Bytes, encodeHex } from '../encoding/bytes.js';
 import type { Hex } from '../encoding/primitives.js';
 import { InputError } from '../errors.js';
 
@@ -65,7 +65,7 @@ export class SigningKey {
 
   private constructor(seed: Uint8Array) {
     this.#seed = seed;
-    this.publicKey = bytesToHex(ed25519.getPublicKey(seed));
+    this.publicKey = encodeHex(ed25519.getPublicKey(seed));
   }
 
   static generate(): SigningKey {
@@ -79,7 +79,7 @@ export class SigningKey {
   }
 
   exportSeed(): Hex {
-    return bytesToHex(this.#seed);
+    return encodeHex(this.#seed);
   }
 
   async sign(message: Bytes): Promise<Hex> {
@@ -87,7 +87,7 @@ export class SigningKey {
       'pkcs8',
       concatBytes(PKCS8_PREFIX, this.#seed),
     ));
-    return bytesToHex(
+    return encodeHex(
       nativeKey
         ? new Uint8Array(await crypto.subtle.sign('Ed25519', nativeKey, message))
         : ed25519.sign(message, this.#seed),

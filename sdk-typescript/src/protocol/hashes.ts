@@ -1,6 +1,7 @@
 import { sha256 } from '@noble/hashes/sha2.js';
-import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
+import { hexToBytes } from '@noble/hashes/utils.js';
 import { type Address, address } from '../encoding/address.js';
+import { encodeHex } from '../encoding/bytes.js';
 import { encode, FORMAT_VERSION, struct } from '../encoding/codec.js';
 import { hash, type Hex, int128, u64 } from '../encoding/primitives.js';
 import { requireEqual, requireEvidence } from '../errors.js';
@@ -81,7 +82,7 @@ export function computeMerkleRoot(leaf: Hex, { block, index, path }: Inclusion):
     node = sha256(merkleNodeMessage);
   }
   requireEqual('the length of the Merkle path', path.length, siblingCount);
-  return bytesToHex(node);
+  return encodeHex(node);
 }
 
 /** Returns the root of the sum tree that the proof's title and path yield. */

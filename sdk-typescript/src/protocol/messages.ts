@@ -1,6 +1,5 @@
 import { sha256 } from '@noble/hashes/sha2.js';
-import { bytesToHex } from '@noble/hashes/utils.js';
-import type { Bytes } from '../encoding/bytes.js';
+import { type Bytes, encodeHex } from '../encoding/bytes.js';
 import { type Codec, encode, FORMAT_VERSION } from '../encoding/codec.js';
 import type { Hex } from '../encoding/primitives.js';
 
@@ -35,7 +34,7 @@ export function encodeMessage<T>(tag: Tag, codec: Codec<T>, value: T): Bytes {
 }
 
 export function hashBytes(bytes: Uint8Array): Hex {
-  return bytesToHex(sha256(bytes));
+  return encodeHex(sha256(bytes));
 }
 
 export function hashMessage<T>(tag: Tag, codec: Codec<T>, value: T): Hex {

@@ -1,6 +1,7 @@
 // The messages that a client signs: transfers, deposits, read tokens and delegations.
-import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
+import { randomBytes } from '@noble/hashes/utils.js';
 import { address } from '../encoding/address.js';
+import { encodeHex } from '../encoding/bytes.js';
 import { encodeVersioned, optional, struct, type ValueOf } from '../encoding/codec.js';
 import { hash, type Hex, publicKey, signature, u64 } from '../encoding/primitives.js';
 import { type Submission, type Totals, Transfer } from './channel-types.js';
@@ -23,7 +24,7 @@ export interface UnsignedSubmission {
   readonly opening: Submission['opening'];
 }
 
-export const generateRandomHex = (byteCount: number): Hex => bytesToHex(randomBytes(byteCount));
+export const generateRandomHex = (byteCount: number): Hex => encodeHex(randomBytes(byteCount));
 
 /** Computes the next state's hash, on which a successor can be built before this is signed. */
 export function buildTransfer(
@@ -63,5 +64,5 @@ export async function signReadRequest(
   delegation?: Delegation,
 ): Promise<string> {
   const signature = await key.sign(encodeMessage(Tag.READ_REQUEST, ReadRequest, request));
-  return `Nereid ${bytesToHex(encodeVersioned(ReadAuthorization, { request, signature, delegation }))}`;
+  return `Nereid ${encodeHex(encodeVersioned(ReadAuthorization, { request, signature, delegation }))}`;
 }

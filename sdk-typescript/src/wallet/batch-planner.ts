@@ -1,16 +1,14 @@
 import { type Channel, computeBalance, mergeTotals } from '../client/channel.js';
-import type { Debit } from '../client/entries.js';
 import { describeValue, InputError } from '../errors.js';
 import { hashInitialState } from '../protocol/hashes.js';
 import { buildTransfer, type UnsignedSubmission } from '../protocol/signing.js';
 import type { FinalityWatcher } from './finality-watcher.js';
 import type { PaymentCall } from './payment.js';
-import type { RefundIndex } from './refund-index.js';
+import type { DebitIndex } from './debit-index.js';
 import type { WalletState } from './wallet-state.js';
 
 /** Below the zone's limit of 30 s, which leaves room for a new leader's clock to lag. */
 const TRANSFER_LIFETIME_MILLIS = 20_000n;
-const LOOKUP_CONCURRENCY = 16;
 
 export interface BatchPlan {
   readonly transfers: readonly { call: PaymentCall; unsigned: UnsignedSubmission }[];
@@ -31,7 +29,7 @@ export class BatchPlanner {
   constructor(
     private readonly channel: Channel,
     private readonly state: WalletState,
-    private readonly refunds: RefundIndex,
+    private readonly index: DebitIndex,
     private readonly watcher: FinalityWatcher,
   ) {}
 
@@ -52,18 +50,19 @@ export class BatchPlanner {
     const clockOffset = this.#clockOffset;
     const newCalls = await this.#completeDuplicates(calls, signal);
     if (newCalls.some((call) => call.constraints.refundOf))
-      await this.refunds.scanThrough(this.state.sequence, signal);
+      await this.index.scanThrough(this.state.sequence, signal);
     return this.#buildTransfers(newCalls, BigInt(Math.floor(performance.now() + clockOffset)));
   }
 
   /** Completes each call that an earlier transfer has paid, and returns the others. */
   async #completeDuplicates(calls: readonly PaymentCall[], signal: AbortSignal): Promise<PaymentCall[]> {
-    const earlierDebits = new Map<PaymentCall, Debit | undefined>();
-    const lookups = calls.filter((call) => !call.constraints.isNewReference).values();
-    const runLookups = async () => {
-      for (const call of lookups) earlierDebits.set(call, await this.#findDebit(call, signal));
-    };
-    await Promise.all(Array.from({ length: LOOKUP_CONCURRENCY }, runLookups));
+    const candidates = calls.filter((call) => !call.constraints.isNewReference);
+    const debits = await this.index.findDebits(
+      candidates.map((call) => call.terms),
+      this.state.sequence,
+      signal,
+    );
+    const earlierDebits = new Map(candidates.map((call, callIndex) => [call, debits[callIndex]]));
 
     for (const [call, debit] of earlierDebits) {
       if (!debit) continue;
@@ -75,13 +74,6 @@ export class BatchPlanner {
       }
     }
     return calls.filter((call) => !earlierDebits.get(call));
-  }
-
-  async #findDebit({ terms }: PaymentCall, signal: AbortSignal): Promise<Debit | undefined> {
-    for await (const debit of this.channel.debits.list({ reference: terms.reference, signal })) {
-      if (debit.recipient === terms.recipient) return debit;
-    }
-    return undefined;
   }
 
   #buildTransfers(calls: readonly PaymentCall[], zoneTime: bigint): BatchPlan {
@@ -100,7 +92,7 @@ export class BatchPlanner {
       // A batch has one transfer per reference and per refunded payment, so the checks stay exact.
       const batchKey = recipient + (refundOf?.id ?? reference);
       const refundable = refundOf
-        ? refundOf.amount - this.refunds.getRefundedTotal(refundOf.id, recipient)
+        ? refundOf.amount - this.index.getRefundedTotal(refundOf.id, recipient)
         : amount;
       const isFunded = amount <= computeBalance(totals);
       if (batchKeys.has(batchKey) || (!isFunded && transfers.length > 0)) {

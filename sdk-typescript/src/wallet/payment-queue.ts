@@ -10,7 +10,7 @@ import { signTransfer } from '../protocol/signing.js';
 import { BatchPlanner } from './batch-planner.js';
 import { FinalityWatcher } from './finality-watcher.js';
 import { PaymentCall, type PaymentConstraints, type PaymentResult, type PaymentTerms } from './payment.js';
-import type { RefundIndex } from './refund-index.js';
+import type { DebitIndex } from './debit-index.js';
 import { type Decision, submitBatch } from './submit-batch.js';
 import type { WalletState } from './wallet-state.js';
 
@@ -39,11 +39,11 @@ export class PaymentQueue {
     channel: Channel,
     private readonly key: SigningKey,
     private readonly state: WalletState,
-    refunds: RefundIndex,
+    private readonly index: DebitIndex,
   ) {
     this.#replicas = network.getZone(parseAddress(state.address).zone).replicas;
     this.#watcher = new FinalityWatcher(channel.debits, () => this.#activity.signal);
-    this.#planner = new BatchPlanner(channel, state, refunds, this.#watcher);
+    this.#planner = new BatchPlanner(channel, state, index, this.#watcher);
   }
 
   enqueuePayment(
@@ -146,6 +146,7 @@ export class PaymentQueue {
       }
       const call = this.#callBySubmission.get(submissions[debitedCount++] as Submission);
       this.state.acceptRecord(decision.record);
+      this.index.addDebit(decision.record.state.debit.transfer.terms);
       this.state.unresolved = submissions.slice(debitedCount);
       if (call) this.#watcher.completeCall(call, decision.id, decision.record, false);
     }

@@ -20,7 +20,7 @@ import {
 } from '../protocol/signing.js';
 import { PaymentQueue } from './payment-queue.js';
 import type { PaymentConstraints, PaymentResult, PaymentTerms } from './payment.js';
-import { formatRefundReference, REFUND_PREFIX, RefundIndex } from './refund-index.js';
+import { formatRefundReference, REFUND_PREFIX, DebitIndex } from './debit-index.js';
 import type { WalletStore } from './store.js';
 import { WalletState } from './wallet-state.js';
 
@@ -77,7 +77,7 @@ export class Wallet extends Channel {
   readonly ledgerAccount: Address;
   readonly #key: SigningKey;
   readonly #store: WalletStore;
-  readonly #refunds = new RefundIndex(this.debits);
+  readonly #index = new DebitIndex(this.debits);
   readonly #queue: PaymentQueue;
 
   private constructor(network: Network, { key, store }: WalletOptions, state: WalletState) {
@@ -85,7 +85,7 @@ export class Wallet extends Channel {
     this.ledgerAccount = formatAddress(LEDGER_ZONE, key.publicKey);
     this.#key = key;
     this.#store = store;
-    this.#queue = new PaymentQueue(network, this, key, state, this.#refunds);
+    this.#queue = new PaymentQueue(network, this, key, state, this.#index);
   }
 
   /** Applications call `Nereid.openWallet`. */
@@ -153,7 +153,7 @@ export class Wallet extends Channel {
     };
     return this.network.runCall(options, async (signal) => {
       // The first scan can be long, so it runs outside the queue and blocks no other payment.
-      await this.#refunds.prefetch(signal);
+      await this.#index.prefetch(signal);
       return this.#enqueuePayment(
         terms,
         { refundOf: { id, amount: payment.amount } },

@@ -292,8 +292,9 @@ describe('merchants', () => {
 
 describe('reads', () => {
   test('pages, searches, delegates and watchtowers agree', async () => {
+    const payerKey = SigningKey.generate();
     const [payer, payee] = await Promise.all([
-      openWallet(cluster, { balance: 2000n }),
+      openWallet(cluster, { key: payerKey, balance: 2000n }),
       openWallet(cluster, { zone: 1 }),
     ]);
     await runConcurrently(1100, (index) =>
@@ -311,6 +312,12 @@ describe('reads', () => {
       (await payee.credits.getPage({ reference: 'needle' })).entries.map((credit) => credit.id),
       [ids[1050]],
     );
+
+    // This chain is too long to scan for one payment, so a restored wallet asks the zone.
+    const restored = await openWallet(cluster, { key: payerKey });
+    const repeated = await restored.pay({ recipient: payee.address, amount: 1n, reference: 'needle' });
+    assert.equal(repeated.status === 'final' && repeated.id, ids[1050]);
+    assertStatus(await restored.withdraw({ amount: 100n, reference: 'needle' }), 'withdrawal');
 
     const key = SigningKey.generate();
     const delegation = await payee.createDelegation({ delegate: key.publicKey, expiresInMillis: 600_000 });
