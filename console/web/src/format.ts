@@ -15,7 +15,7 @@ export const formatTime = (time: number | Date) => TIME_FORMAT.format(time);
 export const formatPercent = (fraction: number | undefined) =>
   fraction === undefined ? NO_VALUE : `${(100 * fraction).toFixed(1)}%`;
 export const formatMillis = (millis: number | undefined) =>
-  millis === undefined ? NO_VALUE : `${millis < 100 ? millis.toFixed(1) : formatCount(millis)} ms`;
+  millis === undefined ? NO_VALUE : `${millis < 10 ? millis.toFixed(1) : formatCount(millis)} ms`;
 export const shortenAddress = (address: string) => `${address.slice(0, 12)}…${address.slice(-6)}`;
 export const describeError = (error: unknown) => (error instanceof Error ? error.message : String(error));
 

@@ -48,7 +48,7 @@ export function LineChart({ title, times, series, formatValue }: Props) {
 
   const legend = series.map(({ name, tone, values }) => (
     <Legend tone={tone}>
-      {name} {formatValue(values.at(selectedIndex))}
+      {name}: {formatValue(values.at(selectedIndex))}
     </Legend>
   ));
   return (

@@ -1,3 +1,4 @@
+import { useState } from 'preact/hooks';
 import { Badge, Bar, Card, Dot, Stat, type Tone } from '../components/basic.js';
 import { LineChart } from '../components/line-chart.js';
 import { type Column, Table } from '../components/table.js';
@@ -7,7 +8,10 @@ import { assessNode, assessZones, compareSeverity, type ZoneHealth } from '../mo
 import type { PageProps } from './props.js';
 
 export function OverviewPage({ network, overview }: PageProps) {
-  const { history, ledger, nodes } = overview;
+  const [rangeMinutes, setRangeMinutes] = useState(2);
+  const { ledger, nodes } = overview;
+  const startTime = Number(overview.history.at(-1)?.time) - rangeMinutes * 60_000;
+  const history = overview.history.filter(({ time }) => Number(time) >= startTime);
   const { currency } = network.client.genesis;
   const zones = assessZones(overview).sort((first, second) => compareSeverity(first.status, second.status));
   const traffic = history.at(-1)?.traffic;
@@ -114,6 +118,17 @@ export function OverviewPage({ network, overview }: PageProps) {
           value={`${nodes.filter((node) => assessNode(node).tone === 'good').length} of ${nodes.length}`}
           detail={`${zones.filter(({ leader }) => leader).length} of ${zones.length} zones have a leader`}
         />
+      </div>
+      <div class="row">
+        {[2, 10].map((minutes) => (
+          <button
+            class="tab"
+            aria-pressed={minutes === rangeMinutes}
+            onClick={() => setRangeMinutes(minutes)}
+          >
+            Last {minutes} minutes
+          </button>
+        ))}
       </div>
       <div class="columns">
         <LineChart

@@ -99,7 +99,7 @@ function AuditReport({
           <Details
             entries={{
               Cut: `Ledger block ${formatCount(result.epoch)}, at ${formatTime(result.time)}`,
-              Checked: `The ledger's and ${result.zones.length} zones' books, in ${formatMillis(verificationMillis)}`,
+              Checked: `The signed books of ${result.zones.length} zones, in ${formatMillis(verificationMillis)}`,
               'Exit payouts': `${formatMoney(result.provedExitPayouts, currency)} proved, ${formatMoney(result.attestedExitPayouts, currency)} attested`,
               'Network id': <code>{network.client.networkId}</code>,
             }}

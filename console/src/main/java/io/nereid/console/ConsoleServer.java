@@ -11,6 +11,7 @@ import io.nereid.runtime.netty.HttpLimits;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
 import io.nereid.runtime.netty.NettyHttpServer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ public final class ConsoleServer implements AutoCloseable {
       Router router = loop.call(() -> createRouter(config, faucetKey));
       InetSocketAddress address =
           new NettyHttpServer(loop, router, null, HttpLimits.DEFAULT)
-              .listen(new InetSocketAddress(HOST, port));
+              .listen(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
       url = "http://" + HOST + ":" + address.getPort() + "/";
     } catch (RuntimeException e) {
       loop.close();
