@@ -50,7 +50,7 @@ function findChromium(): string {
     process.env.PATH?.split(delimiter)
       .map((entry) => join(entry, 'chromium'))
       .find(existsSync);
-  assert.ok(path, 'chromium is not on PATH, and CHROMIUM is not set');
+  assert.ok(path, 'chromium is not on PATH; install it, or set CHROMIUM to the path of Chromium or Chrome');
   return path;
 }
 
