@@ -26,6 +26,7 @@
     <module>testkit</module>
     <module>console</module>
     <module>cli</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>

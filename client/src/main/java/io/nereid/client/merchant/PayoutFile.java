@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
@@ -97,9 +98,10 @@ public final class PayoutFile {
       throw new MalformedException(
           "there is no 'reference' column; add one or give a batch name, so that a rerun pays nobody twice");
     }
+    long line = header.lineNumber();
     try (CSVParser parser = CSVParser.parse(in, PayoutHeader.createFormat(header.delimiter()))) {
       for (CSVRecord record : parser) {
-        long line = header.lineNumber() + parser.getCurrentLineNumber();
+        line = header.lineNumber() + parser.getCurrentLineNumber();
         try {
           readRow(record.toList(), line);
         } catch (MalformedException e) {
@@ -112,6 +114,10 @@ public final class PayoutFile {
         }
       }
     } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CSVException) {
+        throw new MalformedException(
+            "the row after line " + line + " has an unclosed quote, or text after a closing one");
+      }
       throw e.getCause();
     }
     if (!errors.isEmpty()) {

@@ -1,0 +1,71 @@
+package io.nereid.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Properties of every encoding, on generated values. {@code -Dnereid.values=N} tries more. */
+class EncodingPropertiesTest {
+  private static final int VALUE_COUNT = Integer.getInteger("nereid.values", 12);
+  private static final int MUTATION_COUNT = 32;
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final ValueGenerator generator = new ValueGenerator(random);
+
+  static Stream<Named<Formats.Binary>> listBinaryFormats() {
+    return Formats.listBinaryFormats().stream().map(format -> Named.of(format.name(), format));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBinaryFormats")
+  void binaryFormIsCanonicalAndRejectsDamage(Formats.Binary format) {
+    Codec<Object> codec = format.codec();
+    for (int i = 0; i < VALUE_COUNT; i++) {
+      Object value = generator.generateValue(format.type());
+      byte[] encoded = codec.encode(value);
+      assertThat(codec.decode(encoded)).isEqualTo(value);
+      assertMalformed(() -> codec.decode(Arrays.copyOf(encoded, encoded.length + 1)));
+      for (int j = 0; j < MUTATION_COUNT && encoded.length > 0; j++) {
+        assertMalformed(() -> codec.decode(Arrays.copyOf(encoded, random.nextInt(encoded.length))));
+        Parsers.checkBinary(codec, Mutations.mutateBytes(encoded, random));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.nereid.fuzz.Formats#listJsonTypes")
+  void jsonFormRoundTripsAndRejectsDamage(Class<?> type) {
+    for (int i = 0; i < VALUE_COUNT; i++) {
+      Object value = generator.generateValue(type);
+      byte[] encoded = Json.encode(value);
+      assertThat(Json.decode(encoded, type)).isEqualTo(value);
+      List<byte[]> documents = i % 6 == 0 ? Mutations.listJsonMutations(encoded) : List.of();
+      for (int j = 0; j < MUTATION_COUNT; j++) {
+        assertMalformed(
+            () -> Json.decode(Arrays.copyOf(encoded, random.nextInt(encoded.length)), type));
+        Parsers.checkJson(type, Mutations.mutateBytes(encoded, random));
+      }
+      for (byte[] document : documents) {
+        assertThatCode(() -> Parsers.checkJson(type, document))
+            .as(() -> new String(document, StandardCharsets.UTF_8))
+            .doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private static void assertMalformed(Runnable parse) {
+    org.junit.jupiter.api.Assertions.assertThrows(MalformedException.class, parse::run);
+  }
+}

@@ -1,0 +1,22 @@
+package io.nereid.watchtower.index;
+
+import io.nereid.runtime.disk.Disk;
+import java.util.ArrayList;
+
+/** Gives the fuzz targets access to {@link SortedRun}. */
+public final class RunFileParser {
+  private static final IndexKey KEY = new IndexKey(1, 2);
+
+  private RunFileParser() {}
+
+  public static void writeFile(Disk disk) {
+    RecordArray records = new RecordArray(1);
+    records.add(KEY, 3, 4, 5);
+    RunWriter.writeRun(disk, 1, 0, writer -> writer.addRecord(records, 0));
+  }
+
+  public static void readFile(Disk disk) {
+    new SortedRun(disk, new SortedRun.Descriptor(1, 0, 1))
+        .collectEntries(KEY, 1, 10, new ArrayList<>());
+  }
+}
