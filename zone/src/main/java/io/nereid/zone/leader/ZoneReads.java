@@ -94,35 +94,22 @@ public final class ZoneReads {
 
   public void readCredits(PageQuery query, Reply<CreditPage> reply) {
     Reply<CreditPage> tracked = replies.track(reply);
-    read(
-        () -> createView(query.channel()),
-        view -> {
-          if (query.from() > view.creditSequence()) {
-            tracked.succeed(new CreditPage(List.of(), view.creditSequence()));
-          } else {
-            context
-                .watchtowers()
-                .queryCredits(
-                    query.channel(),
-                    query.from(),
-                    query.limit(),
-                    query.reference(),
-                    view.blockHeight(),
-                    bindHistory(tracked, tracked::succeed));
-          }
-        });
+    read(() -> createView(query.channel()), view -> queryCredits(view, query, tracked));
   }
 
+  /** Reads both heads as of one view, since each further view would wait for another batch. */
   public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
     Reply<ChannelEvidence> tracked = replies.track(reply);
     read(
         () -> createView(channel),
         view ->
-            readStates(
+            queryStates(
+                view,
                 PageQuery.ofSingle(channel, Math.max(1, view.sequence())),
                 tracked.continueWith(
                     states ->
-                        readCredits(
+                        queryCredits(
+                            view,
                             PageQuery.ofSingle(channel, Math.max(1, view.creditSequence())),
                             tracked.continueWith(
                                 credits ->
@@ -133,7 +120,9 @@ public final class ZoneReads {
                                                 : states.states().getFirst(),
                                             credits.credits().isEmpty()
                                                 ? null
-                                                : credits.credits().getFirst())))))));
+                                                : credits.credits().getFirst()))))),
+                loop.nanoTime() + PENDING_TIMEOUT_NANOS,
+                FIRST_PENDING_RETRY));
   }
 
   public void readTitleProof(Address channel, Reply<TitleProof> reply) {
@@ -206,43 +195,59 @@ public final class ZoneReads {
       PageQuery query, Reply<StatePage> reply, long deadlineNanos, Duration retryDelay) {
     read(
         () -> createView(query.channel()),
-        view -> {
-          if (query.from() > view.sequence()) {
-            reply.succeed(new StatePage(List.of(), view.sequence()));
+        view -> queryStates(view, query, reply, deadlineNanos, retryDelay));
+  }
+
+  private void queryStates(
+      ChannelView view,
+      PageQuery query,
+      Reply<StatePage> reply,
+      long deadlineNanos,
+      Duration retryDelay) {
+    if (query.from() > view.sequence()) {
+      reply.succeed(new StatePage(List.of(), view.sequence()));
+      return;
+    }
+    Consumer<StatePage> onPage =
+        page -> {
+          if (deadlineNanos - loop.nanoTime() <= 0
+              || page.states().stream().noneMatch(this::awaitsPeer)) {
+            reply.succeed(page);
             return;
           }
-          context
-              .watchtowers()
-              .queryStates(
-                  query.channel(),
-                  query.from(),
-                  query.limit(),
-                  query.reference(),
-                  view.blockHeight(),
-                  bindHistory(
-                      reply,
-                      page -> {
-                        if (deadlineNanos - loop.nanoTime() <= 0
-                            || page.states().stream().noneMatch(this::awaitsPeer)) {
-                          reply.succeed(page);
-                          return;
-                        }
-                        // The peer may have released its signature already. Later debits are left
-                        // out of the
-                        // retry, since a busy channel always has a pending one.
-                        PageQuery retry =
-                            new PageQuery(
-                                query.channel(),
-                                query.from(),
-                                page.states().size(),
-                                query.reference());
-                        loop.schedule(
-                            retryDelay,
-                            () ->
-                                readStates(
-                                    retry, reply, deadlineNanos, retryDelay.multipliedBy(2)));
-                      }));
-        });
+          // The peer may have released its signature already. Later debits are left out of the
+          // retry, since a busy channel always has a pending one.
+          PageQuery retry =
+              new PageQuery(query.channel(), query.from(), page.states().size(), query.reference());
+          loop.schedule(
+              retryDelay,
+              () -> readStates(retry, reply, deadlineNanos, retryDelay.multipliedBy(2)));
+        };
+    context
+        .watchtowers()
+        .queryStates(
+            query.channel(),
+            query.from(),
+            query.limit(),
+            query.reference(),
+            view.blockHeight(),
+            bindHistory(reply, onPage));
+  }
+
+  private void queryCredits(ChannelView view, PageQuery query, Reply<CreditPage> reply) {
+    if (query.from() > view.creditSequence()) {
+      reply.succeed(new CreditPage(List.of(), view.creditSequence()));
+      return;
+    }
+    context
+        .watchtowers()
+        .queryCredits(
+            query.channel(),
+            query.from(),
+            query.limit(),
+            query.reference(),
+            view.blockHeight(),
+            bindHistory(reply, reply::succeed));
   }
 
   private boolean awaitsPeer(StateRecord record) {
