@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.nereid.client.HistoryEntry;
+import io.nereid.client.Wallet;
 import io.nereid.client.merchant.WebhookEvent;
 import io.nereid.client.merchant.WebhookSecret;
 import io.nereid.cluster.ClusterOptions;
@@ -76,6 +77,7 @@ class WalletCommandsIT {
       runCommand(1, "wallet pay -w @alice " + invoice + " 12");
       runCommand(0, "wallet pay -w @alice " + invoice + " 12.50 --receipt @receipt.json");
       assertThat(events.take().data().reference()).isEqualTo("order-1");
+      assertThat(getBalance("-w @shop --offline")).isEqualTo("12.50");
       cluster.kill(leader);
 
       assertThat(
@@ -197,6 +199,21 @@ class WalletCommandsIT {
     assertThat(
             runCommand(0, "wallet exit-status -w @restored --wait 3m").get("paid_total").asString())
         .isEqualTo("3000");
+  }
+
+  @Test
+  void watchSavesExitEvidenceWhileTheWalletIsOpenElsewhere() {
+    createWallet("payer", 0, "10");
+    String shop = createWallet("shop", 1, null);
+    runCommand(0, "wallet pay -w @payer " + shop + " 3");
+    runCommand(0, "wallet pay -w @payer " + shop + " 4");
+    assertThat(getBalance("-w @shop --offline")).isEqualTo("0.00");
+
+    try (Wallet wallet = Wallet.open(directory.resolve("shop"), () -> new char[0])) {
+      runCommand(0, "wallet watch -w @shop --from 2 --count 1");
+      assertThat(wallet.exportEvidence().evidence().credit().getCreditSequence()).isEqualTo(2);
+    }
+    assertThat(getBalance("-w @shop --offline")).isEqualTo("7.00");
   }
 
   private String createWallet(String name, int zone, String deposit) {

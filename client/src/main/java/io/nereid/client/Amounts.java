@@ -23,6 +23,10 @@ public record Amounts(Genesis.Currency currency) {
   /** One separator before three digits, which may mark either thousands or a fraction. */
   private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}([.,])\\d{3}");
 
+  private static final Pattern SPACE = Pattern.compile("\\h");
+  private static final Pattern NON_DIGIT = Pattern.compile("\\D");
+  private static final Pattern WITHOUT_UNIT = Pattern.compile("[\\d., ]*");
+
   /** What separates the fraction. It decides only amounts such as {@code 1,234}. */
   public enum DecimalSeparator {
     POINT,
@@ -67,7 +71,9 @@ public record Amounts(Genesis.Currency currency) {
     }
     String fraction = Objects.requireNonNullElse(parts.group("fraction"), "0");
     return toMinorUnits(
-        text, new BigDecimal("0" + parts.group("whole").replaceAll("\\D", "") + "." + fraction));
+        text,
+        new BigDecimal(
+            "0" + NON_DIGIT.matcher(parts.group("whole")).replaceAll("") + "." + fraction));
   }
 
   /** Returns the amount with its currency code, such as {@code 12.50 USD}. */
@@ -112,8 +118,8 @@ public record Amounts(Genesis.Currency currency) {
    * Removes this currency's code or symbol from either end. Another currency's stays, and fails.
    */
   private String stripCurrency(String text) {
-    String number = text.replaceAll("\\h", " ").strip();
-    if (number.matches("[\\d., ]*")) {
+    String number = SPACE.matcher(text).replaceAll(" ").strip();
+    if (WITHOUT_UNIT.matcher(number).matches()) {
       return number;
     }
     String symbol =

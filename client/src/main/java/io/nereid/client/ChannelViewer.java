@@ -11,10 +11,12 @@ import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.Balance;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.TitleProof;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Blocking, read-only access to a channel, for its owner or a delegate. It has no files, so it can
@@ -25,6 +27,7 @@ public final class ChannelViewer {
   private final ReadCredentials credentials;
   private final ChannelReader reader;
   private final Duration timeout;
+  private final Consumer<CreditRecord> creditStore;
 
   /** A cursor in one chain. It delivers each element once, in order. For one thread at a time. */
   public final class Subscription<R> implements AutoCloseable {
@@ -39,7 +42,12 @@ public final class ChannelViewer {
      * UNAVAILABLE} error, the next call continues at the same element.
      */
     public List<R> poll(Duration wait) {
-      return connection.await(() -> feed.poll(wait));
+      List<R> records = connection.await(() -> feed.poll(wait));
+      // Store, then report. The last credit's totals cover all earlier ones.
+      if (!records.isEmpty() && records.getLast() instanceof CreditRecord credit) {
+        creditStore.accept(credit);
+      }
+      return records;
     }
 
     /** Returns the sequence at which a later subscription continues. */
@@ -59,11 +67,17 @@ public final class ChannelViewer {
         connection,
         credentials,
         connection.call(() -> connection.getNetwork().createReader(credentials)),
-        timeout);
+        timeout,
+        _ -> {});
   }
 
   private ChannelViewer(
-      Connection connection, ReadCredentials credentials, ChannelReader reader, Duration timeout) {
+      Connection connection,
+      ReadCredentials credentials,
+      ChannelReader reader,
+      Duration timeout,
+      Consumer<CreditRecord> creditStore) {
+    this.creditStore = creditStore;
     this.connection = connection;
     this.credentials = credentials;
     this.reader = reader;
@@ -78,7 +92,13 @@ public final class ChannelViewer {
         credentials,
         connection.call(
             () -> network.createReader(credentials, network.getWatchtowers(getAddress().zone()))),
-        timeout);
+        timeout,
+        creditStore);
+  }
+
+  /** Returns a viewer whose subscriptions return credits only after {@code store} has the last. */
+  public ChannelViewer withCreditStore(Consumer<CreditRecord> store) {
+    return new ChannelViewer(connection, credentials, reader, timeout, store);
   }
 
   public Address getAddress() {

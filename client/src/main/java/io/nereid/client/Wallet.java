@@ -1,5 +1,6 @@
 package io.nereid.client;
 
+import io.nereid.client.store.ReceivedCredits;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.DepositResult;
@@ -15,6 +16,7 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
@@ -44,10 +46,13 @@ public final class Wallet implements AutoCloseable {
   private final WalletDirectory.Lock lock;
   private final Connection connection;
   private final Signer signer;
+  private final ReceivedCredits receivedCredits;
   private final AsyncWallet core;
   private volatile Duration timeout = DEFAULT_TIMEOUT;
 
-  private Wallet(WalletDirectory.Lock lock, Connection connection, Signer signer) {
+  private Wallet(
+      WalletDirectory files, WalletDirectory.Lock lock, Connection connection, Signer signer) {
+    this.receivedCredits = files.getReceivedCredits(signer.networkId());
     this.lock = lock;
     this.connection = connection;
     this.signer = signer;
@@ -83,7 +88,7 @@ public final class Wallet implements AutoCloseable {
     Connection connection = null;
     try {
       connection = Connection.open(config);
-      return new Wallet(lock, connection, signer);
+      return new Wallet(files, lock, connection, signer);
     } catch (RuntimeException e) {
       if (connection != null) {
         connection.close();
@@ -110,9 +115,10 @@ public final class Wallet implements AutoCloseable {
     return new Amounts(connection.getNetwork().getGenesis().currency());
   }
 
-  /** Returns the channel's history and streams. */
+  /** Returns the channel's history and streams. A stream saves each credit before it returns it. */
   public ChannelViewer getViewer() {
-    return new ChannelViewer(connection, signer.toCredentials(), timeout);
+    return new ChannelViewer(connection, signer.toCredentials(), timeout)
+        .withCreditStore(receivedCredits::saveCredit);
   }
 
   /** Pays once per {@code recipient} and {@code reference}; repeat the call after any failure. */
@@ -158,6 +164,7 @@ public final class Wallet implements AutoCloseable {
   }
 
   public Balance getStoredBalance() {
+    importReceivedCredits();
     return connection.call(core::getStoredBalance);
   }
 
@@ -190,6 +197,7 @@ public final class Wallet implements AutoCloseable {
   }
 
   public EvidenceBackup exportEvidence() {
+    importReceivedCredits();
     return connection.call(core::exportEvidence);
   }
 
@@ -198,6 +206,7 @@ public final class Wallet implements AutoCloseable {
   }
 
   public ExitResult exit() {
+    importReceivedCredits();
     return connection.await(() -> core.exit(timeout));
   }
 
@@ -208,6 +217,18 @@ public final class Wallet implements AutoCloseable {
   /** Runs {@code operation} with the asynchronous wallet on its event loop, and waits for it. */
   public <T> T await(Function<AsyncWallet, CompletableFuture<T>> operation) {
     return connection.await(() -> operation.apply(core));
+  }
+
+  /** Verifies and stores the listeners' credits that are later than the stored one. */
+  private void importReceivedCredits() {
+    for (EvidenceBackup backup : receivedCredits.listBackups(getAddress())) {
+      CreditRecord credit = backup.evidence().credit();
+      if (credit != null
+          && credit.getCreditSequence()
+              > connection.call(core::getStoredBalance).creditSequence()) {
+        importEvidence(backup);
+      }
+    }
   }
 
   /** Releases the lock. Transfers in flight are resolved when the wallet is next opened. */

@@ -1,6 +1,8 @@
 package io.nereid.client;
 
 import io.nereid.client.store.KeyFile;
+import io.nereid.client.store.ReceivedCredits;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.KeyRegistry;
@@ -89,6 +91,11 @@ public record WalletDirectory(Path path) {
 
   public ClientConfig readConfig() {
     return ClientConfig.load(path);
+  }
+
+  /** Returns the files in which listeners save the credits of {@code networkId}'s channels. */
+  public ReceivedCredits getReceivedCredits(Hash networkId) {
+    return new ReceivedCredits(path.resolve("received"), networkId);
   }
 
   /** Locks the subdirectory {@code name}, creating it if absent, or throws LockedException. */

@@ -49,6 +49,28 @@ class ReceiptTest {
   }
 
   @Test
+  void batchRejectsEveryChangedByteAndCachesNoInvalidHeader() {
+    byte[] bytes = CODEC.encode(scenario.receipt);
+    for (int offset = 0; offset < bytes.length; offset++) {
+      EvidenceVerifier verifier = new EvidenceVerifier(scenario.verifier.getRegistry());
+      byte[] changed = bytes.clone();
+      changed[offset] ^= 1;
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(
+                () ->
+                    verifier.verifyAll(
+                        List.of(scenario.receipt, CODEC.decode(changed)),
+                        EvidenceVerifier::verifyReceipt),
+                "offset %d",
+                offset)
+            .isInstanceOfAny(VerificationException.class, MalformedException.class);
+      }
+    }
+    new EvidenceVerifier(scenario.verifier.getRegistry())
+        .verifyAll(List.of(scenario.receipt), EvidenceVerifier::verifyReceipt);
+  }
+
+  @Test
   void disclosesNoTotalAndNoSalt() {
     String hex = new Bytes(CODEC.encode(scenario.receipt)).toString();
     CreditOpening creditOpening = scenario.creditRecord.credit().state().opening();

@@ -10,6 +10,7 @@ import io.nereid.client.merchant.WebhookEvent;
 import io.nereid.client.merchant.WebhookForwarder;
 import io.nereid.client.merchant.WebhookSecret;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.ReceivedCredits;
 import io.nereid.runtime.config.SecretFiles;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -66,6 +67,14 @@ public final class ListenCommand implements Callable<Integer> {
       description = "Post these credits again and stop, leaving the cursor as it is.")
   @Nullable String replay;
 
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      defaultValue = "1",
+      description =
+          "Requests in flight, up to 256. Above 1 (default), events may arrive out of order.")
+  int concurrency;
+
   @Override
   public Integer call() {
     if (!name.matches("[A-Za-z0-9_-]{1,64}")) {
@@ -77,7 +86,8 @@ public final class ListenCommand implements Callable<Integer> {
           "--replay is '" + replay + "', expected a range such as 7 or 7-12, without --from");
     }
     ReadCredentials credentials = read.createCredentials(options);
-    WebhookEndpoint endpoint = new WebhookEndpoint(url, loadSecret());
+    WebhookEndpoint endpoint = new WebhookEndpoint(url, loadSecret(), concurrency);
+    ReceivedCredits receivedCredits = options.getReceivedCredits();
     try (WalletDirectory.Lock lock =
             replay == null
                 ? options.getDirectory().lock("listen-" + name + "-" + credentials.channel())
@@ -91,6 +101,7 @@ public final class ListenCommand implements Callable<Integer> {
                     credentials,
                     connection.getExternalHttpClient(),
                     endpoint,
+                    receivedCredits::saveCredit,
                     new Reporter());
             if (lock != null) {
               return forwarder.run(lock.disk(), fromSequence);

@@ -27,6 +27,7 @@ final class ReadOptions {
   }
 
   ChannelViewer createViewer(WalletOptions wallet, Connection connection) {
-    return new ChannelViewer(connection, createCredentials(wallet), wallet.timeout);
+    return new ChannelViewer(connection, createCredentials(wallet), wallet.timeout)
+        .withCreditStore(wallet.getReceivedCredits()::saveCredit);
   }
 }

@@ -8,6 +8,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.merchant.CsvStatementSink;
 import io.nereid.client.merchant.JsonStatementSink;
 import io.nereid.client.merchant.Statement;
+import io.nereid.crypto.Ed25519;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.Writer;
@@ -81,6 +82,7 @@ final class StatementCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Ed25519.startBatchWarmUp();
     Instant start = from == null ? Instant.EPOCH : parseTime("--from", from, 0);
     Instant end = to == null ? null : parseTime("--to", to, 1);
     try (Connection connection = options.connect()) {

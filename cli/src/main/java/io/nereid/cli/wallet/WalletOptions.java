@@ -6,6 +6,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.Signer;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.store.ReceivedCredits;
 import java.io.Console;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,6 +66,10 @@ final class WalletOptions {
       signer = Signer.unlock(getDirectory().readKeyFile(), this::readPassphrase);
     }
     return signer;
+  }
+
+  ReceivedCredits getReceivedCredits() {
+    return getDirectory().getReceivedCredits(unlock().networkId());
   }
 
   Wallet open() {

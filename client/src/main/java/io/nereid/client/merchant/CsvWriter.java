@@ -18,7 +18,11 @@ final class CsvWriter {
       Pattern.compile(
           "(?s)[\\s\\h]*[-=+@'\\uFF1D\\uFF0B\\uFF0D\\uFF20].*|[\\t\\r\\n].*|[\\s$(.]*\\d[\\d\\s.,:/%)eE+-]*");
 
+  /** A spreadsheet that splits at semicolons would start a new cell inside the text. */
+  private static final Pattern INNER_FORMULA = Pattern.compile("([;\\t\\r\\n][ \"]*)(?=[-=+@])");
+
   private final Writer out;
+  private final StringBuilder row = new StringBuilder();
 
   CsvWriter(Writer out) {
     this.out = out;
@@ -26,9 +30,8 @@ final class CsvWriter {
 
   /** Returns a user's {@code text}, after an apostrophe if it would not stay text otherwise. */
   static String protectText(String text) {
-    // A spreadsheet that splits at semicolons would start a new cell inside the text.
     return (NOT_TEXT.matcher(text).matches() ? "'" : "")
-        + text.replaceAll("([;\\t\\r\\n][ \"]*)(?=[-=+@])", "$1'");
+        + INNER_FORMULA.matcher(text).replaceAll("$1'");
   }
 
   static String toCell(@Nullable Object value) {
@@ -39,7 +42,10 @@ final class CsvWriter {
 
   void writeRow(Object... cells) {
     try {
-      CSVFormat.RFC4180.printRecord(out, cells);
+      // The library appends in small parts, and a Writer takes its lock for each.
+      row.setLength(0);
+      CSVFormat.RFC4180.printRecord(row, cells);
+      out.append(row);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

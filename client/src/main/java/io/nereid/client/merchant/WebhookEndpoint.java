@@ -2,6 +2,7 @@ package io.nereid.client.merchant;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpRequest;
 import java.net.URI;
 import java.net.URLDecoder;
@@ -11,9 +12,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** A merchant's URL, and the secret that signs the requests to it. */
-public record WebhookEndpoint(URI url, WebhookSecret secret) {
+/**
+ * A merchant's URL, and the secret that signs the requests to it.
+ *
+ * @param concurrency how many consecutive events may be in flight; 1 keeps them in order
+ */
+public record WebhookEndpoint(URI url, WebhookSecret secret, int concurrency) {
+  private static final int MAX_CONCURRENCY = 256;
+
   public WebhookEndpoint {
+    Ranges.require("concurrency", concurrency, 1, MAX_CONCURRENCY);
     if (url.getHost() == null
         || url.getUserInfo() != null
         || !String.valueOf(url.getScheme()).matches("https?")) {

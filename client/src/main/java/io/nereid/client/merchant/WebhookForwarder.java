@@ -19,13 +19,16 @@ import io.nereid.runtime.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Posts a channel's credits to a merchant's endpoint: in order, at least once, and each until the
- * endpoint answers 2xx. Owned by the event loop.
+ * Posts a channel's credits to a merchant's endpoint: at least once, each until the endpoint
+ * answers 2xx, and in order unless the endpoint allows concurrency. Owned by the event loop.
  */
 public final class WebhookForwarder {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
@@ -46,15 +49,21 @@ public final class WebhookForwarder {
   private final ChannelReader reader;
   private final Amounts amounts;
   private final WebhookEndpoint endpoint;
+  private final Consumer<CreditRecord> creditStore;
   private final Listener listener;
 
-  /** {@code http} reaches {@code endpoint}. */
+  /**
+   * @param http reaches {@code endpoint}
+   * @param creditStore blocks, off the event loop, until a credit is durable
+   */
   public WebhookForwarder(
       NetworkClient network,
       ReadCredentials credentials,
       HttpClient http,
       WebhookEndpoint endpoint,
+      Consumer<CreditRecord> creditStore,
       Listener listener) {
+    this.creditStore = creditStore;
     this.loop = network.getLoop();
     this.http = http;
     this.reader = network.createReader(credentials);
@@ -88,60 +97,95 @@ public final class WebhookForwarder {
     private final ChainFeed<CreditRecord> feed;
     private final long toSequence;
     private final @Nullable AtomicFile cursorFile;
-    private final Deque<CreditRecord> undelivered = new ArrayDeque<>();
+    private final Deque<CreditRecord> unsent = new ArrayDeque<>();
+    private final SequencedSet<Long> inFlightSequences = new LinkedHashSet<>();
     private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+    /** The cursor: the first credit that the endpoint has not accepted. */
     private long nextSequence;
+
+    private long nextUnsentSequence;
+    private boolean polling;
     private boolean savingCursor;
 
     Run(long fromSequence, long toSequence, @Nullable AtomicFile cursorFile) {
       this.feed = reader.openFeed(Chain.CREDITS, fromSequence);
       this.nextSequence = fromSequence;
+      this.nextUnsentSequence = fromSequence;
       this.toSequence = toSequence;
       this.cursorFile = cursorFile;
     }
 
     CompletableFuture<Void> start() {
       Futures.observe(loop, result, _ -> feed.close(), _ -> feed.close());
-      forwardNext(0);
+      forwardCredits();
       return result;
     }
 
-    private void forwardNext(int failureCount) {
+    private void forwardCredits() {
       if (nextSequence > toSequence || result.isDone()) {
         result.complete(null);
-      } else if (undelivered.isEmpty()) {
+        return;
+      }
+      // The window starts at the cursor, which bounds what a failing event lets others overtake.
+      while (!unsent.isEmpty()
+          && unsent.getFirst().getCreditSequence() - nextSequence < endpoint.concurrency()) {
+        WebhookEvent event = WebhookEvent.fromCredit(unsent.removeFirst(), amounts);
+        inFlightSequences.add(event.data().sequence());
+        nextUnsentSequence++;
+        deliverEvent(event, 0);
+      }
+      if (!polling
+          && unsent.size() < ChannelReader.MAX_PAGE_SIZE
+          && feed.getNextSequence() <= toSequence) {
         pollCredits();
-      } else {
-        deliverEvent(WebhookEvent.fromCredit(undelivered.getFirst(), amounts), failureCount);
       }
     }
 
     private void pollCredits() {
+      polling = true;
       Futures.observe(
           loop,
           feed.poll(POLL_TIMEOUT),
-          credits -> {
-            undelivered.addAll(credits);
-            forwardNext(0);
-          },
+          this::storeCredits,
           failure -> {
             if (Futures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
               listener.onRetry(Futures.describeFailure(failure));
-              forwardNext(0);
+              finishPoll(List.of());
             } else {
               result.completeExceptionally(failure);
             }
           });
     }
 
+    /** Store, then send: the merchant can exit with every credit that it has been told of. */
+    private void storeCredits(List<CreditRecord> credits) {
+      if (credits.isEmpty()) {
+        finishPoll(credits);
+      } else {
+        loop.runBlocking(() -> creditStore.accept(credits.getLast()), () -> finishPoll(credits));
+      }
+    }
+
+    private void finishPoll(List<CreditRecord> credits) {
+      polling = false;
+      credits.stream()
+          .filter(credit -> credit.getCreditSequence() <= toSequence)
+          .forEach(unsent::add);
+      forwardCredits();
+    }
+
     private void deliverEvent(WebhookEvent event, int failureCount) {
+      if (result.isDone()) {
+        return;
+      }
+      long sequence = event.data().sequence();
       Consumer<String> retry =
           failure -> {
             Duration delay = BACKOFF.computeDelay(failureCount + 1, 0, loop.getRandom());
             listener.onRetry(
-                "credit %d: %s; retrying in %d ms"
-                    .formatted(nextSequence, failure, delay.toMillis()));
-            loop.schedule(delay, () -> forwardNext(failureCount + 1));
+                "credit %d: %s; retrying in %d ms".formatted(sequence, failure, delay.toMillis()));
+            loop.schedule(delay, () -> deliverEvent(event, failureCount + 1));
           };
       http.fetch(
           endpoint.getBaseUrl(),
@@ -152,11 +196,12 @@ public final class WebhookForwarder {
               retry.accept("the endpoint answered " + response.status());
               return;
             }
-            undelivered.removeFirst();
-            nextSequence++;
+            inFlightSequences.remove(sequence);
+            nextSequence =
+                inFlightSequences.isEmpty() ? nextUnsentSequence : inFlightSequences.getFirst();
             saveCursor();
             listener.onDelivered(event);
-            forwardNext(0);
+            forwardCredits();
           },
           failure -> retry.accept(Futures.describeFailure(failure)));
     }

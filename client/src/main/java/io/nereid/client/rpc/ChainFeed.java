@@ -1,11 +1,14 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class ChainFeed<R> implements AutoCloseable {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
 
+  private static final int PREFETCHED_PAGES = 3;
+
   private final EventLoop loop;
   private final ChannelReader reader;
   private final Chain<R> chain;
   private final List<R> buffer = new ArrayList<>();
+  private final Deque<CompletableFuture<List<R>>> prefetchedPages = new ArrayDeque<>();
+  private long knownHeadSequence;
   private long nextSequence;
   private @Nullable Hash priorHash;
   private @Nullable CompletableFuture<Long> stream;
@@ -53,10 +60,14 @@ public final class ChainFeed<R> implements AutoCloseable {
     if (stream != null) {
       return waitForStream(deadline);
     }
+    if (knownHeadSequence - nextSequence >= ChannelReader.MAX_PAGE_SIZE) {
+      return takePrefetchedPage(deadline);
+    }
     return reader
         .readPage(chain, nextSequence, ChannelReader.MAX_PAGE_SIZE, timeout)
         .thenCompose(
             page -> {
+              knownHeadSequence = page.headSequence();
               List<R> records = advanceCursor(page.records());
               if (nextSequence > page.headSequence() && !closed) {
                 openStream();
@@ -71,6 +82,34 @@ public final class ChainFeed<R> implements AutoCloseable {
   public void close() {
     closed = true;
     closeStream();
+  }
+
+  /** Keeps several full pages in flight. After a failure, the next poll reads a single page. */
+  private CompletableFuture<List<R>> takePrefetchedPage(Deadline deadline) {
+    int pageSize = ChannelReader.MAX_PAGE_SIZE;
+    long pageCount = Math.min(PREFETCHED_PAGES, (knownHeadSequence - nextSequence) / pageSize);
+    while (prefetchedPages.size() < pageCount) {
+      long from = nextSequence + (long) prefetchedPages.size() * pageSize;
+      prefetchedPages.add(new ChainSearch<>(reader, chain).readRange(from, pageSize, deadline));
+    }
+    // An earlier poll may have started the page with a later deadline than this one.
+    CompletableFuture<List<R>> page = prefetchedPages.removeFirst().copy();
+    Cancellable timer =
+        loop.schedule(
+            deadline.getRemaining(),
+            () ->
+                page.completeExceptionally(
+                    new ApiException(
+                        ErrorCode.UNAVAILABLE, "no server sent the page at " + nextSequence)));
+    return page.thenApply(this::advanceCursor)
+        .whenComplete(
+            (_, failure) -> {
+              timer.cancel();
+              if (failure != null) {
+                prefetchedPages.clear();
+                knownHeadSequence = 0;
+              }
+            });
   }
 
   private CompletableFuture<List<R>> waitForStream(Deadline deadline) {

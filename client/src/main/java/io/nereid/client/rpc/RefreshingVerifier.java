@@ -156,7 +156,7 @@ public final class RefreshingVerifier {
   private static <T> Optional<RuntimeException> findFailure(
       EvidenceVerifier verifier, List<T> items, BiConsumer<EvidenceVerifier, T> check) {
     try {
-      items.forEach(item -> check.accept(verifier, item));
+      verifier.verifyAll(items, check);
       return Optional.empty();
     } catch (VerificationException | MalformedException e) {
       return Optional.of(e);

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyValueLog implements AutoCloseable {
   private static final int CHECKPOINT_INTERVAL_BYTES = 256 << 10;
-  private static final int MAX_CACHED_NODES = 16_384;
+
+  /** About 60 MB: the entries of 85,000 payments, and the upper levels of any larger trie. */
+  private static final int MAX_CACHED_NODES = 1 << 18;
+
   private static final int KEY_BITS = Hash.BYTES * Byte.SIZE;
   private static final Codec<LogRecord> RECORD_CODEC = Codec.of(LogRecord.class).withVersion(1);
   private static final Codec<Long> CHECKPOINT_CODEC = Codec.of(Long.class).withVersion(1);
@@ -40,23 +43,46 @@ public final class KeyValueLog implements AutoCloseable {
   record Commit(@Nullable Long rootPosition) implements LogRecord {}
 
   /** {@code branches} are sorted by bit index. */
-  record Node(Hash keyHash, List<Branch> branches) {
+  record Node(Hash keyHash, List<Branch> branches) {}
+
+  record Branch(int bitIndex, long position) {}
+
+  /** A {@link Node} in memory, with each branch in one word: the position, then the bit index. */
+  private static final class CachedNode {
+    final Hash keyHash;
+    final long[] branches;
+
+    CachedNode(Node node) {
+      keyHash = node.keyHash;
+      branches = new long[node.branches.size()];
+      for (int i = 0; i < branches.length; i++) {
+        Branch branch = node.branches.get(i);
+        branches[i] = branch.position << Byte.SIZE | branch.bitIndex;
+      }
+    }
+
+    int getBitIndex(int branch) {
+      return (int) (branches[branch] & (KEY_BITS - 1));
+    }
+
+    long getPosition(int branch) {
+      return branches[branch] >>> Byte.SIZE;
+    }
+
     @Nullable Long findBranch(int bitIndex) {
-      for (Branch branch : branches) {
-        if (branch.bitIndex == bitIndex) {
-          return branch.position;
+      for (int i = 0; i < branches.length; i++) {
+        if (getBitIndex(i) == bitIndex) {
+          return getPosition(i);
         }
       }
       return null;
     }
   }
 
-  record Branch(int bitIndex, long position) {}
-
   private final EventLoop loop;
   private final RecordLog log;
   private final AtomicFile checkpointFile;
-  private final LinkedHashMap<Long, Node> nodeCache = new LinkedHashMap<>(1_024, 0.75f, true);
+  private final LinkedHashMap<Long, CachedNode> nodeCache = new LinkedHashMap<>(1_024, 0.75f, true);
   private @Nullable Long rootPosition;
   private boolean dirty;
   private long checkpointPosition;
@@ -79,7 +105,7 @@ public final class KeyValueLog implements AutoCloseable {
   public <T> @Nullable T get(String key, Class<T> type) {
     Hash keyHash = hashKey(key);
     for (Long position = rootPosition; position != null; ) {
-      Node node = getNode(position);
+      CachedNode node = getNode(position);
       int bitIndex = findFirstDifference(keyHash, node.keyHash);
       if (bitIndex == KEY_BITS) {
         return Codec.of(type).decode(readEntry(position).value.array());
@@ -95,11 +121,11 @@ public final class KeyValueLog implements AutoCloseable {
     List<Branch> branches = new ArrayList<>();
     int firstUnvisitedBit = 0;
     for (Long position = rootPosition; position != null; ) {
-      Node node = getNode(position);
+      CachedNode node = getNode(position);
       int bitIndex = findFirstDifference(keyHash, node.keyHash);
-      for (Branch branch : node.branches) {
-        if (branch.bitIndex >= firstUnvisitedBit && branch.bitIndex < bitIndex) {
-          branches.add(branch);
+      for (int i = 0; i < node.branches.length && node.getBitIndex(i) < bitIndex; i++) {
+        if (node.getBitIndex(i) >= firstUnvisitedBit) {
+          branches.add(new Branch(node.getBitIndex(i), node.getPosition(i)));
         }
       }
       if (bitIndex < KEY_BITS) {
@@ -138,20 +164,18 @@ public final class KeyValueLog implements AutoCloseable {
     log.close();
   }
 
-  private Node getNode(long position) {
-    Node node = nodeCache.get(position);
-    if (node == null) {
-      node = readEntry(position).node;
-      cacheNode(position, node);
-    }
-    return node;
+  private CachedNode getNode(long position) {
+    CachedNode node = nodeCache.get(position);
+    return node != null ? node : cacheNode(position, readEntry(position).node);
   }
 
-  private void cacheNode(long position, Node node) {
-    nodeCache.put(position, node);
+  private CachedNode cacheNode(long position, Node node) {
+    CachedNode cached = new CachedNode(node);
+    nodeCache.put(position, cached);
     if (nodeCache.size() > MAX_CACHED_NODES) {
       nodeCache.pollFirstEntry();
     }
+    return cached;
   }
 
   private Put readEntry(long position) {

@@ -12,6 +12,7 @@ import com.google.zxing.qrcode.QRCodeReader;
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.TestWallet;
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.store.ReceivedCredits;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -20,6 +21,7 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
@@ -29,6 +31,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.StringWriter;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,8 +39,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class MerchantTest {
@@ -45,6 +50,7 @@ class MerchantTest {
   private final Simulation simulation = cluster.getSimulation();
   private final TestWallet alice = new TestWallet(cluster, 0).fund(10_000);
   private final TestWallet shop = new TestWallet(cluster, 1).fund(50_000);
+  private long storedSequence;
 
   @Test
   void scannedInvoiceIsPaidOnceAndNotAfterExpiry() throws Exception {
@@ -193,14 +199,14 @@ class MerchantTest {
                                   headers.get("webhook-signature"),
                                   exchange.getRequest().body().array(),
                                   getTime());
+                      assertThat(storedSequence).isGreaterThanOrEqualTo(event.data().sequence());
                       boolean accept = ++requestCount[0] % 3 != 1;
                       if (accept) {
                         accepted.add(event.data().sequence());
                       }
                       exchange.respond(accept ? 204 : 500, Map.of(), new byte[0]);
                     }));
-    WebhookEndpoint endpoint = new WebhookEndpoint(URI.create("http://merchant/hooks"), secret);
-
+    WebhookEndpoint endpoint = new WebhookEndpoint(URI.create("http://merchant/hooks"), secret, 1);
     createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
     alice.joinAll(alice.startPayments(shop, "a", 3));
     simulation.runFor(Duration.ofSeconds(5));
@@ -224,12 +230,79 @@ class MerchantTest {
         .hasMessageContaining("webhook-timestamp");
   }
 
+  @Test
+  void concurrentWebhooksResumeAtFirstRejectedEvent() {
+    WebhookSecret secret = WebhookSecret.generate(simulation.getRandom());
+    List<Long> accepted = new ArrayList<>();
+    long[] rejectedSequence = {3};
+    simulation.addNode(
+        new Topology.Node(NodeId.ofWatchtower(99), "merchant", 1, "http://merchant"),
+        env ->
+            env.router()
+                .addRoute(
+                    "POST",
+                    "/hooks",
+                    (exchange, _) -> {
+                      long sequence =
+                          Json.decode(exchange.getRequest().body().array(), WebhookEvent.class)
+                              .data()
+                              .sequence();
+                      boolean accept = sequence != rejectedSequence[0];
+                      if (accept) {
+                        accepted.add(sequence);
+                      }
+                      exchange.respond(accept ? 204 : 500, Map.of(), new byte[0]);
+                    }));
+    WebhookEndpoint endpoint = new WebhookEndpoint(URI.create("http://merchant/hooks"), secret, 4);
+    alice.joinAll(alice.startPayments(shop, "a", 9));
+
+    createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(accepted).containsExactlyInAnyOrder(1L, 2L, 4L, 5L, 6L);
+
+    shop.getHost().losePower();
+    shop.getHost().start();
+    accepted.clear();
+    rejectedSequence[0] = 0;
+    createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(accepted).containsExactlyInAnyOrder(3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L);
+  }
+
+  @Test
+  void subscriptionCatchesUpAcrossLeaderChangeAndSavesItsCredits(@TempDir Path directory) {
+    alice.joinAll(alice.startPayments(shop, "a", 4_200));
+    ReceivedCredits files =
+        new ReceivedCredits(directory.resolve("received"), shop.getSigner().networkId());
+    ChannelViewer viewer = shop.getViewer().withCreditStore(files::saveCredit);
+    ChannelViewer.Subscription<CreditRecord> subscription = viewer.subscribe(Chain.CREDITS, 1);
+
+    List<Long> sequences = new ArrayList<>();
+    for (int poll = 1; sequences.size() < 4_201; poll++) {
+      subscription.poll(TIMEOUT).forEach(credit -> sequences.add(credit.getCreditSequence()));
+      assertThat(files.listBackups(shop.getAddress()))
+          .extracting(backup -> backup.evidence().credit().getCreditSequence())
+          .containsExactly(sequences.getLast());
+      if (poll == 2) {
+        simulation.getHost(cluster.waitForLeader(1)).crash();
+      }
+    }
+    // A replay of earlier credits must not replace the saved one.
+    viewer.subscribe(Chain.CREDITS, 1).poll(TIMEOUT);
+
+    assertThat(sequences).isEqualTo(LongStream.rangeClosed(1, 4_201).boxed().toList());
+    shop.join(
+        shop.getCore().importEvidence(files.listBackups(shop.getAddress()).getFirst(), TIMEOUT));
+    assertThat(shop.getCore().getStoredBalance().balance()).isEqualTo(54_200);
+  }
+
   private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {
     return new WebhookForwarder(
         shop.getNetwork(),
         shop.getSigner().toCredentials(),
         shop.getExternalHttpClient(),
         endpoint,
+        credit -> storedSequence = credit.getCreditSequence(),
         new WebhookForwarder.Listener() {
           @Override
           public void onDelivered(WebhookEvent event) {}

@@ -7,6 +7,7 @@ import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.bouncycastle.util.encoders.Base32;
 
 /**
@@ -21,6 +22,7 @@ public record Address(int zone, PublicKey key) implements Comparable<Address> {
           in -> new Address(in.readShort(), new PublicKey(Hash.read(in))));
 
   private static final String PREFIX = "nrd1";
+  private static final Pattern TEXT = Pattern.compile(PREFIX + "[a-z2-7]{64}");
   private static final int CHECKSUM_BYTES = 6;
 
   public Address {
@@ -36,7 +38,7 @@ public record Address(int zone, PublicKey key) implements Comparable<Address> {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Address parse(String text) {
     String normalized = text.strip().toLowerCase(Locale.ROOT);
-    if (!normalized.matches(PREFIX + "[a-z2-7]{64}")) {
+    if (!TEXT.matcher(normalized).matches()) {
       throw new MalformedException(
           "address is '" + text + "', expected " + PREFIX + " and 64 Base32 characters");
     }

@@ -10,11 +10,16 @@ import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.KeyRegistry;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies evidence offline against a {@link KeyRegistry}. Each method returns normally or throws
@@ -24,15 +29,46 @@ public final class EvidenceVerifier {
   /** Many receipts share a block, so a header's signature is verified once. */
   private static final int MAX_CACHED_HEADERS = 8_192;
 
+  /** The signatures that {@link #verifyAll} has collected and not verified yet. */
+  private record DeferredSignatures(SignatureBatch batch, Set<SignedHeader> headers) {}
+
   private final KeyRegistry registry;
-  private final Set<SignedHeader> verifiedHeaders = ConcurrentHashMap.newKeySet();
+  private final Set<SignedHeader> verifiedHeaders;
+  private final @Nullable DeferredSignatures deferred;
 
   public EvidenceVerifier(KeyRegistry registry) {
+    this(registry, ConcurrentHashMap.newKeySet(), null);
+  }
+
+  private EvidenceVerifier(
+      KeyRegistry registry,
+      Set<SignedHeader> verifiedHeaders,
+      @Nullable DeferredSignatures deferred) {
     this.registry = registry;
+    this.verifiedHeaders = verifiedHeaders;
+    this.deferred = deferred;
   }
 
   public KeyRegistry getRegistry() {
     return registry;
+  }
+
+  /**
+   * Runs {@code check} on each item, and verifies all their signatures as one batch. {@code check}
+   * must have no side effect and must not keep its verifier: it returns before the batch is
+   * verified, and runs again to name the culprit if the batch fails.
+   */
+  public <T> void verifyAll(List<T> items, BiConsumer<EvidenceVerifier, T> check) {
+    DeferredSignatures signatures = new DeferredSignatures(new SignatureBatch(), new HashSet<>());
+    EvidenceVerifier collector = new EvidenceVerifier(registry, verifiedHeaders, signatures);
+    items.forEach(item -> check.accept(collector, item));
+    for (boolean valid : signatures.batch.verify()) {
+      if (!valid) {
+        items.forEach(item -> check.accept(this, item));
+        throw new VerificationException("the evidence has an invalid signature");
+      }
+    }
+    signatures.headers.forEach(this::cacheHeader);
   }
 
   public void verifyHeader(SignedHeader signed) {
@@ -40,10 +76,21 @@ public final class EvidenceVerifier {
       return;
     }
     BlockHeader header = signed.header();
-    if (!registry.getKey(header).verify(Domain.BLOCK_HEADER, header, signed.signature())) {
+    PublicKey key = registry.getKey(header);
+    if (deferred != null) {
+      if (deferred.headers.add(signed)) {
+        deferred.batch.add(key, Domain.BLOCK_HEADER.encode(header), signed.signature());
+      }
+      return;
+    }
+    if (!key.verify(Domain.BLOCK_HEADER, header, signed.signature())) {
       throw new VerificationException(
           "block " + header.height() + " of zone " + header.zone() + " has an invalid signature");
     }
+    cacheHeader(signed);
+  }
+
+  private void cacheHeader(SignedHeader signed) {
     if (verifiedHeaders.size() >= MAX_CACHED_HEADERS) {
       verifiedHeaders.clear();
     }
@@ -58,7 +105,9 @@ public final class EvidenceVerifier {
   /** Verifies the signatures of the sender and of the sender's zone. */
   public void verifyDebit(DebitEvidence debit) {
     verifyZoneSignature(debit);
-    if (!debit.transfer().hasValidSignature()) {
+    if (deferred != null) {
+      debit.transfer().addTo(deferred.batch);
+    } else if (!debit.transfer().hasValidSignature()) {
       throw new VerificationException(
           "transfer " + debit.transfer().id() + " has an invalid signature");
     }
