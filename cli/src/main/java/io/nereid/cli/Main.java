@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.cluster.node.Preloader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -14,15 +15,23 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "nereid",
     description = "Runs, operates and uses a Nereid payment network.",
-    footer = "%n'nereid test' runs all tests and checks in a source checkout.",
+    footer =
+        "%n'nereid test' runs all tests and checks in a source checkout."
+            + "%n'nereid cache' writes a class archive, which shortens the start of nodes and commands.",
     version = "nereid 0.1.0",
     mixinStandardHelpOptions = true,
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<String> PRELOADING_COMMANDS =
+      List.of("wallet", "receipt", "listen", "audit", "node");
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && PRELOADING_COMMANDS.contains(arguments[0])) {
+      Preloader.loadLibraries();
+    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

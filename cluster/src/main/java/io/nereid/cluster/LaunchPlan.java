@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
 
 /** Prepares the files and the command line of each node of a local cluster. */
 final class LaunchPlan {
+  /** The launcher script sets it once {@code nereid cache} has archived this class path. */
+  private static final String CLASS_ARCHIVE_PROPERTY = "nereid.classArchive";
+
   private LaunchPlan() {}
 
   static List<ClusterManifest.Node> prepareNodes(Deployment deployment, ClusterOptions options)
@@ -35,6 +38,10 @@ final class LaunchPlan {
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       command.add("@" + config.getJvmOptionsFile());
+      String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
+      if (classArchive != null) {
+        command.add("-XX:SharedArchiveFile=" + classArchive);
+      }
       command.addAll(options.jvmOptions().apply(name));
       command.addAll(
           List.of(
