@@ -29,7 +29,9 @@ final class JvmOptions {
         "-XX:ParallelGCThreads=4",
         "-XX:CICompilerCount=3",
         // These keep a replica with 260,000 channels below 512 MiB (journal/payment-cost.md).
-        "-XX:GCTimeRatio=6",
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:G1ExpandByPercentOfAvailable=3",
+        "-XX:GCTimeRatio=9",
         "-XX:MinHeapFreeRatio=20",
         "-XX:MaxHeapFreeRatio=40",
         "-XX:TrimNativeHeapInterval=10000",

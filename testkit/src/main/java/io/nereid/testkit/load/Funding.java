@@ -32,6 +32,7 @@ final class Funding {
   private static final int CROSS_ZONE_ACCOUNTS = 200_000;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final LoadContext context;
@@ -44,6 +45,7 @@ final class Funding {
   private final PaymentDriver driver;
   private final CompletableFuture<Void> transfersDone = new CompletableFuture<>();
   private int nextOrdinal;
+  private int waitingRetryCount;
   private long lastResultTime;
   private boolean refillQueued;
 
@@ -163,7 +165,7 @@ final class Funding {
       return;
     }
     while (nextOrdinal < accountCount
-        && driver.getOutstandingCount() < MAX_OUTSTANDING_PER_ZONE * context.getZoneCount()) {
+        && countOutstanding() < MAX_OUTSTANDING_PER_ZONE * context.getZoneCount()) {
       int treasury = context.keys().getTreasuryAccount(getFundingZone(nextOrdinal));
       int account = shard.getAccount(nextOrdinal++);
       long deficit = computeDeficit(account);
@@ -174,7 +176,7 @@ final class Funding {
         driver.offer(Payment.of(account, offset, account, treasury, -deficit));
       }
     }
-    int fundedCount = nextOrdinal - driver.getOutstandingCount();
+    int fundedCount = nextOrdinal - countOutstanding();
     context.observer().onProgress(Phase.FUNDING, fundedCount, accountCount);
     if (fundedCount == accountCount) {
       accounts.markFunded();
@@ -182,7 +184,31 @@ final class Funding {
     }
   }
 
+  private void retryPayment(Payment payment) {
+    waitingRetryCount--;
+    if (!transfersDone.isDone()) {
+      driver.offer(
+          Payment.of(
+              payment.index(),
+              loop.nanoTime() - startTime,
+              payment.sender(),
+              payment.recipient(),
+              payment.amount()));
+    }
+  }
+
+  private int countOutstanding() {
+    return driver.getOutstandingCount() + waitingRetryCount;
+  }
+
   private void handleResult(PaymentResult result) {
+    if (result.status() == PaymentResult.Status.ABANDONED
+        && loop.nanoTime() - lastResultTime < TIMEOUT.toNanos()) {
+      // A link can be down while the nodes of a new cluster compete for the CPU.
+      waitingRetryCount++;
+      loop.schedule(RETRY_DELAY, () -> retryPayment(result.payment()));
+      return;
+    }
     lastResultTime = loop.nanoTime();
     if (result.status() != PaymentResult.Status.FINAL) {
       loop.execute(

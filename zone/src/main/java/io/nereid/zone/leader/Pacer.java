@@ -15,6 +15,11 @@ final class Pacer {
   /** Keeps one long pause from slowing the batches that follow it. */
   private static final long MAX_LATENESS_NANOS = MAX_INTERVAL_NANOS / INTERVAL_PER_LATENESS * 2;
 
+  /** A batch of this size has amortized its fixed cost, and a larger one only adds latency. */
+  private static final int FULL_BATCH_SIGNATURES = 400;
+
+  private double averageIntervalNanos = MAX_INTERVAL_NANOS;
+  private double averageSignatureCount;
   private long averageLatenessNanos;
   private long lastStartNanos;
 
@@ -24,14 +29,19 @@ final class Pacer {
 
   /** Returns how long the next batch must wait; zero or less means that it may start. */
   long getDelayNanos(long now) {
+    long interval = MIN_INTERVAL_NANOS + INTERVAL_PER_LATENESS * averageLatenessNanos;
+    long fillNanos =
+        (long) (FULL_BATCH_SIGNATURES * averageIntervalNanos / Math.max(1, averageSignatureCount));
     return lastStartNanos
-        + Math.min(
-            MIN_INTERVAL_NANOS + INTERVAL_PER_LATENESS * averageLatenessNanos, MAX_INTERVAL_NANOS)
+        + Math.clamp(Math.min(interval, fillNanos), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
         - now;
   }
 
   /** Records that a batch that was due at {@code dueNanos} starts. */
-  void onStarted(long dueNanos, long now) {
+  void onStarted(long dueNanos, long now, int signatureCount) {
+    averageIntervalNanos +=
+        (Math.min(now - lastStartNanos, MAX_INTERVAL_NANOS) - averageIntervalNanos) / 16;
+    averageSignatureCount += (signatureCount - averageSignatureCount) / 16;
     averageLatenessNanos +=
         (Math.min(now - dueNanos, MAX_LATENESS_NANOS) - averageLatenessNanos) / 16;
     lastStartNanos = now;

@@ -54,6 +54,10 @@ final class Round {
     this.registry = registry;
   }
 
+  int getSignatureCount() {
+    return signatureCount;
+  }
+
   void addRequest(Request request) {
     add(
         new Input() {

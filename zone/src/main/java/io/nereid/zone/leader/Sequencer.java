@@ -134,10 +134,11 @@ final class Sequencer {
     scheduled = false;
     verifying = true;
     lastStartNanos = loop.nanoTime();
-    pacer.onStarted(dueNanos, lastStartNanos);
+
     Round round = new Round(context.getZone(), ledger.getRegistry());
     links.takeSegments(round, MAX_SEGMENT_TRANSFERS);
     admission.takeRequests(round, MAX_SUBMISSIONS);
+    pacer.onStarted(dueNanos, lastStartNanos, round.getSignatureCount());
     List<Runnable> roundBarriers = barriers;
     barriers = new ArrayList<>();
     round.verify(loop, () -> propose(round, roundBarriers));
