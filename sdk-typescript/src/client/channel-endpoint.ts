@@ -8,7 +8,8 @@ import { BINARY_MEDIA_TYPE, hasErrorCode, type NodeGroup } from './node-group.js
 /** Half of the 10 minutes that nodes allow, so that the local clock may be off in either direction. */
 const TOKEN_LIFETIME_MILLIS = 300_000;
 const TOKEN_REUSE_MILLIS = 30_000;
-const STREAM_IDLE_TIMEOUT_MILLIS = 30_000;
+/** Three keep-alive intervals. */
+const STREAM_IDLE_TIMEOUT_MILLIS = 15_000;
 
 export interface ChannelAccess {
   readonly address: Address;

@@ -134,9 +134,13 @@ export class NodeGroup {
 
 async function* readChunks(body: Response['body'], idleDeadline: Deadline): AsyncGenerator<Uint8Array> {
   const reader = body?.getReader();
+  // Node's fetch can stop following its signal once the headers have arrived.
+  idleDeadline.signal.addEventListener('abort', () => void reader?.cancel().catch(() => undefined));
   while (reader) {
+    idleDeadline.signal.throwIfAborted();
     idleDeadline.restartTimer();
     const { done, value } = await reader.read();
+    idleDeadline.signal.throwIfAborted();
     // The time that the consumer takes is not the node's silence.
     idleDeadline.stopTimer();
     if (done) return;

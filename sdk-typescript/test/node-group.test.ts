@@ -1,0 +1,43 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { type Fetch, NodeGroup } from '../src/client/node-group.js';
+
+/** Answers from a table, ignores the request's signal, and records the URLs. */
+function createGroup(responses: Record<string, () => Response>) {
+  const requestedUrls: string[] = [];
+  const fetch: Fetch = (url) => {
+    requestedUrls.push(url);
+    return Promise.resolve(responses[url]?.() ?? new Response('unexpected URL', { status: 400 }));
+  };
+  return { group: new NodeGroup(Object.keys(responses), fetch), requestedUrls };
+}
+
+const createRedirect = (leaderUrl: string) =>
+  Response.json(
+    { code: 'not_leader', message: '', outcome_known: false, retry_after_millis: 0, leader_url: leaderUrl },
+    { status: 503 },
+  );
+const request = { path: '', signal: undefined, idleTimeoutMillis: 50 };
+
+test('a request follows only a configured leader, and later ones start there', async () => {
+  const { group, requestedUrls } = createGroup({
+    a: () => createRedirect('unlisted'),
+    b: () => createRedirect('d'),
+    c: () => new Response('follower'),
+    d: () => new Response('leader'),
+  });
+  await group.fetchBytes(request);
+  await group.fetchBytes(request);
+  assert.deepEqual(requestedUrls, ['a', 'b', 'd', 'd']);
+});
+
+test('a node is skipped if its proxy fails or its body stalls', async () => {
+  let isCancelled = false;
+  const { group } = createGroup({
+    a: () => new Response('<h1>Bad Gateway</h1>', { status: 502 }),
+    b: () => new Response(new ReadableStream({ cancel: () => void (isCancelled = true) })),
+    c: () => new Response(Uint8Array.of(7)),
+  });
+  assert.deepEqual(await group.fetchBytes(request), Uint8Array.of(7));
+  assert.ok(isCancelled);
+});
