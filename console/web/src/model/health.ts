@@ -45,6 +45,7 @@ export function assessNode({ name, error, gauges }: NodeReport): Status {
 }
 
 export function assessZones({ nodes, zones, ledger }: Overview): ZoneHealth[] {
+  const sealedCount = ledger?.summary.zones.filter(({ sealedAt }) => sealedAt > 0n).length ?? 0;
   return zones.map((traffic, zone) => {
     const replicas = nodes.filter(({ name }) => name.startsWith(`zone-${zone}-`));
     const leader = replicas.find(({ gauges }) => gauges.nereid_zone_serving === 1);
@@ -65,7 +66,10 @@ export function assessZones({ nodes, zones, ledger }: Overview): ZoneHealth[] {
       releaseLag:
         height === undefined ? undefined : height - (leader?.gauges.nereid_zone_released_height ?? height),
     };
-    return { ...health, status: getZoneStatus(health, ledger?.signedHeader.header.height ?? 0n) };
+    return {
+      ...health,
+      status: getZoneStatus(health, ledger?.signedHeader.header.height ?? 0n, sealedCount),
+    };
   });
 }
 
@@ -93,6 +97,7 @@ export function countUnacknowledgedBlocks(account: ZoneAccount, ledgerHeight: bi
 function getZoneStatus(
   { account, leader, replicas, activeWatchtowers }: Omit<ZoneHealth, 'status'>,
   ledgerHeight: bigint,
+  sealedCount: number,
 ): Status {
   const unacknowledgedBlocks = (account && countUnacknowledgedBlocks(account, ledgerHeight)) ?? 0n;
   const rules: [boolean, Status['tone'], string][] = [
@@ -103,7 +108,8 @@ function getZoneStatus(
     [unacknowledgedBlocks > MAX_UNACKNOWLEDGED_BLOCKS, 'critical', 'Seal countdown'],
     [replicas.some((replica) => assessNode(replica).tone !== 'good'), 'warning', 'Replica down'],
     [activeWatchtowers.length < 3, 'warning', 'Watchtower down'],
-    [(leader?.gauges.nereid_zone_links_down ?? 0) > 0, 'warning', 'Link down'],
+    // A link to a sealed zone is down permanently.
+    [(leader?.gauges.nereid_zone_links_down ?? 0) > sealedCount, 'warning', 'Link down'],
   ];
   const [, tone, label] = rules.find(([applies]) => applies) ?? [true, 'good', 'Healthy'];
   return { tone, label };

@@ -161,6 +161,13 @@ test('the netting page shows the cross-zone flow', async () => {
   await waitForText('20.00', 'Gross flow');
 });
 
+test('the downloaded proof verifies offline', async () => {
+  await openPage('Solvency');
+  const [download] = await Promise.all([page.waitForEvent('download'), clickButton('Download proof')]);
+  const options = ['--proof', await download.path(), '--genesis', join(clusterDirectory, 'genesis.json')];
+  assert.match((await promisify(execFile)(NEREID, ['audit', ...options])).stdout, /Pool +150\.00 USD/);
+});
+
 test('the audit balances, and fails once it is altered', async () => {
   await openPage('Solvency');
   await waitForText('150.00 USD', 'The pool equation');

@@ -11,7 +11,6 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -88,6 +87,8 @@ public final class DevCommand implements Callable<Integer> {
       description = "Default: the port after the nodes' ports if it is free, else any free port.")
   @Nullable Integer consolePort;
 
+  private volatile boolean isStopping;
+
   @Override
   public Integer call() throws InterruptedException {
     ClusterOptions options =
@@ -109,7 +110,13 @@ public final class DevCommand implements Callable<Integer> {
         (deployment.exists() ? "Resuming" : "Creating") + " the cluster in " + directory + "...");
     try (LocalCluster cluster = LocalCluster.start(directory, options);
         ConsoleServer console = startConsole(cluster)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    isStopping = true;
+                    cluster.close();
+                  }));
       ObjectNode result = Json.MAPPER.valueToTree(cluster.getManifest());
       output.printResult(
           result.put("console_url", console.getUrl()),
@@ -171,9 +178,7 @@ public final class DevCommand implements Callable<Integer> {
     while (true) {
       Thread.sleep(WATCH_PERIOD);
       for (NodeId node : cluster.listNodes()) {
-        if (!cluster.isRunning(node)
-            && Files.exists(cluster.getManifestFile())
-            && reported.add(node)) {
+        if (!cluster.isRunning(node) && !isStopping && reported.add(node)) {
           output.printProgress(node + " has exited; its log is " + cluster.getNode(node).log());
         }
       }

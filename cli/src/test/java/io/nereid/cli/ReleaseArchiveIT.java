@@ -10,6 +10,8 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -73,6 +75,25 @@ class ReleaseArchiveIT {
     return new Run(processes.getLast(), outputFile);
   }
 
+  /** The console comes from the archive's jars, and reads the nodes over TLS. */
+  private void checkConsole() throws Exception {
+    int port = FreePorts.findRange(1);
+    Run console = startProcess("./nereid console --cluster deployment --port " + port);
+    while (!Files.readString(console.outputFile).contains("Console: ")) {
+      assertThat(console.process.waitFor(100, TimeUnit.MILLISECONDS))
+          .as(Files.readString(console.outputFile))
+          .isFalse();
+    }
+    for (var expected :
+        Map.of("console.js", "Solvency", "api/zones/0/exits", "exit_count").entrySet()) {
+      try (var in =
+          URI.create("http://127.0.0.1:" + port + "/" + expected.getKey()).toURL().openStream()) {
+        assertThat(in).asString(StandardCharsets.UTF_8).contains(expected.getValue());
+      }
+    }
+    console.process.destroy();
+  }
+
   private Run startNode(NodeId node, String options) throws IOException {
     return startProcess("./nereid node --config deployment/nodes/" + node + options);
   }
@@ -117,6 +138,7 @@ class ReleaseArchiveIT {
       nodes.put(node, startNode(node, " --data-dir data/" + node));
     }
     waitUntilHealthy();
+    checkConsole();
     assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(0))
         .contains("leader", "https://127.0.0.5:");
 

@@ -59,6 +59,9 @@ class AuditTest {
       simulation.runFor(Duration.ofMillis(61));
     }
     assertThat(sawTransferInFlight).isTrue();
+    assertThat(
+            simulation.getHost(NodeId.ofWatchtower(0)).getMetrics().getValue("nereid_audit_failed"))
+        .isZero();
   }
 
   @ParameterizedTest
@@ -160,6 +163,9 @@ class AuditTest {
     assertThatThrownBy(() -> ledger.verifyNextCut(4))
         .isInstanceOf(VerificationException.class)
         .hasMessageContaining(zoneSeesPayout ? "the sum tree of zone 0" : "overpaid by 600");
+    Host watchtower = simulation.getHost(NodeId.ofWatchtower(4));
+    simulation.runUntil(
+        () -> watchtower.getMetrics().getValue("nereid_audit_failed") == 1, Duration.ofSeconds(11));
   }
 
   @ParameterizedTest
