@@ -110,13 +110,7 @@ public final class DevCommand implements Callable<Integer> {
         (deployment.exists() ? "Resuming" : "Creating") + " the cluster in " + directory + "...");
     try (LocalCluster cluster = LocalCluster.start(directory, options);
         ConsoleServer console = startConsole(cluster)) {
-      Runtime.getRuntime()
-          .addShutdownHook(
-              new Thread(
-                  () -> {
-                    isStopping = true;
-                    cluster.close();
-                  }));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCluster(cluster)));
       ObjectNode result = Json.MAPPER.valueToTree(cluster.getManifest());
       output.printResult(
           result.put("console_url", console.getUrl()),
@@ -129,6 +123,11 @@ public final class DevCommand implements Callable<Integer> {
       reportExits(cluster);
     }
     return 0;
+  }
+
+  private void stopCluster(LocalCluster cluster) {
+    isStopping = true;
+    cluster.close();
   }
 
   /** A stable port keeps the browser's wallet, which is stored by origin, across restarts. */
