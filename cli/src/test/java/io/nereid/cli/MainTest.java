@@ -37,6 +37,7 @@ class MainTest {
   @CsvSource({
     "dev --json --block-interval 2, 2, is not a duration",
     "dev --json --zones 0,          1, zone count is 0",
+    "simulate --json --seed 1 --runs 0, 1, runs is 0",
     "status --json --cluster absent.json, 1, absent.json does not exist"
   })
   void reportsFailureOnBothStreams(String commandLine, int expectedExitCode, String detail) {

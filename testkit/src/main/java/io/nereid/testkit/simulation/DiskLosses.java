@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives hosts empty, old and corrupt disks within the fault model: one member of each group of
@@ -24,6 +26,8 @@ final class DiskLosses {
 
   /** A watchtower finds a corrupt block only when it reads it, so it may never have recovered. */
   private final Set<Host> corruptWatchtowers = new LinkedHashSet<>();
+
+  private @Nullable Host lostWatchtower;
 
   DiskLosses(RunContext context, Supervisor supervisor, Wallets wallets) {
     this.context = context;
@@ -65,6 +69,31 @@ final class DiskLosses {
       }
     } else {
       host.getDrive().wipe();
+    }
+  }
+
+  /** The watchtower stays away to the end of the run, unless a rebuild needs its replacement. */
+  void loseWatchtower(Host watchtower) {
+    if (isLossAllowed(watchtower) && supervisor.tryHold(watchtower)) {
+      context.traceEvent(watchtower + " is lost");
+      context.coverage().increment("incident.watchtower_loss");
+      watchtower.losePower();
+      loseDisk(watchtower, Fault.EMPTY_DISK);
+      lostWatchtower = watchtower;
+    }
+  }
+
+  Optional<NodeId> findLostWatchtower(int zone) {
+    return Optional.ofNullable(lostWatchtower)
+        .filter(context.cluster().listWatchtowers(zone)::contains)
+        .map(Host::getNodeId);
+  }
+
+  void replaceWatchtower() {
+    if (lostWatchtower != null) {
+      context.traceEvent(lostWatchtower + " is replaced");
+      supervisor.release(lostWatchtower);
+      lostWatchtower = null;
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Injects the scenario's faults at random times and into random hosts, in rounds. */
 final class FaultInjector {
-  private static final Duration MAX_FAULT_DURATION = Duration.ofMillis(2_000);
+  private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(2);
   private static final Duration ELECTION_TIME = Duration.ofMillis(700);
   private static final int MAX_OPERATIONS_BEFORE_POWER_LOSS = 12;
 

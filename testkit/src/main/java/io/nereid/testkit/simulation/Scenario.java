@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * @param walletsPerZone honest wallets; each zone also has one malicious wallet
  * @param paymentGapMillis the mean time between two bursts of payments in the whole network
  * @param faultGapMillis the mean time between two faults of a round
- * @param minRoundCount rounds of faults; more follow while the incident lasts
+ * @param minRoundCount rounds of faults; more follow while an incident lasts
+ * @param incidents by zone
  */
 public record Scenario(
     SimulatedCluster.Options cluster,
@@ -34,7 +35,7 @@ public record Scenario(
     int faultGapMillis,
     List<Fault> faults,
     int minRoundCount,
-    Incident incident,
+    List<Incident> incidents,
     boolean losesWatchtower,
     boolean hasExits) {
 
@@ -63,10 +64,8 @@ public record Scenario(
             .withBond(random.nextInt(5) == 0 ? 3 * Wallets.DEPOSIT / 10 : 100 * Wallets.DEPOSIT);
     boolean isSmall = random.nextInt(4) > 0;
     List<Fault> faults = Stream.of(Fault.values()).filter(_ -> random.nextInt(5) < 2).toList();
-    Incident incident =
-        random.nextInt(5) < 2
-            ? Incident.NONE
-            : Incident.values()[random.nextInt(1, Incident.values().length)];
+    List<Incident> incidents =
+        Stream.generate(() -> drawIncident(random)).limit(cluster.zoneCount()).toList();
     return new Scenario(
         cluster,
         isSmall ? drawZoneOptions(random) : ZoneOptions.DEFAULT,
@@ -82,13 +81,19 @@ public record Scenario(
         Draws.drawElement(random, List.of(120, 300, 600)),
         faults.isEmpty() ? List.of(Fault.CRASH) : faults,
         Draws.drawElement(random, List.of(1, 1, 1, 1, 1, 2, 2, 4)),
-        incident,
+        incidents,
         random.nextInt(6) == 0,
-        random.nextInt(3) == 0 || incident == Incident.LEDGER_CUTOFF);
+        random.nextInt(3) == 0 || incidents.contains(Incident.LEDGER_CUTOFF));
   }
 
   Duration getChallengeWindow() {
     return Duration.ofMillis((long) cluster.challengeWindow() * cluster.blockIntervalMillis());
+  }
+
+  private static Incident drawIncident(RandomGenerator random) {
+    return random.nextInt(5) < 3
+        ? Incident.NONE
+        : Incident.values()[random.nextInt(1, Incident.values().length)];
   }
 
   private static ZoneOptions drawZoneOptions(RandomGenerator random) {

@@ -10,6 +10,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.runtime.Cancellable;
+import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.SimulationFailure;
 import io.nereid.testkit.check.HistoryChecker;
@@ -21,6 +22,7 @@ import io.nereid.testkit.check.probe.StreamProbe;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -41,7 +43,8 @@ public final class SimulationRun {
   private final Supervisor supervisor;
   private final Wallets wallets;
   private final FaultInjector faults;
-  private final ZoneIncident incident;
+  private final DiskLosses disks;
+  private final List<ZoneIncident> incidents = new ArrayList<>();
   private final ProbeContext probes;
   private final LedgerProbe ledger;
   private boolean isHealed;
@@ -60,10 +63,12 @@ public final class SimulationRun {
     wallets = new Wallets(context, traffic);
     supervisor = new Supervisor(context);
     Partitions partitions = new Partitions(simulation.getNetwork());
-    DiskLosses disks = new DiskLosses(context, supervisor, wallets);
+    disks = new DiskLosses(context, supervisor, wallets);
     faults =
         new FaultInjector(context, supervisor, partitions, disks, traffic, wallets.listHosts());
-    incident = new ZoneIncident(context, supervisor, partitions, disks, wallets);
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      incidents.add(new ZoneIncident(context, supervisor, partitions, disks, wallets, zone));
+    }
     probes =
         new ProbeContext(context.createClient(cluster.getClientHost()), checker, wallets::getKey);
     ledger = new LedgerProbe(probes);
@@ -132,7 +137,11 @@ public final class SimulationRun {
             streams.start(context.drawElement(channels)));
     context.checker().recordFault();
     wallets.startWorkload(() -> !isHealed, roundLength);
-    incident.start(roundLength);
+    incidents.forEach(incident -> incident.start(roundLength));
+    if (context.scenario().losesWatchtower()) {
+      Host watchtower = context.drawElement(context.cluster().listWatchtowers(0));
+      context.schedule(context.drawDuration(roundLength), () -> disks.loseWatchtower(watchtower));
+    }
     runRounds(roundLength);
     isHealed = true;
     clients.forEach(Cancellable::cancel);
@@ -147,7 +156,8 @@ public final class SimulationRun {
       faults.startRound(roundLength);
       simulation.runFor(roundLength);
       boolean mayEnd = round >= context.scenario().minRoundCount();
-      if (simulation.tryRunUntil(() -> mayEnd && !incident.isActive(), ROUND_GAP)) {
+      if (simulation.tryRunUntil(
+          () -> mayEnd && incidents.stream().noneMatch(ZoneIncident::isActive), ROUND_GAP)) {
         return;
       }
       if (round == MAX_ROUNDS) {
@@ -185,7 +195,7 @@ public final class SimulationRun {
       context.coverage().add("zone.rebuilds", account.isSealed() ? 0 : account.getGeneration());
       account.reclaimed().forEach(it -> context.coverage().add("ledger.reclaims", it.count()));
       long retiredCount = account.keys().stream().filter(ZoneKey::retired).count();
-      if (retiredCount > incident.getRetirementCount(zone)) {
+      if (retiredCount > incidents.get(zone).getRetirementCount()) {
         context.reportViolation(
             "P2", "NoEquivocationClaim", "zone " + zone + " has the keys " + account.keys());
       }

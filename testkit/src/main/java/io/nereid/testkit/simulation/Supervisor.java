@@ -17,14 +17,14 @@ import java.util.Set;
 final class Supervisor {
   private static final Duration PERIOD = Duration.ofMillis(100);
 
-  private record Process(NodeId node, SimulatedMetrics metrics) {}
+  private record ServerProcess(NodeId node, SimulatedMetrics metrics) {}
 
   private final RunContext context;
   private final List<Host> servers;
   private final Set<Host> heldHosts = new HashSet<>();
   private final Set<Host> damagedHosts = new HashSet<>();
   private final Set<Host> leaders = new HashSet<>();
-  private final Set<Process> processes = new LinkedHashSet<>();
+  private final Set<ServerProcess> processes = new LinkedHashSet<>();
 
   Supervisor(RunContext context) {
     this.context = context;
@@ -72,7 +72,7 @@ final class Supervisor {
   /** Adds every process's counters to the coverage, and reports the stops that had no cause. */
   void finish() {
     Coverage coverage = context.coverage();
-    for (Process process : processes) {
+    for (ServerProcess process : processes) {
       SimulatedMetrics metrics = process.metrics;
       if (process.node.role() == NodeId.Role.ZONE) {
         coverage.add("raft.snapshots_taken", metrics.getValue("nereid_raft_snapshots_total"));
@@ -103,7 +103,7 @@ final class Supervisor {
     }
     for (Host server : servers) {
       if (server.isRunning()) {
-        processes.add(new Process(server.getNodeId(), server.getMetrics()));
+        processes.add(new ServerProcess(server.getNodeId(), server.getMetrics()));
       }
       if (!isLeader(server)) {
         leaders.remove(server);

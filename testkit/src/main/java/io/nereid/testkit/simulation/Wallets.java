@@ -73,7 +73,8 @@ final class Wallets {
     if (context.scenario().hasExits()) {
       context.schedule(
           context.drawDuration(exitPeriod), context.drawElement(maliciousWallets)::fileStaleExit);
-      if (context.getRandom().nextBoolean()) {
+      // One owner stays in each zone, since a lost zone without any would never be sealed.
+      if (context.scenario().walletsPerZone() > 1) {
         context.schedule(
             context.drawDuration(exitPeriod), context.drawElement(honestWallets)::startExit);
       }

@@ -13,12 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Carries out the scenario's {@link Scenario.Incident} and its loss of a watchtower, including the
- * operator's part.
- */
+/** Carries out one {@link Scenario.Incident}, including the operator's part. */
 final class ZoneIncident {
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
   private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(6);
@@ -30,13 +26,13 @@ final class ZoneIncident {
   private final DiskLosses disks;
   private final Wallets wallets;
   private final int zone;
+  private final Scenario.Incident incident;
   private final List<Host> replicas;
   private final NetworkClient operatorClient;
 
   /** The keys of generations 1 and later that the operator has set out to register. */
   private final List<SigningKey> newKeys = new ArrayList<>();
 
-  private @Nullable Host lostWatchtower;
   private int openStepCount;
 
   ZoneIncident(
@@ -44,63 +40,42 @@ final class ZoneIncident {
       Supervisor supervisor,
       Partitions partitions,
       DiskLosses disks,
-      Wallets wallets) {
+      Wallets wallets,
+      int zone) {
     this.context = context;
     this.supervisor = supervisor;
     this.partitions = partitions;
     this.disks = disks;
     this.wallets = wallets;
-    this.zone = context.getRandom().nextInt(context.getZoneCount());
+    this.zone = zone;
+    this.incident = context.scenario().incidents().get(zone);
     this.replicas = context.cluster().listReplicas(zone);
     this.operatorClient = context.createClient(context.cluster().getClientHost());
   }
 
   void start(Duration maxDelay) {
-    context.coverage().increment("incident", context.scenario().incident());
+    context.coverage().increment("incident", incident);
     scheduleStep(context.drawDuration(maxDelay), this::beginIncident);
-    if (context.scenario().losesWatchtower()) {
-      scheduleStep(context.drawDuration(maxDelay), this::loseWatchtower);
-    }
   }
 
   boolean isActive() {
     return openStepCount > 0;
   }
 
-  /** Returns how many keys of {@code anyZone} the operator may have retired. */
-  int getRetirementCount(int anyZone) {
-    return anyZone == zone ? newKeys.size() : 0;
+  /** Returns how many of the zone's keys the operator may have retired. */
+  int getRetirementCount() {
+    return newKeys.size();
   }
 
   private void beginIncident() {
-    context.traceEvent(context.scenario().incident() + " of zone " + zone);
-    switch (context.scenario().incident()) {
+    context.traceEvent(incident + " of zone " + zone);
+    switch (incident) {
       case NONE -> {}
       case KEY_ROTATION -> replaceKey(this::maybeRotateAgain);
       case REBUILD -> destroyZone(this::rebuildZone);
       case OLD_REPLICAS_RETURN -> replaceUnreachableZone();
       case DESTRUCTION -> destroyZone(this::abandonZone);
       case LEDGER_CUTOFF -> cutOffLedger();
-    }
-  }
-
-  /** The watchtower stays away to the end of the run, unless a rebuild needs its replacement. */
-  private void loseWatchtower() {
-    Host watchtower = context.drawElement(context.cluster().listWatchtowers(zone));
-    if (disks.isLossAllowed(watchtower) && supervisor.tryHold(watchtower)) {
-      context.traceEvent(watchtower + " is lost");
-      context.coverage().increment("incident.watchtower_loss");
-      watchtower.losePower();
-      disks.loseDisk(watchtower, Fault.EMPTY_DISK);
-      lostWatchtower = watchtower;
-    }
-  }
-
-  private void replaceWatchtower() {
-    if (lostWatchtower != null) {
-      context.traceEvent(lostWatchtower + " is replaced");
-      supervisor.release(lostWatchtower);
-      lostWatchtower = null;
     }
   }
 
@@ -159,8 +134,12 @@ final class ZoneIncident {
   private void cutOffLedger() {
     List<Host> side = new ArrayList<>(replicas);
 
-    if (context.getRandom().nextInt(3) == 0) {
+    if (context.getRandom().nextBoolean() && !context.scenario().losesWatchtower()) {
+      // Their leases run out. One watchtower of each zone keeps the ledger, to challenge exits.
       side.addAll(context.cluster().listWatchtowers(zone));
+      for (int anyZone = 0; anyZone < context.getZoneCount(); anyZone++) {
+        side.remove(context.cluster().listWatchtowers(anyZone).getFirst());
+      }
     }
     Cancellable cutoff = partitions.block(side, List.of(context.getLedgerHost()));
     wallets.fileStaleExit(zone);
@@ -184,7 +163,7 @@ final class ZoneIncident {
     ZoneOperator operator =
         new ZoneOperator(
             operatorClient, context.cluster().getOperatorKey(), zone, context::traceEvent);
-    NodeId lost = lostWatchtower == null ? null : lostWatchtower.getNodeId();
+    NodeId lost = disks.findLostWatchtower(zone).orElse(null);
     Futures.observe(
         operatorClient.getLoop(),
         operator
@@ -204,7 +183,7 @@ final class ZoneIncident {
           if (!(failure instanceof ClusterException)) {
             context.requireApiError("replaceKey", failure);
           }
-          replaceWatchtower();
+          disks.replaceWatchtower();
           scheduleStep(POLL_PERIOD, () -> runOperatorCommand(onDone));
         });
   }

@@ -15,7 +15,7 @@ class DefectTest {
   /**
    * Any change to the servers changes what a seed does, so later seeds stand in for the known one.
    */
-  private static final int MAX_RUN_COUNT = 300;
+  private static final int MAX_RUN_COUNT = 600;
 
   @ParameterizedTest
   @CsvSource({
@@ -23,10 +23,10 @@ class DefectTest {
     "RELEASING_BEFORE_QUORUM,              StoreThenRelease,  1",
     "REPLICA_ACKNOWLEDGING_BEFORE_SYNC,    CommitThenSign,    1",
     "WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC, StoreThenRelease,  1",
-    "NO_STARTUP_GUARD,                     NoEquivocation,    1",
+    "NO_STARTUP_GUARD,                     NoEquivocation,    16",
     "LINK_ENTRY_APPLIED_TWICE,             Conservation,      1",
-    "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 1",
-    "NO_CHALLENGE,                         ExactExits,        1"
+    "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 12",
+    "NO_CHALLENGE,                         ExactExits,        13"
   })
   void catchesTheDefect(Defect defect, String invariant, long knownSeed) throws Exception {
     LongFunction<List<String>> listViolatedInvariants = defect.loadSimulation();

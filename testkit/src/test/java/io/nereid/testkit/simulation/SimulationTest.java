@@ -15,7 +15,7 @@ class SimulationTest {
 
   /** Every seed that has ever failed; see journal/bugs-found-by-simulation.md. */
   static LongStream listFailedSeeds() {
-    return LongStream.of(415, 542, 841, 1159, 1339, 1367, 1466, 5831, 7583);
+    return LongStream.of(415, 542, 841, 1159, 1339, 1367, 1466, 5831, 7583, 22630, 22767);
   }
 
   @Test

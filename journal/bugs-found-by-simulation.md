@@ -1,0 +1,62 @@
+# Bugs found by simulation
+
+Each module had its own fault tests before the whole system ran under [simulation](../docs/simulation.md). All the bugs below lie between two
+modules. The seeds reproduce them only on the commit before the fix, so each also has a directed test.
+
+## 1. A sealed zone that keeps running withheld its last transfers
+
+Seeds 415, 542, 1159, 1339, 1367 and 1466: 6 of the first 1,700, by `Settlement`, `Conservation` and `Progress`.
+
+A zone and its watchtowers lost the ledger. The watchtowers synced a block, but the leader never got a quorum of acknowledgements, because the lease
+ran out and the seal followed. At the seal the watchtowers act on all that they hold, so the block's books moved the money to the recipient's slice. The
+recipient's zone never credited it: a link pulled from the peer's watchtowers only on a gap or on silence, and the sealed leader went on sending
+heartbeats with its old counts. The sender's exit was debited, and the payee got nothing for as long as the sealed zone ran. Countersignatures were
+withheld in the same way, which left a payment pending.
+
+Fix: a link also polls the watchtowers of a sealed peer (`Link.tick`). Test: `SealedZoneTest`.
+
+## 2. 43 ms of a wrong clock blocked a channel for 52 minutes
+
+Seed 841, by `Progress`: 1 of 2,000.
+
+A leader's clock was 52 minutes ahead for 43 ms. It answered one read, and no block recorded that time. The wallet dated its transfer by the view's
+`zone_time`. From then on the zone answered `expiry_too_far`, which is no verdict, so the wallet could neither complete nor abandon the transfer.
+
+| Option | Verdict |
+| --- | --- |
+| The zone refuses such a transfer in a block | It must remember a refusal until `expires_at`, so anyone could fill that table for years |
+| The wallet signs again at the same sequence | If the second transfer is refused, the first can still be signed later, after "abandoned" |
+| Commit the time of every read | The time of an empty batch is in no block, so a rebuild loses it |
+| A view reports at most the last block's time plus 10 s | Chosen. Every later leader and generation is bound by that block |
+
+The cost: in a zone without a block for 30 s, which needs a ledger outage, a first transfer is refused as expired and the wallet signs again. Reading this
+code showed a related fault: after a leader whose clock was ahead, zone time runs at 7/8 speed, so a wallet's 10-minute-old sample could be 75 s
+ahead. The wallet now samples every minute. Test: `ClockSkewTest`.
+
+## 3. The SDK called valid evidence forged
+
+Seed 7583, by `ValidEvidence`: 1 of 6,000.
+
+A stream delivered the first credit of a rebuilt zone just before the poll's timeout. The verifier began to read the new key, the timeout elapsed, and it
+threw its first `VerificationException`. A merchant would have taken a real payment for a forgery. It now reports `unavailable` unless the keys were read.
+Test: `RefreshingVerifierTest`.
+
+## Faults of the simulation itself
+
+- **A wrong bound.** Seed 5831 failed the 30 s bound with a payment to a destroyed zone. The ledger allows a reclaim only two challenge windows after the first exit,
+  25.6 s in that run, and the exit took 3 s to file. A lost zone is not a healed partition. Such payments now have 8 s from the block that allows the
+  reclaim.
+- **Outside the fault model.** Seed 22630 overpaid a stale exit by 762, which the audit reported. All three watchtowers of that zone had been cut off from the ledger for longer
+  than a challenge window. The model requires them to reach it in every half window, and the operator's bond covers the rest. One of each zone now keeps the ledger.
+- **Nobody left to exit.** In seed 22767 every owner had exited before the zone was destroyed, so nothing sealed it, and the run waited for a seal.
+- **Too gentle at first.** After bug 1, 4,000 seeds passed, yet the coverage had no close request, and faults ended before most challenge windows. Slow owners,
+  more rounds, slower links and disks, lost topics and lost watchtowers were added. Bugs 2 and 3 came after that.
+- **Symptoms are rare, causes are not.** Signing before the commit showed as an equivocation in 21 of 80 seeds. Searching the replicas' synced writes for each
+  signed transfer caught it in 78.
+
+## Cost
+
+A profile of 1,000 seeds put 31% of the process's CPU time in signature verification, nearly half of it for ledger heads, and 22% in the JIT compiler. A cache of
+verified signatures would have needed reflection into the `crypto` module. The command starts the servers' vector verifier instead, which also puts it
+under test. The first scenarios cost 0.41 CPU-s a seed over 1,000 seeds before that change and 0.19 over 4,000 after it. The machine was shared, and the
+longer run also spreads the compiler's time, so this overstates the change's own gain.
