@@ -169,6 +169,21 @@ class PaymentTest {
   }
 
   @Test
+  void stopsALedgerThatLostItsDiskWhileEveryNodeRestarted() {
+    simulation.runFor(Duration.ofSeconds(20));
+    List<Host> nodes =
+        cluster.getTopology().nodes().stream()
+            .map(node -> simulation.getHost(node.name()))
+            .toList();
+    Host ledger = simulation.getHost(NodeId.LEDGER);
+    nodes.forEach(Host::crash);
+    ledger.getDrive().wipe();
+    nodes.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(ledger.isRunning()).isFalse();
+  }
+
+  @Test
   void rejectsBadRequestsWithoutEffect() {
     Submission valid = alice.sign(carol, 10);
     Transfer terms = valid.terms();

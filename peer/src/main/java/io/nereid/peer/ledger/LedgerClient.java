@@ -27,6 +27,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
@@ -61,6 +62,7 @@ public final class LedgerClient {
   private final List<Call<FetchCursors, CursorView>> cursorCalls = new ArrayList<>();
   private final Map<Long, Consumer<List<ClaimResult>>> submissions = new HashMap<>();
   private @Nullable LedgerHead head;
+  private @Nullable SignedLedgerHeader storedHeader;
 
   public LedgerClient(Environment environment, Genesis genesis) {
     this.loop = environment.loop();
@@ -76,6 +78,15 @@ public final class LedgerClient {
       loop.scheduleRepeating(LedgerTopics.RENEWAL_PERIOD, this::renewSubscription);
     }
     followers.add(follower);
+  }
+
+  /**
+   * Shows the ledger a header from this node's disk. A ledger that has lost that block then stops,
+   * even if every node restarted with it and none has a head in memory.
+   */
+  public void reportStoredHeader(SignedLedgerHeader header) {
+    storedHeader = header;
+    renewSubscription();
   }
 
   /** Returns the newest head that this client has seen. */
@@ -151,7 +162,8 @@ public final class LedgerClient {
   }
 
   private void renewSubscription() {
-    sendRequest(new Subscribe(head == null ? null : head.signedHeader()));
+    boolean headIsNewer = storedHeader == null || getHeight() > storedHeader.header().height();
+    sendRequest(new Subscribe(head != null && headIsNewer ? head.signedHeader() : storedHeader));
   }
 
   private long getHeight() {

@@ -37,6 +37,9 @@ final class LedgerFollower {
     registry = KeyRegistry.fromGenesis(context.genesis());
     netDebitCap = machine.getNetDebitCap();
     newestHeader = machine.getEpochHeader();
+    if (newestHeader != null) {
+      context.ledger().reportStoredHeader(newestHeader);
+    }
     proposedEpoch = machine.getState().getHead().epoch();
     fetchedHeight = machine.getState().getHead().ledgerHeight();
   }
