@@ -39,8 +39,9 @@ abstract class CrowdScenario implements Scenario {
     Objects.requireNonNull(workload).silenceZone(zone);
   }
 
-  /** Waits until each of {@code spenders} has a receipt for its second payment. */
-  static void waitForSpenders(ChaosRun run, List<Address> spenders) {
+  /** Starts the crowd's payments, and waits until each of {@code spenders} has made two. */
+  void runSpenders(ChaosRun run, List<Address> spenders) {
+    Objects.requireNonNull(workload).startSpending(run.getPayments()::getOutstandingCount);
     for (Address spender : spenders) {
       BooleanSupplier hasSpent =
           () ->

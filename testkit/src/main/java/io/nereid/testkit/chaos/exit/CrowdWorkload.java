@@ -6,6 +6,7 @@ import io.nereid.testkit.load.Workload;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class CrowdWorkload implements Workload {
 
   private static final long MIN_SPENDING_NANOS = 2_000_000_000;
 
+  /** The spending is preparation, so it waits for a slow cluster instead of expiring. */
+  private static final int MAX_OUTSTANDING = 6_000;
+
   /** The funded channels of zone 0, of which the first {@code spenderCount} spend at the start. */
   record Crowd(int channelCount, long balance, int spenderCount) {
     static final Crowd NONE = new Crowd(0, 0, 0);
@@ -30,11 +34,17 @@ final class CrowdWorkload implements Workload {
   private final int zoneCount;
   private final Crowd crowd;
   private volatile int silentZone = -1;
+  private volatile LongSupplier outstandingCount = () -> Long.MAX_VALUE;
 
   CrowdWorkload(Workload background, int zoneCount, Crowd crowd) {
     this.background = background;
     this.zoneCount = zoneCount;
     this.crowd = crowd;
+  }
+
+  /** Lets the spenders pay whenever {@code outstandingCount} shows no backlog. */
+  void startSpending(LongSupplier outstandingCount) {
+    this.outstandingCount = outstandingCount;
   }
 
   /** Drops the later payments from {@code zone}, which nothing could ever answer. */
@@ -79,6 +89,7 @@ final class CrowdWorkload implements Workload {
     return new Iterator<>() {
       private @Nullable Payment nextOther = pollOther();
       private int spendingIndex;
+      private long spendingOffset;
 
       @Override
       public boolean hasNext() {
@@ -88,9 +99,12 @@ final class CrowdWorkload implements Workload {
       @Override
       public Payment next() {
         Payment other = Objects.requireNonNull(nextOther);
-        long offset = spendingIndex * gapNanos;
-        if (spendingIndex < spendingCount && offset <= other.offsetNanos()) {
-          int sender = spendingIndex++ % crowd.spenderCount * zoneCount + ZONE;
+        if (outstandingCount.getAsLong() >= MAX_OUTSTANDING) {
+          spendingOffset = other.offsetNanos();
+        } else if (spendingIndex < spendingCount && spendingOffset <= other.offsetNanos()) {
+          long offset = spendingOffset;
+          spendingOffset += gapNanos;
+          int sender = spendingIndex++ / PAYMENTS_PER_SPENDER * zoneCount + ZONE;
           // The recipient is the sender's neighbour in the next zone, which does not exit.
           return Payment.of(-spendingIndex, offset, sender, sender + 1, 1);
         }

@@ -46,7 +46,7 @@ final class ExitFlood extends CrowdScenario {
   public void run(ChaosRun run) {
     Owners owners = new Owners(run);
     List<Address> channels = owners.listChannels(ZONE, getCrowd().channelCount());
-    waitForSpenders(run, channels);
+    runSpenders(run, channels);
     // The background load's accounts come first, and are the rich ones.
     int backgroundCount = run.getOptions().workload().getAccountCount();
     int richCount =

@@ -58,7 +58,7 @@ final class MassExit extends CrowdScenario {
     Owners owners = new Owners(run);
     List<Address> channels = owners.listChannels(ZONE, getCrowd().channelCount());
     List<Address> cheaters = channels.subList(0, getCrowd().spenderCount());
-    waitForSpenders(run, cheaters);
+    runSpenders(run, cheaters);
     run.waitUntilHealthy();
 
     // The zone never returns, so the fault is never closed.
