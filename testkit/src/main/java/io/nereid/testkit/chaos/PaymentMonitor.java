@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -30,6 +31,7 @@ public final class PaymentMonitor extends LoadRecorder {
   private final Recorder latencies = new Recorder(2);
   private volatile Payment lastFinal = Payment.of(0, 0, 0, 0, 1);
   private volatile boolean isLoading;
+  private volatile Consumer<Payment> missListener = _ -> {};
 
   PaymentMonitor(HistoryChecker checker, int zoneCount) {
     super(checker);
@@ -67,6 +69,7 @@ public final class PaymentMonitor extends LoadRecorder {
       return;
     }
     missCounts.merge(result.reason(), 1L, Long::sum);
+    missListener.accept(payment);
     if (result.outcome() instanceof Outcome.Refused refused
         && refused.reason() == RefusalReason.LINK_DOWN) {
       linkDownSendTimes.accumulateAndGet(route, sendTime, Math::max);
@@ -81,6 +84,11 @@ public final class PaymentMonitor extends LoadRecorder {
   /** Like {@link #hasFinalSince}, for a refusal with {@code link_down}. */
   public boolean hasLinkDownSince(long time, int senderZone, int recipientZone) {
     return linkDownSendTimes.get(senderZone * zoneCount + recipientZone) - time > 0;
+  }
+
+  /** {@code listener} receives each payment that did not become final, on the load's loop. */
+  public void setMissListener(Consumer<Payment> listener) {
+    missListener = listener;
   }
 
   public long getFinalCount() {

@@ -41,7 +41,8 @@ abstract class CrowdScenario implements Scenario {
 
   /** Starts the crowd's payments, and waits until each of {@code spenders} has made two. */
   void runSpenders(ChaosRun run, List<Address> spenders) {
-    Objects.requireNonNull(workload).startSpending(run.getPayments()::getOutstandingCount);
+    run.getPayments().setMissListener(Objects.requireNonNull(workload)::repeatPayment);
+    workload.startSpending(run.getPayments()::getOutstandingCount);
     for (Address spender : spenders) {
       BooleanSupplier hasSpent =
           () ->

@@ -6,6 +6,8 @@ import io.nereid.testkit.load.Workload;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ final class CrowdWorkload implements Workload {
   private static final long MIN_SPENDING_NANOS = 2_000_000_000;
 
   /** The spending is preparation, so it waits for a slow cluster instead of expiring. */
-  private static final int MAX_OUTSTANDING = 6_000;
+  private static final int MAX_OUTSTANDING = 200 * Runtime.getRuntime().availableProcessors();
 
   /** The funded channels of zone 0, of which the first {@code spenderCount} spend at the start. */
   record Crowd(int channelCount, long balance, int spenderCount) {
@@ -33,6 +35,7 @@ final class CrowdWorkload implements Workload {
   private final Workload background;
   private final int zoneCount;
   private final Crowd crowd;
+  private final Queue<Payment> repeats = new ConcurrentLinkedQueue<>();
   private volatile int silentZone = -1;
   private volatile LongSupplier outstandingCount = () -> Long.MAX_VALUE;
 
@@ -45,6 +48,13 @@ final class CrowdWorkload implements Workload {
   /** Lets the spenders pay whenever {@code outstandingCount} shows no backlog. */
   void startSpending(LongSupplier outstandingCount) {
     this.outstandingCount = outstandingCount;
+  }
+
+  /** Offers {@code missed} again if it is a spender's, whose indexes are negative. */
+  void repeatPayment(Payment missed) {
+    if (missed.index() < 0) {
+      repeats.add(missed);
+    }
   }
 
   /** Drops the later payments from {@code zone}, which nothing could ever answer. */
@@ -99,6 +109,10 @@ final class CrowdWorkload implements Workload {
       @Override
       public Payment next() {
         Payment other = Objects.requireNonNull(nextOther);
+        Payment it = repeats.poll();
+        if (it != null) {
+          return Payment.of(it.index(), other.offsetNanos(), it.sender(), it.recipient(), 1);
+        }
         if (outstandingCount.getAsLong() >= MAX_OUTSTANDING) {
           spendingOffset = other.offsetNanos();
         } else if (spendingIndex < spendingCount && spendingOffset <= other.offsetNanos()) {

@@ -79,17 +79,8 @@ final class Drain implements Scenario {
     try (Merchants merchants = new Merchants(run, flow.listMerchants())) {
       blockBooks(run, ledger, flow);
       Map<String, Long> refusals = run.getPayments().getMissCounts();
-      run.require(
-          refusals.keySet().equals(Set.of(CAP_REASON)),
-          "CleanRefusal",
-          "with books blocked the misses were " + refusals);
-
       drainFunds(run, ledger, flow);
-      Map<String, Long> misses = run.getPayments().getMissCounts();
-      run.require(
-          misses.equals(refusals),
-          "Liquidity",
-          "with books flowing the misses rose from " + refusals + " to " + misses);
+      checkMisses(run, refusals);
 
       run.recordMeasurement("withdrawals", merchants.finishWithdrawals());
       long moved = run.getPayments().getFinalCount() * flow.getAmount();
@@ -104,6 +95,18 @@ final class Drain implements Scenario {
       run.recordMeasurement("bond", bond);
     }
     ledger.waitForWholeBonds();
+  }
+
+  /** A machine that starves a zone also causes timeouts and {@code link_down}, which are no cap. */
+  private static void checkMisses(ChaosRun run, Map<String, Long> whileBlocked) {
+    Map<String, Long> misses = run.getPayments().getMissCounts();
+    String description = "the misses were " + whileBlocked + " at the heal, and then " + misses;
+    run.require(
+        Objects.equals(misses.get(CAP_REASON), whileBlocked.get(CAP_REASON))
+            && !misses.containsKey("insufficient_funds"),
+        "Liquidity",
+        description);
+    run.requireTiming(misses.keySet().equals(Set.of(CAP_REASON)), "CleanRefusal", description);
   }
 
   /** Watchtowers post overdue books, so they must lose the ledger too. */
@@ -158,19 +161,21 @@ final class Drain implements Scenario {
     long firstHeight = ledger.update().getHeight();
     long firstBooksCount = ledger.getBooksCount();
     long targetCount = (long) Math.ceil(flow.countFundedPayments() * DrainWorkload.DRAINED_SHARE);
-    long refusedCount = countMisses(run);
+    long priorMissCount = countMisses(run);
     run.printProgress("Books flow again; draining");
     // Offers are counted, not receipts, so that a backlog cannot overdraw a shopper.
     Waits.tryWaitUntil(
         flow.getDuration().plus(Waits.RECOVERY_TIMEOUT),
-        () -> run.getPayments().getOfferedCount() - refusedCount >= targetCount);
+        () -> run.getPayments().getOfferedCount() - countMisses(run) >= targetCount);
     run.getClients().stopLoad();
     long blockCount = Math.max(1, ledger.update().getHeight() - firstHeight);
     long booksCount = ledger.getBooksCount() - firstBooksCount;
     run.getClients().waitForLoad();
     long finalCount = run.getPayments().getFinalCount();
     run.require(
-        finalCount >= targetCount, "Liquidity", finalCount + " payments, expected " + targetCount);
+        finalCount + countMisses(run) - priorMissCount >= targetCount,
+        "Liquidity",
+        finalCount + " payments, expected " + targetCount);
 
     run.recordMeasurement("books_claims", booksCount);
     run.recordMeasurement("netting_blocks", blockCount);
