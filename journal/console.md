@@ -12,3 +12,13 @@ that cannot exist in production.
 
 The nodes' HTTP server allows every origin, which is right for an API without cookies. The console reuses that server, so CORS could not
 protect the faucet. Each route checks `Origin` and `Host` instead.
+
+## What was measured
+
+On a shared 32-core machine with a load average above 100:
+
+- Chromium verified a 6-zone audit in 9 ms, and a 48-zone one from the simulator in 48 ms (one reading each). The 48-zone pages were inspected
+  with that audit and copies of six real zones' metrics; the server has scraped 22 real nodes, not 148.
+- Two checkouts of one commit built identical bundles. The comparison caught its first stale bundle within minutes, after an SDK change.
+- The first charts showed ten minutes, and the benchmark's funding spike flattened everything after it. They now start at two minutes.
+- The histogram's bounds are coarse, so an interpolated p99 tends to sit just under 50, 100 or 250 ms. Use the benchmark's report for exact figures.

@@ -4,12 +4,13 @@ import { computeFraction, findMaximum, type Flows } from '../model/netting.js';
 
 const SIZE = 600;
 const MARGIN = 26;
+const MAX_CELL_SIZE = 120;
 const MAX_LABEL_COUNT = 24;
 const MIN_LABELED_CELL_SIZE = 56;
 
 /** A heat map with a row per sending zone and a column per receiving zone. */
 export function FlowMatrix({ flows, currency }: { flows: Flows; currency: Currency }) {
-  const cellSize = (SIZE - MARGIN) / flows.length;
+  const cellSize = Math.min(MAX_CELL_SIZE, (SIZE - MARGIN) / flows.length);
   const gap = Math.min(4, cellSize / 12);
   const maximum = findMaximum(flows.flat());
   const labelStep = Math.ceil(flows.length / MAX_LABEL_COUNT);
@@ -33,7 +34,7 @@ export function FlowMatrix({ flows, currency }: { flows: Flows; currency: Curren
   return (
     <svg
       class="matrix"
-      viewBox={`0 0 ${SIZE} ${SIZE}`}
+      viewBox={`0 0 ${SIZE} ${getOffset(flows.length)}`}
       role="img"
       aria-label="Flows between zones"
       text-anchor="middle"
