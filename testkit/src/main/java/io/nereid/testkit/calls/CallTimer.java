@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** Times calls one after another, and collects the results. */
 final class CallTimer {
@@ -31,7 +32,24 @@ final class CallTimer {
   /** Runs {@code operation} with each sample's index. It throws if the answer is wrong. */
   void timeCall(
       String call, Timing.Interface via, int size, int sampleCount, IntConsumer operation) {
-    Optional<Double> initialCpu = readChildCpuMillis().filter(_ -> via == Timing.Interface.CLI);
+    timeCall(
+        call,
+        via,
+        size,
+        sampleCount,
+        operation,
+        via == Timing.Interface.CLI ? CallTimer::readChildCpuMillis : Optional::empty);
+  }
+
+  /** {@code cpuMillis} reads the CPU clock of the process that does the work. */
+  void timeCall(
+      String call,
+      Timing.Interface via,
+      int size,
+      int sampleCount,
+      IntConsumer operation,
+      Supplier<Optional<Double>> cpuMillis) {
+    Optional<Double> initialCpu = cpuMillis.get();
     double[] millis = new double[sampleCount];
     for (int i = 0; i < sampleCount; i++) {
       long start = System.nanoTime();
@@ -40,7 +58,7 @@ final class CallTimer {
     }
     Double cpu =
         initialCpu
-            .flatMap(initial -> readChildCpuMillis().map(total -> (total - initial) / sampleCount))
+            .flatMap(initial -> cpuMillis.get().map(total -> (total - initial) / sampleCount))
             .orElse(null);
     double first = millis[0];
     Arrays.sort(millis);

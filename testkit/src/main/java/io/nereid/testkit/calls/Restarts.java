@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,7 +41,8 @@ final class Restarts {
         Timing.Interface.NODE,
         channelCount,
         RESTART_COUNT,
-        _ -> restartReplica(follower));
+        _ -> restartReplica(follower),
+        () -> Optional.of((double) cluster.getCpuTime(follower).toMillis()));
   }
 
   /**

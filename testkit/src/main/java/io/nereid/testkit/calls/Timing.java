@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The time of one call through one interface.
  *
  * @param size the length of the chain, or the rows or events of the job; 0 if it has no size
- * @param cpuMillis the mean CPU time of a command's process, where the system reports it
+ * @param cpuMillis the mean CPU time of a command's or a node's process, where the system reports
+ *     it
  */
 public record Timing(
     String call,
