@@ -1,6 +1,5 @@
 package io.nereid.cli;
 
-import io.nereid.cluster.node.Preloader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,15 +22,9 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT)
 public final class Main {
-  private static final List<String> PRELOADING_COMMANDS =
-      List.of("wallet", "receipt", "listen", "audit", "node");
-
   private Main() {}
 
   public static void main(String[] arguments) {
-    if (arguments.length > 0 && PRELOADING_COMMANDS.contains(arguments[0])) {
-      Preloader.loadLibraries();
-    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

@@ -111,7 +111,7 @@ final class PayoutsCommand implements Callable<Integer> {
           resultsFile == null ? Writer.nullWriter() : Files.newBufferedWriter(resultsFile)) {
         ProgressBar bar = new ProgressBar(output.getErr(), "Paying", rows.size());
         List<RowResult> results =
-            wallet.await(core -> PayoutRun.start(core, rows, options.timeout, bar::update));
+            wallet.await(core -> PayoutRun.start(core, rows, plan, options.timeout, bar::update));
         bar.finish();
         PayoutRun.writeCsv(results, amounts, out);
         return printSummary(rows.size(), results);

@@ -1,5 +1,6 @@
 package io.nereid.client.merchant;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nereid.client.Amounts;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
@@ -8,9 +9,11 @@ import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  * What a run of a payout file would do, given the wallet's whole history. Amounts are minor units.
  *
  * @param problems why the run must not start; empty if it may
+ * @param finalTransferIds for each row, the id of its payment if that is final already
  */
 public record PayoutPlan(
-    int rowCount, int alreadyPaidCount, Int128 unpaidAmount, long balance, List<String> problems) {
+    int rowCount,
+    int alreadyPaidCount,
+    Int128 unpaidAmount,
+    long balance,
+    List<String> problems,
+    @JsonIgnore List<@Nullable Hash> finalTransferIds) {
   private static final int MAX_PROBLEMS = 20;
 
   /** Synchronizes {@code wallet} with its zone, and checks {@code rows}. It signs nothing. */
@@ -34,11 +43,19 @@ public record PayoutPlan(
     Genesis genesis = wallet.getNetwork().getGenesis();
     Amounts amounts = new Amounts(genesis.currency());
     List<String> problems = new ArrayList<>();
+    List<@Nullable Hash> finalTransferIds = new ArrayList<>();
     int paidCount = 0;
     Int128 unpaidAmount = Int128.ZERO;
     for (PayoutRow row : rows) {
       Payment payment = row.payment();
-      Transfer earlier = wallet.findTransfer(payment.toKey()).orElse(null);
+      AsyncWallet.StoredTransfer stored = wallet.findTransfer(payment.toKey()).orElse(null);
+      Transfer earlier = stored == null ? null : stored.transfer().terms();
+      finalTransferIds.add(
+          stored != null
+                  && stored.isFinal()
+                  && stored.transfer().terms().amount() == payment.amount()
+              ? stored.transfer().id()
+              : null);
       String problem = null;
       if (earlier == null) {
         unpaidAmount = unpaidAmount.add(payment.amount());
@@ -65,7 +82,12 @@ public record PayoutPlan(
               .formatted(amounts.format(unpaidAmount), amounts.format(balance.balance())));
     }
     return new PayoutPlan(
-        rows.size(), paidCount, unpaidAmount, balance.balance(), List.copyOf(problems));
+        rows.size(),
+        paidCount,
+        unpaidAmount,
+        balance.balance(),
+        List.copyOf(problems),
+        Collections.unmodifiableList(finalTransferIds));
   }
 
   private static @Nullable String findProblem(

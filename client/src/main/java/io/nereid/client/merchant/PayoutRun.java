@@ -10,6 +10,7 @@ import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.DebitEvidence;
 import java.io.Writer;
 import java.time.Duration;
@@ -33,6 +34,7 @@ public final class PayoutRun {
 
   private final AsyncWallet wallet;
   private final List<PayoutRow> rows;
+  private final PayoutPlan plan;
   private final Duration timeout;
   private final IntConsumer progress;
   private final RowResult[] results;
@@ -42,9 +44,14 @@ public final class PayoutRun {
   private boolean zoneSilent;
 
   private PayoutRun(
-      AsyncWallet wallet, List<PayoutRow> rows, Duration timeout, IntConsumer progress) {
+      AsyncWallet wallet,
+      List<PayoutRow> rows,
+      PayoutPlan plan,
+      Duration timeout,
+      IntConsumer progress) {
     this.wallet = wallet;
     this.rows = rows;
+    this.plan = plan;
     this.timeout = timeout;
     this.progress = progress;
     this.results = new RowResult[rows.size()];
@@ -54,11 +61,17 @@ public final class PayoutRun {
    * Returns the results in the order of {@code rows}. Once the zone has been silent for {@code
    * timeout}, no later row is started, and the list ends there.
    *
+   * @param plan the plan of {@code rows}, whose final rows are not looked up again
    * @param progress receives the number of finished rows
    */
   public static CompletableFuture<List<RowResult>> start(
-      AsyncWallet wallet, List<PayoutRow> rows, Duration timeout, IntConsumer progress) {
-    PayoutRun run = new PayoutRun(wallet, rows, timeout, progress);
+      AsyncWallet wallet,
+      List<PayoutRow> rows,
+      PayoutPlan plan,
+      Duration timeout,
+      IntConsumer progress) {
+    Ranges.require("the row count of the plan", plan.rowCount(), rows.size(), rows.size());
+    PayoutRun run = new PayoutRun(wallet, rows, plan, timeout, progress);
     run.startPayments();
     return run.done;
   }
@@ -94,6 +107,12 @@ public final class PayoutRun {
         && startedCount < rows.size()
         && startedCount - finishedCount < MAX_OPEN_PAYMENTS) {
       int index = startedCount++;
+      Hash transferId = plan.finalTransferIds().get(index);
+      if (transferId != null) {
+        results[index] = new RowResult(rows.get(index), Status.FINAL, true, transferId, "");
+        progress.accept(++finishedCount);
+        continue;
+      }
       try {
         Futures.observe(
             wallet.getNetwork().getLoop(),

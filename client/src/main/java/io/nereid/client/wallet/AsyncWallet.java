@@ -9,12 +9,14 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.util.Optional;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * UNAVAILABLE}.
  */
 public final class AsyncWallet implements AutoCloseable {
+  /** A transfer that the wallet has signed. {@code isFinal} means that it holds the receipt. */
+  public record StoredTransfer(SignedTransfer transfer, boolean isFinal) {}
+
   private final NetworkClient network;
   private final ReadCredentials owner;
   private final WalletStore store;
@@ -144,9 +149,13 @@ public final class AsyncWallet implements AutoCloseable {
   /**
    * Returns the stored transfer for {@code key}. {@link #synchronize} makes the answer complete.
    */
-  public Optional<Transfer> findTransfer(Payment.Key key) {
+  public Optional<StoredTransfer> findTransfer(Payment.Key key) {
     return Optional.ofNullable(payments.getPipeline().findTransfer(key))
-        .map(TrackedTransfer::terms);
+        .map(
+            found ->
+                new StoredTransfer(
+                    found.submission.transfer(),
+                    found.record != null && found.record.status() == StateRecord.Status.FINAL));
   }
 
   /** Returns the last state that is indexed by reference. It grows during {@link #synchronize}. */

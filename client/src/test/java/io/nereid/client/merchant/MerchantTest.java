@@ -153,14 +153,15 @@ class MerchantTest {
             .mapToObj(i -> new PayoutRow(i + 2, new Payment(alice.getAddress(), 2, "row" + i)))
             .toList();
     int[] finished = new int[1];
-    PayoutRun.start(shop.getCore(), rows, TIMEOUT, count -> finished[0] = count);
+    PayoutPlan firstPlan = shop.join(PayoutPlan.compute(shop.getCore(), rows, TIMEOUT));
+    PayoutRun.start(shop.getCore(), rows, firstPlan, TIMEOUT, count -> finished[0] = count);
     simulation.runUntil(() -> finished[0] > 100, TIMEOUT);
     shop.getHost().losePower();
     shop.getHost().start();
 
     PayoutPlan plan = shop.join(PayoutPlan.compute(shop.getCore(), rows, TIMEOUT));
     List<PayoutRun.RowResult> results =
-        shop.join(PayoutRun.start(shop.getCore(), rows, TIMEOUT, _ -> {}));
+        shop.join(PayoutRun.start(shop.getCore(), rows, plan, TIMEOUT, _ -> {}));
 
     assertThat(plan.alreadyPaidCount()).isBetween(101, 999);
     assertThat(results).hasSize(1_000).allMatch(result -> result.status() == Status.FINAL);

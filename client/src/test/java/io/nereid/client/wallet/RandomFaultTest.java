@@ -57,7 +57,11 @@ class RandomFaultTest {
     assertThat(shop.getBalance()).isEqualTo(REFERENCE_COUNT);
     for (CompletableFuture<PaymentResult> result : results) {
       if (result.isDone() && result.join().debit() != null) {
-        assertThat(original.getCore().findTransfer(result.join().payment().toKey()))
+        assertThat(
+                original
+                    .getCore()
+                    .findTransfer(result.join().payment().toKey())
+                    .map(stored -> stored.transfer().terms()))
             .contains(result.join().debit().terms());
       }
     }

@@ -16,7 +16,6 @@ public final class NodeMain {
     if (arguments.length != 2) {
       throw new IllegalArgumentException("expected the arguments CONFIG_DIRECTORY DATA_DIRECTORY");
     }
-    Preloader.loadLibraries();
     runNode(new NodeDirectory(Path.of(arguments[0])), Path.of(arguments[1]));
   }
 
