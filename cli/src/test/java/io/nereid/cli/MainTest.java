@@ -2,9 +2,6 @@ package io.nereid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.protocol.codec.Json;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,16 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MainTest {
-  private final StringWriter out = new StringWriter();
-  private final StringWriter err = new StringWriter();
-
-  private int runCommand(String... arguments) {
-    return Main.createCommandLine(arguments)
-        .setOut(new PrintWriter(out))
-        .setErr(new PrintWriter(err))
-        .execute(arguments);
-  }
-
   static Set<String> listCommandNames() {
     return Subcommands.listFactories().keySet();
   }
@@ -29,8 +16,10 @@ class MainTest {
   @ParameterizedTest
   @MethodSource("listCommandNames")
   void everyCommandHasHelp(String name) {
-    assertThat(runCommand(name, "--help")).isZero();
-    assertThat(out.toString()).contains("Usage: nereid " + name);
+    CommandResult result = CommandResult.runCommand(name, "--help");
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.out()).contains("Usage: nereid " + name);
   }
 
   @ParameterizedTest
@@ -41,10 +30,10 @@ class MainTest {
     "status --json --cluster absent.json, 1, absent.json does not exist"
   })
   void reportsFailureOnBothStreams(String commandLine, int expectedExitCode, String detail) {
-    assertThat(runCommand(commandLine.split(" "))).isEqualTo(expectedExitCode);
-    assertThat(Json.MAPPER.readTree(out.toString()).at("/error/message").asString())
-        .contains(detail);
-    assertThat(err.toString()).startsWith("error: ").doesNotContain("\tat ");
+    CommandResult result = CommandResult.runCommand(commandLine.split(" "));
+
+    assertThat(result.readJson(expectedExitCode).at("/error/message").asString()).contains(detail);
+    assertThat(result.err()).startsWith("error: ").doesNotContain("\tat ");
   }
 
   @ParameterizedTest

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
-import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,14 +96,6 @@ class OperatorCommandsIT {
                 Stream.of(command),
                 Stream.of("--cluster", cluster.getManifestFile().toString(), "--json"))
             .toArray(String[]::new);
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    int exitCode =
-        Main.createCommandLine(arguments)
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err))
-            .execute(arguments);
-    assertThat(exitCode).as(err.toString()).isEqualTo(expectedExitCode);
-    return Json.MAPPER.readTree(out.toString());
+    return CommandResult.runCommand(arguments).readJson(expectedExitCode);
   }
 }

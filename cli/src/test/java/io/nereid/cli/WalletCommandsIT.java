@@ -9,11 +9,8 @@ import io.nereid.client.merchant.WebhookEvent;
 import io.nereid.client.merchant.WebhookSecret;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
-import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -285,15 +282,8 @@ class WalletCommandsIT {
 
   private JsonNode runCommand(int expectedExitCode, String commandLine) {
     String[] arguments = parseArguments(commandLine).toArray(String[]::new);
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    int exitCode =
-        Main.createCommandLine(arguments)
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err))
-            .execute(arguments);
-    assertThat(exitCode).as("%s%n%s%s", commandLine, out, err).isEqualTo(expectedExitCode);
-    assertThat(err.toString()).doesNotContain("\tat ");
-    return Json.MAPPER.readTree(out.toString());
+    CommandResult result = CommandResult.runCommand(arguments);
+    assertThat(result.err()).doesNotContain("\tat ");
+    return result.readJson(expectedExitCode);
   }
 }

@@ -2,12 +2,10 @@ package io.nereid.cli.bench;
 
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.testkit.chaos.Directories;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The directory of a command's own cluster. A temporary one is deleted, also at an interrupt. */
@@ -51,13 +49,7 @@ public final class ScratchDirectory implements AutoCloseable {
       running.close();
     }
     if (temporary && Files.exists(path)) {
-      try (Stream<Path> files = Files.walk(path)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      Directories.deleteTree(path);
     }
   }
 }

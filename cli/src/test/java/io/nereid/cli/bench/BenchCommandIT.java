@@ -2,14 +2,11 @@ package io.nereid.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.cli.Main;
+import io.nereid.cli.CommandResult;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
-import io.nereid.protocol.codec.Json;
 import io.nereid.testkit.load.Workload;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,20 +23,13 @@ import tools.jackson.databind.JsonNode;
 class BenchCommandIT {
   @TempDir Path directory;
 
-  private record Execution(int exitCode, String out, String err) {
-    JsonNode readReport() {
-      assertThat(exitCode).as(out + err).isZero();
-      return Json.MAPPER.readTree(out);
-    }
-  }
-
   @Test
   void losesNoPaymentWhenTheLeaderIsKilled() throws IOException {
     JsonNode report =
         runCommand(
                 "bench --json --zones 2 --shoppers 200 --merchants 10 --rate 100 --hot-rate 30"
                     + " --hot-send-rate 10 --seconds 6 --fault kill-leader --balances DIR/balances.csv")
-            .readReport();
+            .readJson(0);
 
     assertThat(report.get("faults").get(0).asString()).startsWith("kill-leader zone-0-");
     assertThat(report.get("violations")).isEmpty();
@@ -67,7 +57,7 @@ class BenchCommandIT {
       runCommand(
               "bench --json --cluster DIR/cluster/cluster.json --shoppers 2 --merchants 1 --trace"
                   + " DIR/trace.csv --results DIR/results.csv --balances DIR/balances.csv")
-          .readReport();
+          .readJson(0);
       assertThat(Files.readString(directory.resolve("results.csv")))
           .matches(
               "row,outcome,latency_us\n0,final,\\d+\n1,final,\\d+\n2,abandoned,\\d+\n3,final,\\d+\n");
@@ -80,20 +70,20 @@ class BenchCommandIT {
           "bench --shoppers 50 --merchants 5 --rate 100 --seconds 2 --start-at "
               + Instant.now().plusSeconds(10)
               + target;
-      CompletableFuture<Execution> firstShard =
+      CompletableFuture<CommandResult> firstShard =
           CompletableFuture.supplyAsync(
               () -> runCommand(shardCommand + " --shard 0/2 --report DIR/0.json"));
       long offered =
           runCommand(shardCommand + " --shard 1/2 --report DIR/1.json")
-                  .readReport()
+                  .readJson(0)
                   .get("offered")
                   .longValue()
-              + firstShard.join().readReport().get("offered").longValue();
+              + firstShard.join().readJson(0).get("offered").longValue();
 
-      JsonNode merged = runCommand("bench merge DIR/0.json DIR/1.json" + target).readReport();
+      JsonNode merged = runCommand("bench merge DIR/0.json DIR/1.json" + target).readJson(0);
       assertThat(merged.get("final").longValue()).isPositive().isEqualTo(offered);
       assertThat(merged.get("violations")).isEmpty();
-      assertThat(runCommand("bench merge DIR/1.json" + target).err)
+      assertThat(runCommand("bench merge DIR/1.json" + target).err())
           .contains("shards [0] are missing");
     }
   }
@@ -107,24 +97,17 @@ class BenchCommandIT {
     "bench --report DIR/absent/report.json,  cannot be written"
   })
   void rejectsBadOptionsBeforeItStartsACluster(String commandLine, String expectedMessage) {
-    Execution execution = runCommand(commandLine);
+    CommandResult result = runCommand(commandLine);
 
-    assertThat(execution.exitCode).isEqualTo(1);
-    assertThat(execution.err).startsWith("error: ").contains(expectedMessage);
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.err()).startsWith("error: ").contains(expectedMessage);
   }
 
-  private Execution runCommand(String commandLine) {
+  private CommandResult runCommand(String commandLine) {
     String[] arguments =
         Stream.of(commandLine.split(" "))
             .map(argument -> argument.replace("DIR", directory.toString()))
             .toArray(String[]::new);
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    int exitCode =
-        Main.createCommandLine(arguments)
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err))
-            .execute(arguments);
-    return new Execution(exitCode, out.toString(), err.toString());
+    return CommandResult.runCommand(arguments);
   }
 }
