@@ -11,7 +11,9 @@ import io.nereid.client.wallet.PaymentResult;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditEvidence;
@@ -23,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,8 +63,7 @@ class ChannelViewerTest {
       }
     }
 
-    assertThat(sequences)
-        .isEqualTo(java.util.stream.LongStream.rangeClosed(1, 1_300).boxed().toList());
+    assertThat(sequences).isEqualTo(LongStream.rangeClosed(1, 1_300).boxed().toList());
     assertThat(subscription.getCursor()).isEqualTo(1_301);
   }
 
@@ -83,6 +85,19 @@ class ChannelViewerTest {
     assertThat(viewer.findByReference(Chain.CREDITS, "other", 10)).isEmpty();
     simulation.runFor(Duration.ofSeconds(6));
     assertThatThrownBy(viewer::getBalance).hasMessageContaining("delegation");
+  }
+
+  @Test
+  void readsTheOutcomeOfAnEarlierTransfer() {
+    SignedTransfer transfer = alice.pay(shop, 5, "first").debit().transfer();
+    alice.pay(shop, 6, "second");
+
+    Outcome outcome = alice.join(alice.getCore().getReader().getOutcome(transfer, TIMEOUT));
+
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Outcome.Final.class,
+            result -> assertThat(result.receipt().debit().transfer()).isEqualTo(transfer));
   }
 
   @Test

@@ -187,10 +187,6 @@ public final class LocalCluster implements AutoCloseable {
     return getHandle(node).sampleCpuTime();
   }
 
-  public Duration getTotalCpuTime() {
-    return nodes.keySet().stream().map(this::getCpuTime).reduce(Duration.ZERO, Duration::plus);
-  }
-
   public List<StatusClient.NodeStatus> fetchStatuses(List<NodeId> selected) {
     return statusClient.fetchStatuses(selected);
   }

@@ -12,11 +12,9 @@ import java.util.List;
 
 /** A watchtower: it stores its zones' blocks before their release, and acts on them. */
 public final class WatchtowerNode {
-  private final LedgerClient ledger;
   private final List<ZoneArchive> archives;
 
-  private WatchtowerNode(LedgerClient ledger, List<ZoneArchive> archives) {
-    this.ledger = ledger;
+  private WatchtowerNode(List<ZoneArchive> archives) {
     this.archives = archives;
   }
 
@@ -27,11 +25,7 @@ public final class WatchtowerNode {
     List<ZoneArchive> archives =
         new WatchtowerStore(environment, genesis, topology, ledger, options).listArchives();
     WatchtowerServices.start(environment, genesis, topology, ledger, archives);
-    return new WatchtowerNode(ledger, archives);
-  }
-
-  public LedgerClient getLedgerClient() {
-    return ledger;
+    return new WatchtowerNode(archives);
   }
 
   /** Returns the archives of the assigned zones, in zone order. */
