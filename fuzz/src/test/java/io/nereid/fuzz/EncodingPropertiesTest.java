@@ -30,7 +30,7 @@ class EncodingPropertiesTest {
 
   @ParameterizedTest
   @MethodSource("listBinaryFormats")
-  void binaryFormIsCanonicalAndRejectsDamage(Formats.Binary format) {
+  void binaryFormIsCanonicalAndRejectsCorruption(Formats.Binary format) {
     Codec<Object> codec = format.codec();
     for (int i = 0; i < VALUE_COUNT; i++) {
       Object value = generator.generateValue(format.type());
@@ -46,7 +46,7 @@ class EncodingPropertiesTest {
 
   @ParameterizedTest
   @MethodSource("io.nereid.fuzz.Formats#listJsonTypes")
-  void jsonFormRoundTripsAndRejectsDamage(Class<?> type) {
+  void jsonFormRoundTripsAndRejectsCorruption(Class<?> type) {
     for (int i = 0; i < VALUE_COUNT; i++) {
       Object value = generator.generateValue(type);
       byte[] encoded = Json.encode(value);

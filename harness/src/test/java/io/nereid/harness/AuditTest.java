@@ -142,9 +142,9 @@ class AuditTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failsAfterAnExitThatNobodyChallenged(boolean zoneSeesPayout) {
-    Account cheater = accounts.getFirst();
-    Claim.Exit staleExit = ledger.signExit(cheater);
-    cheater.submit(cheater.sign(new Account(cluster, 0, 1_000), 600));
+    Account maliciousOwner = accounts.getFirst();
+    Claim.Exit staleExit = ledger.signExit(maliciousOwner);
+    maliciousOwner.submit(maliciousOwner.sign(new Account(cluster, 0, 1_000), 600));
     simulation
         .getNetwork()
         .dropMessages(
@@ -157,7 +157,7 @@ class AuditTest {
     if (!zoneSeesPayout) {
       cluster.listReplicas(0).forEach(Host::crash);
     }
-    assertThat(ledger.waitForPayout(cheater, 0)).isEqualTo(DEPOSIT);
+    assertThat(ledger.waitForPayout(maliciousOwner, 0)).isEqualTo(DEPOSIT);
     ledger.runForBlocks(2);
 
     assertThatThrownBy(() -> ledger.verifyNextCut(4))

@@ -197,12 +197,12 @@ class DutiesTest {
 
   @Test
   void neverReclaimsAFinalTransferToAZoneThatWasLostWithItsWatchtowers() {
-    List<Host> doomed = new ArrayList<>(cluster.listReplicas(1));
-    doomed.addAll(cluster.listWatchtowers(1));
-    simulation.getNetwork().partition(doomed, List.of(getLedgerHost()));
+    List<Host> failingHosts = new ArrayList<>(cluster.listReplicas(1));
+    failingHosts.addAll(cluster.listWatchtowers(1));
+    simulation.getNetwork().partition(failingHosts, List.of(getLedgerHost()));
     pay(alice, carol, 100);
     Submission lost = alice.sign(carol, 900);
-    doomed.forEach(Host::crash);
+    failingHosts.forEach(Host::crash);
     assertThat(alice.submit(lost)).isInstanceOf(Outcome.Pending.class);
 
     ledger.waitUntil("the reclaim", () -> !ledger.readZone(0).reclaimed().isEmpty());

@@ -99,8 +99,8 @@ class KnownFaultsTest extends ZoneFixture {
 
     ledger.waitUntil("the payouts", () -> ledger.readZone(0).exitPayoutsPaid().signum() > 0);
     assertThat(ledger.readZone(0).exitPayoutsPaid()).isEqualTo(Int128.of(maxPayouts));
-    Account latecomer = new Account(cluster, 0, 7);
-    assertThat(latecomer.readBalance()).isEqualTo(7);
+    Account newAccount = new Account(cluster, 0, 7);
+    assertThat(newAccount.readBalance()).isEqualTo(7);
     assertThat(ledger.verifyNextCut(0).pool()).isEqualTo(Int128.of(10_007));
   }
 

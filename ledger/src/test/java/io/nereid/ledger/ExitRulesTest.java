@@ -164,11 +164,11 @@ class ExitRulesTest {
   }
 
   @Test
-  void absurdCreditTotalsWaitAndLeaveOtherZonesAlone() {
-    Int128 absurd = new Int128((1L << 48) - 1, -1);
+  void maximalCreditTotalsWaitAndAffectNoOtherZone() {
+    Int128 maxTotal = new Int128((1L << 48) - 1, -1);
     ledger.include(
-        ledger.signExit(zoneB, MALLORY, null, zoneB.forgeCredit(MALLORY, absurd)),
-        ledger.signExit(zoneB, BOB, null, zoneB.forgeCredit(BOB, absurd)),
+        ledger.signExit(zoneB, MALLORY, null, zoneB.forgeCredit(MALLORY, maxTotal)),
+        ledger.signExit(zoneB, BOB, null, zoneB.forgeCredit(BOB, maxTotal)),
         ledger.signExit(zoneA, ALICE, null, null));
     ledger.runBlocks(2 * WINDOW);
 

@@ -63,7 +63,7 @@ class InvalidClaimTest {
     Books unbalanced =
         new Books(
             Int128.of(1), Int128.ZERO, LinkTotals.ZERO, Books.createEmpty(ZONE_COUNT).peers());
-    ModelZone impostor = new ModelZone(ledger.genesis, 0, MALLORY);
+    ModelZone zoneWithWrongKey = new ModelZone(ledger.genesis, 0, MALLORY);
     ModelZone fromTheFuture = zone.stealKey(ledger.genesis);
     fromTheFuture.ledgerHeight = 99;
     Address unknownZone = new Address(ZONE_COUNT, ALICE.getPublicKey());
@@ -84,7 +84,7 @@ class InvalidClaimTest {
             "deposit to a small-order key",
             "not a valid",
             ledger.signDeposit(new Address(0, new PublicKey(Hash.ZERO)), 1)),
-        new Case("books by another key", "invalid signature", impostor.signBooks()),
+        new Case("books by another key", "invalid signature", zoneWithWrongKey.signBooks()),
         new Case(
             "books of another header",
             "do not match",

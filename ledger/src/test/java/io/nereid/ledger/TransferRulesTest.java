@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /** Deposits, netting, withdrawals and reclaims. */
 class TransferRulesTest {
-  private static final Int128 ABSURD = new Int128((1L << 48) - 1, -1);
+  private static final Int128 MAX_TOTAL = new Int128((1L << 48) - 1, -1);
 
   private final LedgerFixture ledger = new LedgerFixture();
   private final ModelZone zoneA = ledger.zones.get(0);
@@ -87,7 +87,7 @@ class TransferRulesTest {
 
   @Test
   void cycleOfDebtsSettlesWithoutFunds() {
-    LinkTotals sent = new LinkTotals(1, ABSURD, 0, Int128.ZERO);
+    LinkTotals sent = new LinkTotals(1, MAX_TOTAL, 0, Int128.ZERO);
     ledger.include(zoneA.forgeBooks(1, sent), zoneB.forgeBooks(2, sent), zoneC.forgeBooks(0, sent));
 
     assertThat(listSlices()).containsOnly(0L);
@@ -99,7 +99,8 @@ class TransferRulesTest {
     ledger.fund(zoneA, ALICE, 300);
     ledger.fund(zoneC, BOB, 50_000);
     ledger.include(
-        zoneA.forgeBooks(1, new LinkTotals(Long.MAX_VALUE, ABSURD, Long.MAX_VALUE, Int128.ZERO)));
+        zoneA.forgeBooks(
+            1, new LinkTotals(Long.MAX_VALUE, MAX_TOTAL, Long.MAX_VALUE, Int128.ZERO)));
     ledger.include(
         new Claim.Withdrawal(zoneB.signDebit(MALLORY, toAccount(MALLORY), 300 + 2 * BOND).debit()),
         new Claim.Withdrawal(zoneB.signDebit(MALLORY, toAccount(MALLORY), 1).debit()),

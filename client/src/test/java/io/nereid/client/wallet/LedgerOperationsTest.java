@@ -123,11 +123,11 @@ class LedgerOperationsTest {
     shop.getHost().start();
     startChallenger.run();
 
-    TestWallet cheater = alice.restoreFromKey();
-    cheater.join(cheater.getCore().importEvidence(stale, TIMEOUT));
-    cheater.join(cheater.getCore().exit(TIMEOUT));
+    TestWallet staleWallet = alice.restoreFromKey();
+    staleWallet.join(staleWallet.getCore().importEvidence(stale, TIMEOUT));
+    staleWallet.join(staleWallet.getCore().exit(TIMEOUT));
 
-    ExitView held = waitForPhase(cheater, ExitView.Phase.DUE);
+    ExitView held = waitForPhase(staleWallet, ExitView.Phase.DUE);
     assertThat(held.held()).isTrue();
     assertThat(challenges).extracting(debit -> debit.terms().reference()).containsExactly("order");
     assertExit(alice, EvidenceSource.WALLET, 9_300);

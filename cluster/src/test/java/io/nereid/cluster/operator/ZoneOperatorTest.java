@@ -173,17 +173,18 @@ class ZoneOperatorTest {
   @Test
   void provesEquivocationAndRebuildsOnTheHonestChain() {
     // One watchtower gets a long fork, while the other two release an honest payment.
-    NodeId victim = cluster.getTopology().getWatchtowers(0).getFirst();
+    NodeId forkedWatchtower = cluster.getTopology().getWatchtowers(0).getFirst();
     NodeId leader = cluster.waitForLeader(0);
     NodeId thief = NodeId.ofReplica(0, (leader.index() + 1) % 3);
     List<Host> honest = new ArrayList<>(cluster.listWatchtowers(0).subList(1, 3));
     honest.add(simulation.getHost(leader));
-    simulation.getNetwork().partition(List.of(simulation.getHost(victim)), honest);
+    simulation.getNetwork().partition(List.of(simulation.getHost(forkedWatchtower)), honest);
     simulation.runFor(Duration.ofMillis(50));
-    List<SignedBlock> fork = signFork(readReport(victim), 200);
-    fork.forEach(block -> sendBlock(thief, victim, block));
+    List<SignedBlock> fork = signFork(readReport(forkedWatchtower), 200);
+    fork.forEach(block -> sendBlock(thief, forkedWatchtower, block));
     cluster.await(startPayment());
-    assertThat(readReport(victim).storedHeight()).isEqualTo(fork.getLast().header().height());
+    assertThat(readReport(forkedWatchtower).storedHeight())
+        .isEqualTo(fork.getLast().header().height());
 
     sendBlock(thief, cluster.getTopology().getWatchtowers(0).getLast(), fork.getFirst());
     simulation.runFor(Duration.ofSeconds(2));
@@ -193,7 +194,7 @@ class ZoneOperatorTest {
         .isLessThan(fork.getLast().header().height());
     simulation.getNetwork().heal();
     assertZoneServes(1);
-    assertThat(readReport(victim).releasedHeight())
+    assertThat(readReport(forkedWatchtower).releasedHeight())
         .isGreaterThan(fork.getFirst().header().height());
   }
 
@@ -205,8 +206,9 @@ class ZoneOperatorTest {
       assertThat(cluster.await(operator.topUpBond(700, nonce, TIMEOUT)).bond())
           .isEqualTo(initial.add(700));
     }
-    ZoneOperator impostor = new ZoneOperator(network, cluster.getTreasuryKey(), 0, _ -> {});
-    assertThatThrownBy(() -> cluster.await(impostor.topUpBond(1, nonce, TIMEOUT)))
+    ZoneOperator unauthorizedOperator =
+        new ZoneOperator(network, cluster.getTreasuryKey(), 0, _ -> {});
+    assertThatThrownBy(() -> cluster.await(unauthorizedOperator.topUpBond(1, nonce, TIMEOUT)))
         .hasMessageContaining("signature is not valid");
   }
 

@@ -32,7 +32,7 @@ class MerkleTreeTest {
   }
 
   @Test
-  void rejectsMisshapenProofs() {
+  void rejectsMalformedProofs() {
     Hash[] one = {Hash.ZERO};
     List<Hash> two = List.of(Hash.ZERO, Hash.ZERO);
     assertThatThrownBy(() -> MerkleTree.fromProof(4, new Multiproof(List.of(4), two), one))

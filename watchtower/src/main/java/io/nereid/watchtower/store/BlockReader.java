@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads one zone's released blocks for one query, and counts the bytes. Calls block. */
 final class BlockReader {
   /** No copy of a block passes its checksum. */
-  static final class DamagedBlockException extends RuntimeException {
+  static final class CorruptBlockException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     final long height;
 
-    DamagedBlockException(long height, Throwable cause) {
+    CorruptBlockException(long height, Throwable cause) {
       super("block " + height + " is corrupt", cause);
       this.height = height;
     }
@@ -124,7 +124,7 @@ final class BlockReader {
       Ranges.require("height", header.height(), entry.sequence(), entry.sequence());
     } catch (CorruptDataException | MalformedException e) {
       if (!(findNote(Kind.REPLACEMENTS, entry.sequence()) instanceof LogNote.Replacement note)) {
-        throw new DamagedBlockException(entry.sequence(), e);
+        throw new CorruptBlockException(entry.sequence(), e);
       }
       payload = note.payload().array();
     }

@@ -75,7 +75,7 @@ final class BlockStore {
     this.keys = new IndexKeys(index.getSalt());
   }
 
-  /** Opens the store. A corrupt log is set aside, and the store starts empty. Blocks. */
+  /** Opens the store. A corrupt log is renamed, and the store starts empty. Blocks. */
   static BlockStore open(
       EventLoop loop,
       Disk logDirectory,

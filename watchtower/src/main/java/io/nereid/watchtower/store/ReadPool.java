@@ -5,7 +5,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.index.IndexView;
-import io.nereid.watchtower.store.BlockReader.DamagedBlockException;
+import io.nereid.watchtower.store.BlockReader.CorruptBlockException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,22 +28,23 @@ final class ReadPool {
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(3);
 
   /** Learns of a block that must be copied from a peer. */
-  interface DamageListener {
-    void onDamagedBlock(int zone, long height);
+  interface CorruptionListener {
+    void onCorruptBlock(int zone, long height);
   }
 
   private final EventLoop loop;
   private final BlockStore store;
   private final BlockCache cache;
-  private final DamageListener damageListener;
+  private final CorruptionListener corruptionListener;
   private final Deque<Read<?>> queue = new ArrayDeque<>();
   private int runningCount;
 
-  ReadPool(EventLoop loop, BlockStore store, long cacheBytes, DamageListener damageListener) {
+  ReadPool(
+      EventLoop loop, BlockStore store, long cacheBytes, CorruptionListener corruptionListener) {
     this.loop = loop;
     this.store = store;
     this.cache = new BlockCache(cacheBytes);
-    this.damageListener = damageListener;
+    this.corruptionListener = corruptionListener;
   }
 
   /** Passes the result of {@code query} to {@code callback}, or null if it could not run. */
@@ -87,7 +88,7 @@ final class ReadPool {
     private final Consumer<@Nullable T> callback;
     private final long queuedNanos = loop.nanoTime();
     private @Nullable T result;
-    private long damagedHeight;
+    private long corruptHeight;
 
     Read(int zone, Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
       this.zone = zone;
@@ -101,8 +102,8 @@ final class ReadPool {
       }
       try {
         result = query.apply(new BlockReader(zone, view, store.getKeys(), store.getLog(), cache));
-      } catch (DamagedBlockException e) {
-        damagedHeight = e.height;
+      } catch (CorruptBlockException e) {
+        corruptHeight = e.height;
       } catch (MalformedException | VerificationException e) {
         // Only a stolen key signs such a block. It must not stop the other zones' watchtower.
         LOG.error("A stored block of zone {} holds invalid evidence: {}", zone, e.getMessage());
@@ -113,8 +114,8 @@ final class ReadPool {
     }
 
     void complete() {
-      if (damagedHeight > 0) {
-        damageListener.onDamagedBlock(zone, damagedHeight);
+      if (corruptHeight > 0) {
+        corruptionListener.onCorruptBlock(zone, corruptHeight);
       }
       callback.accept(result);
     }

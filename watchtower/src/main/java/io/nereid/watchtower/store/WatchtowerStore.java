@@ -69,7 +69,7 @@ public final class WatchtowerStore {
             topology,
             store,
             new BlockVerifier(loop, store.getKeys(), genesis.zones().size()),
-            new ReadPool(loop, store, options.cacheBytes(), this::repairDamagedBlock),
+            new ReadPool(loop, store, options.cacheBytes(), this::repairCorruptBlock),
             new Incarnations(loop.getRandom(), network.getLocalNode()),
             new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
     BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
@@ -196,8 +196,8 @@ public final class WatchtowerStore {
         (zone, assigned) -> assigned.store.applyFence(new ZoneFence(registry, head.getZone(zone))));
   }
 
-  private void repairDamagedBlock(int zone, long height) {
-    Objects.requireNonNull(zones.get(zone)).repair.addDamagedBlock(height);
+  private void repairCorruptBlock(int zone, long height) {
+    Objects.requireNonNull(zones.get(zone)).repair.addCorruptBlock(height);
   }
 
   private void tick() {

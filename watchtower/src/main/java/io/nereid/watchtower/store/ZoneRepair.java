@@ -27,7 +27,7 @@ final class ZoneRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneRepair.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
   private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofSeconds(8);
-  private static final int MAX_DAMAGED_BLOCKS = 1_024;
+  private static final int MAX_CORRUPT_BLOCKS = 1_024;
 
   /** A block that a peer reported fewer ticks ago is probably still on its way from the leader. */
   private static final int GRACE_TICKS = 2;
@@ -44,7 +44,7 @@ final class ZoneRepair {
   /** The highest offer at each of the last ticks, oldest first. */
   private final Deque<Long> offerHistory = new ArrayDeque<>(List.of(0L));
 
-  private final Deque<Long> damagedHeights = new ArrayDeque<>();
+  private final Deque<Long> corruptHeights = new ArrayDeque<>();
   private @Nullable RepairRequest request;
   private long requestNanos;
   private long timeoutNanos = REQUEST_TIMEOUT.toNanos();
@@ -75,10 +75,10 @@ final class ZoneRepair {
         Math.max(report.released().height(), sameGeneration ? report.synced().height() : 0);
   }
 
-  void addDamagedBlock(long height) {
-    if (damagedHeights.size() < MAX_DAMAGED_BLOCKS && !damagedHeights.contains(height)) {
+  void addCorruptBlock(long height) {
+    if (corruptHeights.size() < MAX_CORRUPT_BLOCKS && !corruptHeights.contains(height)) {
       LOG.error("Block {} of zone {} is corrupt; copying it from a peer", height, chain.getZone());
-      damagedHeights.add(height);
+      corruptHeights.add(height);
     }
   }
 
@@ -98,9 +98,9 @@ final class ZoneRepair {
       selectNextPeer();
       sendRequest(chain.getReleasedHeight() + 1, chain.getLastHeight());
     }
-    if (request == null && !damagedHeights.isEmpty()) {
+    if (request == null && !corruptHeights.isEmpty()) {
       // A later read reports the block again if this attempt fails.
-      sendRequest(damagedHeights.getFirst(), damagedHeights.getFirst());
+      sendRequest(corruptHeights.getFirst(), corruptHeights.getFirst());
     }
     requestMissingBlocks();
   }
@@ -142,13 +142,13 @@ final class ZoneRepair {
     if (fence == null || fence.getGeneration() != response.request().generation()) {
       return;
     }
-    boolean damaged = damagedHeights.remove(response.request().fromHeight());
+    boolean corrupt = corruptHeights.remove(response.request().fromHeight());
     long priorMissingHeight = inbox.getFirstMissingHeight();
     for (Bytes payload : response.blocks()) {
       SignedHeader signed = WatchtowerStore.decodeHeader(payload.array(), chain.getZone());
       if (signed == null) {
         break;
-      } else if (damaged && response.released()) {
+      } else if (corrupt && response.released()) {
         replaceBlock(fence.findKey(signed.header()), payload);
       } else {
         Source source = response.released() ? Source.PEER_RELEASED : Source.PEER;

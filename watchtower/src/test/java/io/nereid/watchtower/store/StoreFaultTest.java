@@ -48,7 +48,7 @@ class StoreFaultTest {
     private final List<DiskImage> oldImages = new ArrayList<>();
 
     /** The only watchtower that may lack what it acknowledged. */
-    private int damagedIndex;
+    private int faultyDiskIndex;
 
     Scenario(long seed) {
       fixture = new StoreFixture(seed);
@@ -108,7 +108,7 @@ class StoreFaultTest {
                         .toList(),
                     List.of(host));
         case 5 -> replaceLeader(random.nextInt(leaders.size()));
-        default -> damageDisk(index);
+        default -> injectDiskFault(index);
       }
     }
 
@@ -119,11 +119,11 @@ class StoreFaultTest {
       leaders.set(zone, fixture.new Leader(previous.zone, random.nextInt(3), knownHeight));
     }
 
-    private void damageDisk(int index) {
-      if (index != damagedIndex && !hasRecovered(damagedIndex)) {
+    private void injectDiskFault(int index) {
+      if (index != faultyDiskIndex && !hasRecovered(faultyDiskIndex)) {
         return;
       }
-      damagedIndex = index;
+      faultyDiskIndex = index;
       Host host = fixture.watchtowers.get(index);
       host.losePower();
       DiskImage image = host.getDrive().copyImage();
