@@ -2,7 +2,7 @@
 
 ## Problem
 
-A pending transfer must complete or be abandoned "leaving the sender's state unchanged" (P4), yet no zone may sign two successors of one
+A pending transfer must complete or be abandoned with the sender's state unchanged (P4), yet no zone may sign two successors of one
 state (P2). If a signed transfer could be abandoned, the sender's next payment would be that second successor.
 
 ## Options

@@ -3,7 +3,7 @@
 **Problem.** Latency runs from the scheduled send, so every delay of the generator is charged to the cluster. It has to sign
 and verify 100,000 payments a second on a few cores, and know what every balance must be afterwards.
 
-All figures are single runs on 4 zones, on a 32-core AMD EPYC virtual machine that other builds kept at a load average of 25
+All figures are single runs on 4 zones, on a 32-core AMD EPYC virtual machine that other jobs kept at a load average of 25
 to 80. They rank the options; they are not capacity figures.
 
 ## The collector
