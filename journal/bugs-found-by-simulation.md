@@ -44,11 +44,12 @@ Test: `RefreshingVerifierTest`.
 ## Faults of the simulation itself
 
 - **A wrong bound.** Seed 5831 failed the 30 s bound with a payment to a destroyed zone. The ledger allows a reclaim only two challenge windows after the first exit,
-  25.6 s in that run, and the exit took 3 s to file. A lost zone is not a healed partition. Such payments now have 8 s from the block that allows the
-  reclaim.
+  25.6 s in that run, and the exit took 3 s to file. A lost zone is not a healed partition. A pending payment to such a zone now has until 8 s after the
+  block that allows its reclaim, if that is later. A first version also exempted unsigned payments, and a model-labelled review found that too loose.
 - **Outside the fault model.** Seed 22630 overpaid a stale exit by 762, which the audit reported. All three watchtowers of that zone had been cut off from the ledger for longer
   than a challenge window. The model requires them to reach it in every half window, and the operator's bond covers the rest. One of each zone now keeps the ledger.
-- **Nobody left to exit.** In seed 22767 every owner had exited before the zone was destroyed, so nothing sealed it, and the run waited for a seal.
+- **Nobody left to exit.** In seed 22767 every owner had exited before the zone was destroyed, so nothing sealed it, and the run waited for a seal. Six
+  of the first 100,000 seeds failed in this way, and seed 1067203 like 22630.
 - **Too gentle at first.** After bug 1, 4,000 seeds passed, yet the coverage had no close request, and faults ended before most challenge windows. Slow owners,
   more rounds, slower links and disks, lost topics and lost watchtowers were added. Bugs 2 and 3 came after that.
 - **Symptoms are rare, causes are not.** Signing before the commit showed as an equivocation in 21 of 80 seeds. Searching the replicas' synced writes for each

@@ -24,13 +24,13 @@ import io.nereid.simulator.Simulation;
 import io.nereid.testkit.check.probe.LedgerProbe;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Checks, once all faults have ended, that the network makes progress and has lost no money. */
@@ -43,12 +43,17 @@ final class HealedPhase {
   /** A close request, a seal, a reclaim and the exit that pays it follow each other. */
   private static final int SETTLEMENT_WINDOWS = 5;
 
+  /** What is not done yet, and by when after the heal it must be. */
+  private record Problem(String description, Duration deadline) {}
+
   private final RunContext context;
   private final Wallets wallets;
   private final NetworkClient network;
   private final LedgerProbe ledger;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
+  private final Duration healTime;
+  private final Map<Integer, Duration> reclaimDeadlines = new HashMap<>();
 
   /** By wallet, the payment that shows that it can still pay. */
   private final Map<HonestWallet, Payment> trialPayments = new HashMap<>();
@@ -60,23 +65,24 @@ final class HealedPhase {
     this.ledger = ledger;
     this.cluster = context.cluster();
     this.simulation = context.getSimulation();
+    this.healTime = simulation.getElapsedTime();
   }
 
   /**
-   * P4: within 30 s, every wallet has made a new payment, and every payment between live zones has
-   * a verdict. One to a zone that is gone for good has it soon after the ledger allows its reclaim.
+   * P4: within 30 s, every wallet has made a new payment, and every payment has a verdict. Only one
+   * that is pending to a destroyed or sealed zone may take longer: until soon after the ledger
+   * allows its reclaim.
    */
   void checkProgress() {
-    pollUntilNoProblem("P4", "Progress", PROGRESS_BOUND, _ -> findStalledWallet());
-    if (findOpenPayment(_ -> true).isPresent()) {
-      pollUntilNoProblem("P5", "Seal", getSettlementTimeout(), this::findUnreclaimableZone);
-      pollUntilNoProblem("P4", "Reclaim", RECLAIM_BOUND, _ -> findOpenPayment(_ -> true));
-    }
+    pollUntilNoProblem("P4", "Progress", _ -> findStall());
   }
 
   /** P3 and P5: each slice comes to equal its zone's titles, and exits are paid in full. */
   void checkSettlement() {
-    pollUntilNoProblem("P3", "Settlement", getSettlementTimeout(), this::findUnsettledZone);
+    pollUntilNoProblem(
+        "P3",
+        "Settlement",
+        head -> findUnsettledZone(head).map(text -> new Problem(text, getSettlementDeadline())));
   }
 
   /** P3: the ledger's accounts and its pool hold the money of the genesis, no more and no less. */
@@ -122,68 +128,68 @@ final class HealedPhase {
             });
   }
 
+  /** Polls until {@code findProblem} finds none, or one that is past its deadline. */
   private void pollUntilNoProblem(
-      String promise,
-      String invariant,
-      Duration timeout,
-      Function<LedgerHead, Optional<String>> findProblem) {
-    Duration deadline = simulation.getElapsedTime().plus(timeout);
+      String promise, String invariant, Function<LedgerHead, Optional<Problem>> findProblem) {
     while (context.checker().listViolations().isEmpty()) {
       simulation.runFor(POLL_PERIOD);
       LedgerHead head = cluster.await(ledger.readBlocks());
-      for (int zone = 0; zone < context.getZoneCount(); zone++) {
-        if (head.getZone(zone).isSealed()) {
-          wallets.exitZone(zone);
-        }
-      }
-      Optional<String> problem = findProblem.apply(head);
-      if (problem.isEmpty()) {
+      observeSeals(head);
+      Problem problem = findProblem.apply(head).orElse(null);
+      if (problem == null) {
         return;
-      } else if (simulation.getElapsedTime().compareTo(deadline) > 0) {
+      } else if (getTimeSinceHeal().compareTo(problem.deadline) > 0) {
         context.reportViolation(
-            promise, invariant, "after " + timeout.toSeconds() + " s, " + problem.get());
+            promise,
+            invariant,
+            problem.deadline.toSeconds() + " s after the heal, " + problem.description);
       }
     }
   }
 
-  private Duration getSettlementTimeout() {
+  private void observeSeals(LedgerHead head) {
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      ZoneAccount account = head.getZone(zone);
+      if (account.isSealed()) {
+        wallets.exitZone(zone);
+        if (head.getHeight() > account.sealedAt() + cluster.getGenesis().challengeWindow()) {
+          reclaimDeadlines.putIfAbsent(
+              zone,
+              Collections.max(List.of(PROGRESS_BOUND, getTimeSinceHeal().plus(RECLAIM_BOUND))));
+        }
+      }
+    }
+  }
+
+  private Duration getTimeSinceHeal() {
+    return simulation.getElapsedTime().minus(healTime);
+  }
+
+  private Duration getSettlementDeadline() {
     return PROGRESS_BOUND.plus(
         context.scenario().getChallengeWindow().multipliedBy(SETTLEMENT_WINDOWS));
   }
 
-  private List<HonestWallet> listLiveWallets() {
-    return wallets.listHonestWallets().stream()
-        .filter(wallet -> !wallets.isExiting(wallet.getAddress().zone()))
-        .toList();
-  }
-
-  private Optional<String> findStalledWallet() {
-    List<String> problems = new ArrayList<>();
-    for (HonestWallet wallet : listLiveWallets()) {
+  /** Returns the problem with the earliest deadline. */
+  private Optional<Problem> findStall() {
+    List<Problem> problems = new ArrayList<>();
+    for (HonestWallet wallet : wallets.listHonestWallets()) {
+      if (wallets.isExiting(wallet.getAddress().zone())) {
+        continue;
+      }
+      for (Payment payment : wallet.getOpenPayments()) {
+        int zone = payment.recipient().zone();
+        Duration deadline =
+            wallet.isPending(payment) && wallets.isExiting(zone)
+                ? reclaimDeadlines.getOrDefault(zone, getSettlementDeadline())
+                : PROGRESS_BOUND;
+        problems.add(new Problem(payment + " has no verdict", deadline));
+      }
       if (!tryPayment(wallet)) {
-        problems.add(wallet.getHost() + " cannot pay");
+        problems.add(new Problem(wallet.getHost() + " cannot pay", PROGRESS_BOUND));
       }
     }
-    return findOpenPayment(zone -> !wallets.isExiting(zone))
-        .or(() -> problems.stream().findFirst());
-  }
-
-  private Optional<String> findOpenPayment(IntPredicate recipientZoneFilter) {
-    return listLiveWallets().stream()
-        .flatMap(wallet -> wallet.getOpenPayments().stream())
-        .filter(payment -> recipientZoneFilter.test(payment.recipient().zone()))
-        .map(payment -> payment + " has no verdict")
-        .findFirst();
-  }
-
-  private Optional<String> findUnreclaimableZone(LedgerHead head) {
-    long latestSeal = head.getHeight() - cluster.getGenesis().challengeWindow();
-    return IntStream.range(0, context.getZoneCount())
-        .filter(wallets::isExiting)
-        .mapToObj(head::getZone)
-        .filter(account -> !account.isSealed() || account.sealedAt() >= latestSeal)
-        .map(account -> "the ledger allows no reclaim from " + account)
-        .findFirst();
+    return problems.stream().min(Comparator.comparing(Problem::deadline));
   }
 
   /** Returns whether the wallet has paid another zone, or has been refused for a lasting reason. */

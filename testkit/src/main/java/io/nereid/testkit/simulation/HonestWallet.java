@@ -36,6 +36,7 @@ final class HonestWallet {
   private final ReadCredentials owner;
   private final Host host;
   private final Set<Payment> openPayments = new LinkedHashSet<>();
+  private final Set<Payment> pendingPayments = new HashSet<>();
   private final Map<Payment, PaymentResult> verdicts = new LinkedHashMap<>();
 
   /** A transfer for one of these may be in flight without the wallet's knowledge. */
@@ -65,6 +66,11 @@ final class HonestWallet {
 
   Map<Payment, PaymentResult> getVerdicts() {
     return Collections.unmodifiableMap(verdicts);
+  }
+
+  /** Returns whether the wallet has reported its zone's signature on {@code payment}. */
+  boolean isPending(Payment payment) {
+    return pendingPayments.contains(payment);
   }
 
   boolean isForgotten(Payment payment) {
@@ -125,6 +131,9 @@ final class HonestWallet {
         loop,
         current.pay(payment, timeout),
         result -> {
+          if (result.status() == Status.PENDING) {
+            pendingPayments.add(payment);
+          }
           if (result.status() == Status.UNKNOWN || result.status() == Status.PENDING) {
             loop.schedule(RETRY_DELAY, () -> requestPayment(current, payment));
           } else {

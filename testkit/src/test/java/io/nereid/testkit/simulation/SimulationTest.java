@@ -15,7 +15,9 @@ class SimulationTest {
 
   /** Every seed that has ever failed; see journal/bugs-found-by-simulation.md. */
   static LongStream listFailedSeeds() {
-    return LongStream.of(415, 542, 841, 1159, 1339, 1367, 1466, 5831, 7583, 22630, 22767);
+    return LongStream.of(
+        415, 542, 841, 1159, 1339, 1367, 1466, 5831, 7583, 22630, 22767, 1017640, 1018075, 1035453,
+        1037428, 1051404, 1067203, 1086248);
   }
 
   @Test
