@@ -43,8 +43,7 @@ Measured on a 32-core virtual machine under other load (load average 30 to 75):
   alternating runs each). The store was 2.5 GB.
 - 100,000 payouts took 19.8 s and 20.9 s. The next 900,000 took 262 s, with a busier machine.
 - Repeating the 100,000, all paid, took 14.7 s and 17.5 s. I expected a few seconds. The profile shows
-  the trie's file reads: each row makes four lookups in entries that have left the node cache. A
-  larger cache is the next thing to try.
+  the trie's file reads: each row makes four lookups in entries that have left the node cache. A larger cache helped little ([users' calls](user-calls.md)).
 
 ## Expiry uses the zone's clock
 

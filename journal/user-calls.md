@@ -1,0 +1,64 @@
+# The time of users' calls
+
+## Problem
+
+Only the payment path had been timed. Single runs suggested gaps elsewhere: 45 s for a statement of
+1,000,000 rows, 15 s to run a paid payout file again, and webhooks one at a time. `nereid bench
+calls` now times every call at two sizes. All figures here are from a 32-core virtual machine at a
+load average of 60 to 195, where the same command's wall time varied threefold. CPU time (user and
+system) varied by about a quarter, so comparisons use it, from three alternating runs each.
+
+## What grows with the history
+
+Nothing that reads a fixed amount: a balance, a page, a lookup and exit evidence took the same time
+at 2,000 and at 1,000,000 credits, within the noise.
+
+## Changes
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Evidence behind one read barrier instead of three. Median of 101, relative to a plain read in the same run | 3.0 to 3.1 times | 1.1 to 1.2 times | Yes |
+| A page's signatures as one batch on the Vector API, with fewer regular expressions and `Writer` calls per row. Statement of 300,000 rows | 33.0 to 34.7 CPU-s | 21.8 to 23.1 CPU-s | Yes |
+| A trie cache of 262,144 compact nodes instead of 16,384. Rerun of 100,000 rows, store of 300,000 payments | 25.5 to 27.0 CPU-s | 24.3 to 26.1 CPU-s | Yes |
+| That, and the run skips the rows that its plan found final | 31.2 to 33.5 CPU-s; 23 to 39 s | 17.3 to 19.0 CPU-s; 13 to 16 s | Yes |
+| A feed reads three pages ahead. `watch` of 100,000 credits, which also saves evidence now | 8.6, 15.3 and 10.9 s | 6.3, 9.4 and 16.2 s | Yes, but the gain is not proved |
+| `listen --concurrency 32`, endpoint of 5 ms, start-up included | 1,000 events in 12 to 13 s | 3.3 to 4.1 s | Yes, as an option |
+
+The statement's two changes were not timed apart. Its profile showed the cause only indirectly: the
+native verifier is invisible to Java samples, which explained a fraction of the CPU time. The price
+of the Vector API is the JVM's incubator warning on standard error, so `watch` and `listen`, which
+rarely have a backlog, do without it. The price of batching is that a check runs twice if a
+signature is invalid, to name it.
+
+I expected the trie cache to fix the rerun. It removed a quarter of the system time and little else.
+Each row was looked up in the plan and again in the run, with a curve check of its recipient, and
+not doing that was the gain. About 11 CPU-s of any payout run are fixed, mostly compilation.
+
+Webhooks stay sequential by default because the order is a documented guarantee. The window starts
+at the cursor, so a failing event lets at most N - 1 others pass, and a crash repeats at most those
+and what the lagging cursor file had not recorded.
+
+## Listeners save evidence
+
+`watch` and `listen` reported credits that only memory held. With the zone and its watchtowers lost,
+the merchant could not exit with them.
+
+| Option | Verdict |
+| --- | --- |
+| Write to the wallet's store | Rejected: a listener would hold its lock for days, and block refunds. |
+| One shared file | Rejected: a replay could overwrite a later credit, and a lock would let one paused listener stop the others. |
+| One file for each concurrent writer, locked during the write | Chosen. The wallet verifies and merges them before an exit, an export or an offline balance. |
+
+Only the last credit of a poll is written, since its totals cover the earlier ones: two syncs a poll.
+
+## Gaps that remain
+
+- **A channel with one entry in each large block** pays 5 to 6 ms an entry, against 0.1 ms in a
+  dense chain, because the watchtower decodes and hashes a whole block for a Merkle path. These
+  blocks come from a saturated closed loop; the same page took 0.9 ms an entry when the channel had
+  several entries in each. Storing the roots of 32-entry subtrees with each block would bound it.
+  That changes the stored format and the write path, and was not built.
+- **A statement** uses 50 CPU-s and under 2 cores for 1,000,000 rows. A deeper read-ahead was not
+  tried: three pages of each chain already take most of a zone's read budget of 8,192 records.
+- **The first run of a payout file** is bound by the wallet's event loop: before the larger cache, 41% of its samples append
+  to the trie, and 18% check that recipients are on the curve.
