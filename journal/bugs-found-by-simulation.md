@@ -41,6 +41,27 @@ A stream delivered the first credit of a rebuilt zone just before the poll's tim
 threw its first `VerificationException`. A merchant would have taken a real payment for a forgery. It now reports `unavailable` unless the keys were read.
 Test: `RefreshingVerifierTest`.
 
+## 4. A seal turned a block with one copy into receipts
+
+Seeds 1034581, 1037748 and 1050031, by `StoreThenRelease`: 3 of 100,000. Seeds 30667, 30963 and 31813 failed the same check on a later commit.
+
+A running zone was sealed while its last blocks were on one watchtower. The rule was that a watchtower acts on all that it holds at the seal, because the
+other holder of a released block may be lost. It also served those blocks to zones, which issued receipts from them before a peer had copied them.
+The loss of that one disk, which the fault model allows, would have left a final receipt for a credit that no watchtower holds, and the ledger would
+have reclaimed it. No seed lost the disk; the check caught the cause.
+
+| Option | Verdict |
+| --- | --- |
+| Exempt sealed zones from the check | The receipt would still depend on one disk |
+| Always wait for a second copy | A watchtower that is cut off from its surviving peer would miss the deadlines of challenges and books |
+| Wait for a second copy for `W/4` blocks, then act alone | Chosen for the ledger. With one contact in every half window, a quarter of the window remains |
+| Answer a zone's query only if two watchtowers have synced the history | Chosen too. Delivery has no deadline, so this rule needs no timeout |
+
+The costs: with two watchtowers lost, a sealed zone's pending transfers wait for a replacement, and a restarted watchtower answers no zone's history query
+before its first ledger head. What remains is in [security](../docs/security.md): a watchtower that has filed alone can still lose the only copy. It also
+serves such a block to the channel's owner, who needs it to exit. Tests: `ReleaseTest.sealedZonesBlockWaitsForASecondCopy` and
+`blockWithOneCopyIsNeverDeliveredToAPeerZone`.
+
 ## Faults of the simulation itself
 
 - **A wrong bound.** Seed 5831 failed the 30 s bound with a payment to a destroyed zone. The ledger allows a reclaim only two challenge windows after the first exit,
@@ -48,6 +69,8 @@ Test: `RefreshingVerifierTest`.
   block that allows its reclaim, if that is later. A first version also exempted unsigned payments, and a model-labelled review found that too loose.
 - **Outside the fault model.** Seed 22630 overpaid a stale exit by 762, which the audit reported. All three watchtowers of that zone had been cut off from the ledger for longer
   than a challenge window. The model requires them to reach it in every half window, and the operator's bond covers the rest. One of each zone now keeps the ledger.
+  Seed 1071224 ran before that change and overpaid 112 in the same way: three zones shared the three watchtowers, which lost the ledger for 14.0 s with a
+  window of 10.6 s. The overpaid zone itself still reached the ledger, but only watchtowers file challenges.
 - **Nobody left to exit.** In seed 22767 every owner had exited before the zone was destroyed, so nothing sealed it, and the run waited for a seal. Six
   of the first 100,000 seeds failed in this way, and seed 1067203 like 22630.
 - **Too gentle at first.** After bug 1, 4,000 seeds passed, yet the coverage had no close request, and faults ended before most challenge windows. Slow owners,

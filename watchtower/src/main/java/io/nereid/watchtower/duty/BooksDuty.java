@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Posts a zone's books when its leader does not. A dead zone's last books are overdue long before
- * its seal, and what a watchtower alone holds follows at the seal, a whole challenge window before
- * the received cursors become final and reclaims begin.
+ * its seal, and what a watchtower alone holds follows a quarter of a challenge window after it,
+ * before the received cursors become final and reclaims begin.
  */
 final class BooksDuty {
   /** Twice the period at which a healthy leader posts. */

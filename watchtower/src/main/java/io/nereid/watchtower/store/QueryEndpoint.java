@@ -106,7 +106,11 @@ final class QueryEndpoint {
     if (zoneStore.getChain().getReleasedHeight() < minHeight) {
       responder.accept(null);
     } else {
-      zoneStore.read(history -> new Bytes(codec.encode(query.apply(history))), responder);
+      // A zone turns the answer into receipts, which must survive the loss of this disk. The check
+      // follows the read, since blocks may be released while the read is queued.
+      zoneStore.read(
+          history -> new Bytes(codec.encode(query.apply(history))),
+          answer -> responder.accept(zoneStore.isHistoryReplicated() ? answer : null));
     }
   }
 }

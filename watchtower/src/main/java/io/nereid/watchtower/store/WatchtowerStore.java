@@ -44,6 +44,7 @@ public final class WatchtowerStore {
       ZoneStore store, LeaderEndpoint leaders, ZoneRepair repair, QueryEndpoint queries) {}
 
   private final StoreContext context;
+  private final int challengeWindow;
   private final Network network;
   private final Map<Integer, AssignedZone> zones = new TreeMap<>();
   private final Map<NodeId, List<ZoneStore>> sharedZones = new LinkedHashMap<>();
@@ -63,6 +64,7 @@ public final class WatchtowerStore {
     BlockStore store =
         BlockStore.open(loop, logDirectory, disk.openDirectory("index"), genesis, options);
     scheduleArchiving(loop, logDirectory, options.localSegments());
+    this.challengeWindow = genesis.challengeWindow();
     this.context =
         new StoreContext(
             environment,
@@ -193,7 +195,9 @@ public final class WatchtowerStore {
   private void applyLedgerHead(LedgerHead head) {
     KeyRegistry registry = head.toRegistry();
     zones.forEach(
-        (zone, assigned) -> assigned.store.applyFence(new ZoneFence(registry, head.getZone(zone))));
+        (zone, assigned) ->
+            assigned.store.applyFence(
+                new ZoneFence(registry, head.getZone(zone), head.getHeight(), challengeWindow)));
   }
 
   private void repairCorruptBlock(int zone, long height) {

@@ -9,8 +9,22 @@ import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneKey;
 import org.jspecify.annotations.Nullable;
 
-/** What the ledger says about one zone: which blocks are valid, and whether new ones may count. */
-record ZoneFence(KeyRegistry registry, ZoneAccount account) {
+/**
+ * What the ledger says about one zone: which blocks are valid, and whether new ones may count.
+ *
+ * @param ledgerHeight the height of the head that holds {@code account}
+ * @param challengeWindow in ledger blocks
+ */
+record ZoneFence(
+    KeyRegistry registry, ZoneAccount account, long ledgerHeight, int challengeWindow) {
+  /**
+   * Returns whether the seal is too old to wait for a second copy of a block. A watchtower reaches
+   * the ledger in every half window, so it still files with a quarter of the window to spare.
+   */
+  boolean isQuorumOverdue() {
+    return account.isSealed() && ledgerHeight - account.sealedAt() >= challengeWindow / 4;
+  }
+
   int getGeneration() {
     return account.getGeneration();
   }

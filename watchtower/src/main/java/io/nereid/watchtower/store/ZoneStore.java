@@ -8,7 +8,6 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.ProvenBlock;
-import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.BlockInbox.Slot;
 import io.nereid.watchtower.store.BlockInbox.Source;
@@ -61,6 +60,12 @@ final class ZoneStore implements ZoneArchive {
   /** When a peer last reported more than this watchtower holds; at first, the first head's time. */
   private long lastBehindNanos;
 
+  /** The highest block that a peer has reported as synced since this process saw the seal. */
+  private long sealedPeerHeight;
+
+  /** The last block copied from a peer, which may have held the only other copy. */
+  private long repairedHeight;
+
   private boolean forkSuspected;
   private boolean contradictsLedger;
   private int comparisonCount;
@@ -93,7 +98,7 @@ final class ZoneStore implements ZoneArchive {
         chain.getReleasedHeight(),
         getGeneration(),
         fence != null && fence.isRetired(),
-        fence != null && fence.account().isSealed(),
+        isSealed(),
         isRecovering(),
         isAwaitingBackfill(),
         context.lease().isFresh());
@@ -154,6 +159,21 @@ final class ZoneStore implements ZoneArchive {
     return fence != null && fence.getGeneration() >= generation && !contradictsLedger;
   }
 
+  /**
+   * Returns whether two watchtowers have synced every released block. After a seal, one watchtower
+   * may release a block alone, to file it on the ledger in time.
+   */
+  boolean isHistoryReplicated() {
+    long releasedHeight = chain.getReleasedHeight();
+    return isSealed()
+        ? releasedHeight <= Math.min(sealedPeerHeight, chain.getSyncedHeight())
+        : fence != null && Math.min(releasedHeight, repairedHeight) <= chain.getSyncedHeight();
+  }
+
+  private boolean isSealed() {
+    return fence != null && fence.account().isSealed();
+  }
+
   private boolean isAccepting() {
     return fence != null && fence.isOpen() && !contradictsLedger && context.lease().isFresh();
   }
@@ -162,12 +182,9 @@ final class ZoneStore implements ZoneArchive {
     return !recovery.isComplete(chain.getSyncedHeight());
   }
 
-  /** Once the zone is sealed, a lone watchtower acts on all that it holds and awaits no peer. */
+  /** Once the zone is sealed, a lone watchtower awaits no backfill from a silent peer. */
   private boolean isAwaitingBackfill() {
-    boolean alone =
-        fence != null
-            && fence.account().isSealed()
-            && getNanos() - lastBehindNanos > BACKFILL_TIMEOUT.toNanos();
+    boolean alone = isSealed() && getNanos() - lastBehindNanos > BACKFILL_TIMEOUT.toNanos();
     return isRecovering() && !alone;
   }
 
@@ -223,6 +240,8 @@ final class ZoneStore implements ZoneArchive {
 
   private void truncateAbove(long height) {
     chain.truncateAbove(height);
+    sealedPeerHeight = Math.min(sealedPeerHeight, height);
+    repairedHeight = Math.min(repairedHeight, height);
     inbox.clear();
   }
 
@@ -244,7 +263,11 @@ final class ZoneStore implements ZoneArchive {
       lastBehindNanos = getNanos();
     }
     if (chain.containsRecent(peerBlock)) {
-      if (report.standing() == Standing.ACTIVE && getStanding() == Standing.ACTIVE) {
+      if (isSealed()) {
+        // No cut can follow a seal, so a copy counts whatever its holder's standing.
+        sealedPeerHeight = Math.max(sealedPeerHeight, peerBlock.height());
+        releaseSettledBlocks();
+      } else if (report.standing() == Standing.ACTIVE && getStanding() == Standing.ACTIVE) {
         releaseUpTo(Math.min(peerBlock.height(), chain.getSyncedHeight()));
       }
     } else if (peerBlock.height() > chain.getReleasedHeight()
@@ -322,6 +345,9 @@ final class ZoneStore implements ZoneArchive {
       rejectedCount++;
       return;
     }
+    if (source != Source.LEADER) {
+      repairedHeight = header.height();
+    }
     BlockId earlyRelease = earlyReleases.remove(header.height());
     if (source == Source.PEER_RELEASED || block.id().equals(earlyRelease)) {
       releaseUpTo(header.height());
@@ -337,14 +363,14 @@ final class ZoneStore implements ZoneArchive {
 
   /**
    * No cut can void a sealed zone's blocks, or those up to its books on the ledger. Those books may
-   * have started an exit's window, so its challenge must not wait for a quorum that is gone.
+   * have started an exit's window, so its challenge must not wait for a quorum that is gone. A
+   * sealed zone's later blocks wait for a second copy for as long as the ledger's deadlines allow.
    */
   private void releaseSettledBlocks() {
     if (fence != null) {
-      ZoneAccount account = fence.account();
       long syncedHeight = chain.getSyncedHeight();
-      releaseUpTo(
-          account.isSealed() ? syncedHeight : Math.min(syncedHeight, account.booksHeight()));
+      long settledHeight = Math.max(fence.account().booksHeight(), sealedPeerHeight);
+      releaseUpTo(fence.isQuorumOverdue() ? syncedHeight : Math.min(syncedHeight, settledHeight));
     }
   }
 

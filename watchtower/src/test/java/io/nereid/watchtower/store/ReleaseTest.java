@@ -8,6 +8,7 @@ import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.merkle.Multiproof;
 import io.nereid.runtime.net.NodeId;
@@ -210,7 +211,7 @@ class ReleaseTest {
   }
 
   @Test
-  void loneWatchtowerActsOnAllThatItHoldsOnceSealed() {
+  void loneWatchtowerActsOnAllThatItHoldsAQuarterWindowAfterTheSeal() {
     watchtowers.get(1).crash();
     watchtowers.get(2).crash();
     leader.appendBlocks(2);
@@ -220,10 +221,69 @@ class ReleaseTest {
 
     simulation.runUntil(() -> fixture.getStatus(0).sealed(), StoreFixture.TIMEOUT);
     leader.appendBlocks(1);
-    simulation.runFor(SECOND);
+    simulation.runFor(StoreFixture.CHALLENGE_WINDOW.dividedBy(4));
 
     assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(7);
     assertThat(fixture.getStatus(0).stored().height()).isEqualTo(7);
+  }
+
+  @Test
+  void sealedZonesBlockWaitsForASecondCopy() {
+    sealWithOneCopyOfBlockSix();
+    simulation.runFor(SECOND);
+    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(5);
+
+    network.heal();
+    simulation.runFor(SECOND);
+
+    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(6);
+    assertThat(queryDebitHeights()).contains(6L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockWithOneCopyIsNeverDeliveredToAPeerZone(boolean restarts) {
+    sealWithOneCopyOfBlockSix();
+    simulation.runFor(StoreFixture.CHALLENGE_WINDOW.dividedBy(2));
+    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(6);
+    if (restarts) {
+      watchtowers.get(0).crash();
+      watchtowers.get(0).start();
+    }
+    // Only the watchtower with the single copy can answer.
+    watchtowers.get(1).crash();
+    watchtowers.get(2).crash();
+    assertThat(queryDebitHeights()).isEmpty();
+
+    // The operator's replacement for a lost watchtower provides the second copy.
+    watchtowers.get(1).getDrive().wipe();
+    watchtowers.get(1).start();
+    network.heal();
+    simulation.runFor(SECOND.multipliedBy(2));
+
+    assertThat(queryDebitHeights()).contains(6L);
+  }
+
+  /** Block 6 holds a debit to zone 1. Watchtower 0 has it, and is cut off from its peers. */
+  private void sealWithOneCopyOfBlockSix() {
+    network.partition(List.of(leader.host, watchtowers.get(0)), watchtowers.subList(1, 3));
+    leader.zone.addPayment(1, "last");
+    leader.releaser.append(leader.zone.signBlock().getBlock());
+    simulation.runFor(SECOND);
+    fixture.retireKey();
+    simulation.runUntil(() -> fixture.getStatus(0).sealed(), StoreFixture.TIMEOUT);
+    assertThat(fixture.getStatus(0).stored().height()).isEqualTo(6);
+  }
+
+  /** Returns the heights of the blocks whose debits zone 1 can pull from the watchtowers. */
+  private List<Long> queryDebitHeights() {
+    return fixture
+        .<List<DebitSegment>>waitForResult(
+            callback -> fixture.getClient(1, 0).queryDebitSegments(0, 1, 1, callback))
+        .orElse(List.of())
+        .stream()
+        .map(segment -> segment.block().header().height())
+        .toList();
   }
 
   @Test
