@@ -34,6 +34,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-08T00:00:00Z</project.build.outputTimestamp>
     <lint.option>-Xlint:all,-processing,-classfile</lint.option>
+    <!-- One test JVM per 8 cores, and at least one. A test may start a dozen more JVMs. -->
+    <forkCount>0.125C</forkCount>
+    <!-- Ends a test JVM that hangs. -->
+    <test.timeoutSeconds>2400</test.timeoutSeconds>
   </properties>
 
   <dependencyManagement>
@@ -245,6 +249,8 @@
           <configuration>
             <argLine>-ea -Xmx3g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <forkCount>${forkCount}</forkCount>
+            <forkedProcessTimeoutInSeconds>${test.timeoutSeconds}</forkedProcessTimeoutInSeconds>
           </configuration>
         </plugin>
         <plugin>
@@ -253,6 +259,8 @@
           <configuration>
             <argLine>-ea -Xmx3g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <forkCount>${forkCount}</forkCount>
+            <forkedProcessTimeoutInSeconds>${test.timeoutSeconds}</forkedProcessTimeoutInSeconds>
             <useManifestOnlyJar>false</useManifestOnlyJar>
           </configuration>
         </plugin>

@@ -15,75 +15,24 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Follows docs/deployment.md with the release archive, unpacked outside the checkout. */
 @Timeout(300)
-class ReleaseArchiveIT {
-  private record Run(Process process, Path outputFile) {
-    String waitForOutput(int expectedExitCode) throws Exception {
-      int exitCode = process.waitFor();
-      String output = Files.readString(outputFile);
-      assertThat(exitCode).as(output).isEqualTo(expectedExitCode);
-      return output;
-    }
-  }
-
-  @TempDir private Path directory;
-  private final List<Process> processes = new ArrayList<>();
-
-  @BeforeEach
-  void unpackArchive() throws Exception {
-    try (var archives =
-        Files.newDirectoryStream(Path.of("target").toAbsolutePath(), "nereid-*.tar.gz")) {
-      startProcess("tar -xz --strip-components=1 -f", archives.iterator().next().toString())
-          .waitForOutput(0);
-    }
-  }
-
-  @AfterEach
-  void killProcesses() {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
-  }
-
-  private Run startProcess(String words, String... moreArguments) throws IOException {
-    Path outputFile = Files.createTempFile(directory, "output", ".txt");
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            Stream.concat(Arrays.stream(words.split(" ")), Arrays.stream(moreArguments)).toList());
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    processes.add(
-        builder
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start());
-    return new Run(processes.getLast(), outputFile);
-  }
-
+class ReleaseArchiveIT extends ReleaseArchiveFixture {
   /** The console comes from the archive's jars, and reads the nodes over TLS. */
   private void checkConsole() throws Exception {
     int port = FreePorts.findRange(1);
     Run console = startProcess("./nereid console --cluster deployment --port " + port);
-    while (!Files.readString(console.outputFile).contains("Console: ")) {
-      assertThat(console.process.waitFor(100, TimeUnit.MILLISECONDS))
-          .as(Files.readString(console.outputFile))
-          .isFalse();
-    }
+    console.waitUntilPrinted("Console: ");
     for (var expected :
         Map.of("console.js", "Solvency", "api/zones/0/exits", "exit_count").entrySet()) {
       try (var in =
@@ -91,7 +40,7 @@ class ReleaseArchiveIT {
         assertThat(in).asString(StandardCharsets.UTF_8).contains(expected.getValue());
       }
     }
-    console.process.destroy();
+    console.process().destroy();
   }
 
   private Run startNode(NodeId node, String options) throws IOException {
@@ -99,7 +48,7 @@ class ReleaseArchiveIT {
   }
 
   private void waitUntilHealthy() throws Exception {
-    while (startProcess("./nereid status --cluster deployment/client.json").process.waitFor()
+    while (startProcess("./nereid status --cluster deployment/client.json").process().waitFor()
         != 0) {
       Thread.sleep(200);
     }
@@ -145,7 +94,7 @@ class ReleaseArchiveIT {
     NodeId replaced = NodeId.ofReplica(0, 0);
     assertThat(startNode(replaced, " --data-dir data/" + replaced).waitForOutput(1))
         .contains("in use");
-    nodes.get(replaced).process.destroy();
+    nodes.get(replaced).process().destroy();
     nodes.get(replaced).waitForOutput(143);
     assertThat(startNode(NodeId.ofReplica(0, 1), " --data-dir data/" + replaced).waitForOutput(1))
         .contains("holds the data of " + replaced);
@@ -167,8 +116,8 @@ class ReleaseArchiveIT {
     Run dev = startProcess("./nereid dev --zones 1 --data-dir", "my cluster");
     Path manifestFile = directory.resolve("my cluster/cluster.json");
     while (!Files.exists(manifestFile)) {
-      assertThat(dev.process.waitFor(100, TimeUnit.MILLISECONDS))
-          .as(Files.readString(dev.outputFile))
+      assertThat(dev.process().waitFor(100, TimeUnit.MILLISECONDS))
+          .as(Files.readString(dev.outputFile()))
           .isFalse();
     }
     JsonNode manifest = Json.MAPPER.readTree(manifestFile);
@@ -182,9 +131,9 @@ class ReleaseArchiveIT {
         .contains("--zones is 2");
 
     startProcess("sh -c", "kill -STOP " + replica.get("pid").intValue()).waitForOutput(0);
-    List<ProcessHandle> children = dev.process.children().toList();
+    List<ProcessHandle> children = dev.process().children().toList();
     assertThat(children).hasSizeGreaterThanOrEqualTo(7);
-    dev.process.destroyForcibly();
+    dev.process().destroyForcibly();
     // An exited process has no command line, even before it is reaped.
     while (children.stream().anyMatch(child -> child.info().command().isPresent())) {
       Thread.sleep(50);
