@@ -23,6 +23,7 @@ final class JvmOptions {
         // A full collection would outlast an election timeout, which rules out the serial
         // collector.
         "-XX:+UseG1GC",
+        // Saves 14% of the CPU per payment (journal/payment-cost.md).
         "-XX:+UseTransparentHugePages",
         "-XX:MaxGCPauseMillis=20",
         // The defaults grow with the heap limit and the core count, and nodes may share a machine.

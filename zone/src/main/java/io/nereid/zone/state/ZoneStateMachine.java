@@ -132,13 +132,13 @@ public final class ZoneStateMachine {
    * stall payments (journal/title-tree.md). Calling it or not changes no block.
    */
   public void prepareCheckpoint() {
-    if (state.getHead().time() >= preparationTime
-        && state.titles.countChangedLeaves() >= LEAVES_PER_SLICE) {
+    int changedCount =
+        state.getHead().time() >= preparationTime ? state.titles.countChangedLeaves() : 0;
+    // If most leaves change in every epoch, most prepared ones would be stale again at its end.
+    if (changedCount >= LEAVES_PER_SLICE && changedCount <= state.channels.size() / 2) {
       lastCheckpoint = null;
       state.titles.prepare(
-          state.channels.size(),
-          this::computeTitleLeaf,
-          LEAVES_PER_SLICE + state.titles.countChangedLeaves() / 32);
+          state.channels.size(), this::computeTitleLeaf, LEAVES_PER_SLICE + changedCount / 32);
     }
   }
 

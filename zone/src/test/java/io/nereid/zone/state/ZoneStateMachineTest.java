@@ -174,7 +174,7 @@ class ZoneStateMachineTest {
         zone.random.setSeed(epoch);
         zone.consumeLedgerBlock(
             zone.random
-                .ints(700 << (epoch / 2), 0, 4_000)
+                .ints(epoch == 0 ? 4_000 : 700, 0, 4_000)
                 .mapToObj(
                     key ->
                         new LedgerEvent.Credited(
@@ -189,7 +189,8 @@ class ZoneStateMachineTest {
       for (int slice = 0; slice <= epoch; slice++) {
         home.machine.prepareCheckpoint();
       }
-      assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY) == null).isTrue();
+      assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY) == null)
+          .isEqualTo(epoch > 0);
       assertThat(home.blocks.getLast().getHeader()).isEqualTo(twin.blocks.getLast().getHeader());
     }
     assertThat(twin.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY)).isNotNull();
