@@ -3,6 +3,7 @@ package io.nereid.cli;
 import io.nereid.cluster.StatusClient;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -17,6 +18,9 @@ import tools.jackson.databind.JsonNode;
 final class StatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-14s %-12s %9s  %s";
 
+  /** Includes the start-up of TLS in a new JVM, which takes seconds on a busy machine. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
   private record Result(
       boolean healthy, List<String> problems, List<StatusClient.NodeStatus> nodes) {}
 
@@ -27,7 +31,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClientConfig network = cluster.loadConfig();
-    try (StatusClient client = new StatusClient(network)) {
+    try (StatusClient client = new StatusClient(network, TIMEOUT)) {
       List<StatusClient.NodeStatus> nodes = client.fetchStatuses(network.topology().listNames());
       List<String> problems = StatusClient.listProblems(nodes);
       output.printResult(

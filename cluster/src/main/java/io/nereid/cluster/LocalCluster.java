@@ -27,6 +27,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
 
   /** What only the launcher of a cluster holds. */
@@ -43,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
       Deployment deployment, List<ClusterManifest.Node> entries, @Nullable Ownership ownership) {
     this.deployment = deployment;
     this.network = deployment.readNetwork();
-    this.statusClient = new StatusClient(network);
+    this.statusClient = new StatusClient(network, STATUS_TIMEOUT);
     this.ownership = ownership;
     entries.forEach(entry -> nodes.put(entry.name(), new NodeHandle(entry)));
   }

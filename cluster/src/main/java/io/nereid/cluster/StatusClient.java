@@ -24,8 +24,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Asks nodes for their status, in parallel. Calls block, and are thread-safe. */
 public final class StatusClient implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
   /** A node's {@code GET /v1/status}, or the {@code error} that prevented it. */
   public record NodeStatus(
       NodeId name, String url, @Nullable JsonNode status, @Nullable String error) {
@@ -41,11 +39,13 @@ public final class StatusClient implements AutoCloseable {
     }
   }
 
+  private final Duration timeout;
   private final Topology topology;
   private final NettyEventLoop loop;
   private final HttpClient client;
 
-  public StatusClient(ClientConfig network) {
+  public StatusClient(ClientConfig network, Duration timeout) {
+    this.timeout = timeout;
     this.topology = network.topology();
     this.loop =
         NettyEventLoop.start(
@@ -110,7 +110,7 @@ public final class StatusClient implements AutoCloseable {
     client.fetch(
         url,
         HttpRequest.ofGet("/v1/status"),
-        TIMEOUT,
+        timeout,
         response -> {
           try {
             result.complete(new NodeStatus(node, url, response.decodeJson(JsonNode.class), null));

@@ -10,6 +10,7 @@ import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a replica or a watchtower can be replaced by one with an empty disk. */
 public final class NodeReplacement {
+  /** The probe is a command's first request, so its time includes the JVM's TLS start-up. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
   private NodeReplacement() {}
 
   /**
@@ -82,7 +86,7 @@ public final class NodeReplacement {
       Class<T> type,
       Predicate<T> isReady) {
     List<NodeId> peers = group.filter(peer -> !peer.equals(node)).distinct().toList();
-    return NodeProbes.fetchStatuses(network, peers, type)
+    return NodeProbes.fetchStatuses(network, peers, type, PROBE_TIMEOUT)
         .thenApply(
             statuses ->
                 peers.stream()
