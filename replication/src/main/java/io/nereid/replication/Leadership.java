@@ -23,18 +23,25 @@ final class Leadership {
   private final LogStore store;
   private final MicroRaftCore core;
   private final PeerSessions sessions;
+  private final LeaderTimeout timeout;
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
   private final Deque<byte[]> waitingProposals = new ArrayDeque<>();
   private final Deque<byte[]> unappliedProposals = new ArrayDeque<>();
   private boolean transferring;
   private boolean timeoutNowSent;
 
-  Leadership(List<NodeId> peers, LogStore store, MicroRaftCore core, PeerSessions sessions) {
+  Leadership(
+      List<NodeId> peers,
+      LogStore store,
+      MicroRaftCore core,
+      PeerSessions sessions,
+      LeaderTimeout timeout) {
     this.term = store.getTerm();
     this.firstIndex = store.getLastIndex();
     this.store = store;
     this.core = core;
     this.sessions = sessions;
+    this.timeout = timeout;
     peers.forEach(peer -> replicators.put(peer, new Replicator(peer, store, sessions)));
   }
 
@@ -105,6 +112,7 @@ final class Leadership {
     Replicator replicator = getReplicator(follower);
     switch (message) {
       case Message.Ack ack when ack.term() == term -> {
+        timeout.onSilenceEnded(replicator.getSilentTickCount());
         core.receive(follower, ack);
         replicator.onAck(ack.index());
       }

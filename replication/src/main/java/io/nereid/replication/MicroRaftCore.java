@@ -45,10 +45,11 @@ import org.jspecify.annotations.Nullable;
  * sender stays in its first back-off for ever, since {@link Replicator} sends the entries.
  */
 final class MicroRaftCore {
-  /** One second of MicroRaft's clock. It counts ticks, so a pause of this process is no timeout. */
+  /** MicroRaft's clock advances only at a tick, so a pause of this process is no timeout. */
   static final Duration TICK = Duration.ofMillis(50);
 
-  static final int LEADER_TIMEOUT_TICKS = 8;
+  /** On MicroRaft's clock, which runs slower for a longer {@link LeaderTimeout}. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(LeaderTimeout.MIN_TICKS);
 
   private static final int MAX_ELECTION_BACKOFF_SHIFT = 5;
   private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
@@ -56,7 +57,7 @@ final class MicroRaftCore {
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
           .setLeaderHeartbeatPeriodSecs(1)
-          .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_TICKS)
+          .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT.toSeconds())
           .setCommitCountToTakeSnapshot(8192)
           .setMaxPendingLogEntryCount(4 * Leadership.MAX_PENDING_PROPOSALS)
           .build();
@@ -85,11 +86,11 @@ final class MicroRaftCore {
   private Runnable heartbeatTask = () -> {};
   private Cancellable electionTimer = () -> {};
   private int candidacyCount;
-  private long tickCount = LEADER_TIMEOUT_TICKS;
+  private long clockMillis = LEADER_TIMEOUT.toMillis();
   private boolean stopped;
 
-  /** A tick in which a peer with a lower index may be the candidate, so that votes do not split. */
-  private long deferredTick;
+  /** In this tick a peer with a lower index may be the candidate, so that votes do not split. */
+  private boolean isCandidacyDeferred;
 
   MicroRaftCore(EventLoop loop, NodeId localNode, LogStore store, Listener listener) {
     this.loop = loop;
@@ -98,7 +99,7 @@ final class MicroRaftCore {
     this.listener = listener;
     MicroRaftStorage storage = new MicroRaftStorage(store, this::countDurableEntries);
     Adapter adapter = new Adapter();
-    InstantSource ticks = () -> Instant.ofEpochSecond(tickCount);
+    InstantSource ticks = () -> Instant.ofEpochMilli(clockMillis);
     this.node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -124,8 +125,9 @@ final class MicroRaftCore {
     return MicroRaftModel.toNode(node.state().leader());
   }
 
-  void tick() {
-    tickCount++;
+  void tick(int leaderTimeoutTicks) {
+    clockMillis += Math.ceilDiv(LEADER_TIMEOUT.toMillis(), leaderTimeoutTicks);
+    isCandidacyDeferred = false;
     tasks.add(heartbeatTask);
     runTasks();
   }
@@ -140,7 +142,7 @@ final class MicroRaftCore {
     if (message instanceof Message.Vote vote && vote.preVote()) {
       if (vote.term() > store.getTerm() + 1) {
         observeTerm(vote.term()); // MicroRaft ignores this term, and can livelock without it.
-      } else if (deferredTick == tickCount) {
+      } else if (isCandidacyDeferred) {
         return;
       }
     }
@@ -227,7 +229,7 @@ final class MicroRaftCore {
       if (!vote.preVote()) {
         node.leaderHeartbeatReceived(); // Raft restarts the timeout here; MicroRaft does not.
       } else if (peer.index() < localNode.index()) {
-        deferredTick = tickCount;
+        isCandidacyDeferred = true;
       }
     } else if (message instanceof Message.RequestVote request
         && request.kind() == Message.VoteKind.PRE_VOTE

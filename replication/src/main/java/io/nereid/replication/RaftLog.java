@@ -30,6 +30,7 @@ public final class RaftLog implements ReplicatedLog {
   private final NodeId localNode;
   private final List<NodeId> peers;
   private final Events events = new Events();
+  private final LeaderTimeout leaderTimeout = new LeaderTimeout();
   private final LogStore store;
   private final StartupGuard guard;
   private final PeerSessions sessions;
@@ -45,6 +46,7 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable Leadership leadership;
   private long leaderCommitIndex;
   private long tickCount;
+  private long lastTickNanos;
   private long installCount;
   private long transferDeadlineTick;
   private boolean stopped;
@@ -81,6 +83,7 @@ public final class RaftLog implements ReplicatedLog {
     snapshotter = new Snapshotter(loop.getRandom(), policy, store, machine, this::getReplicators);
     download = new SnapshotDownload(loop.getRandom(), store, sessions, this::installSnapshot);
     applier = new Applier(loop, store, machine, snapshotter);
+    lastTickNanos = loop.nanoTime();
     ticker = loop.scheduleRepeating(MicroRaftCore.TICK, this::tick);
     registerMetrics(env.metrics());
     peers.forEach(sessions::sendProbe);
@@ -97,6 +100,10 @@ public final class RaftLog implements ReplicatedLog {
         () -> isCaughtUp() ? 1 : 0);
     metrics.registerGauge(
         "nereid_raft_commit_index", "Last committed entry.", store::getCommitIndex);
+    metrics.registerGauge(
+        "nereid_raft_leader_timeout_milliseconds",
+        "Silence after which this replica suspects the leader. It rises when replicas stall.",
+        () -> leaderTimeout.getTicks() * MicroRaftCore.TICK.toMillis());
     metrics.registerCounter(
         "nereid_raft_snapshots_total", "Snapshots taken.", snapshotter::getSnapshotCount);
     metrics.registerCounter(
@@ -157,13 +164,16 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void tick() {
+    long now = loop.nanoTime();
+    leaderTimeout.tick((now - lastTickNanos) / MicroRaftCore.TICK.toNanos() - 1);
+    lastTickNanos = now;
     if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !guard.isCaughtUp()) {
       peers.forEach(sessions::sendProbe);
     }
     if (core == null) {
       return;
     }
-    core.tick();
+    core.tick(leaderTimeout.getTicks());
     download.tick();
     if (leadership != null && leadership.isCurrent()) {
       leadership.tick();
@@ -200,6 +210,7 @@ public final class RaftLog implements ReplicatedLog {
 
   /** Answers the leader, and returns whether the log matched. */
   private boolean appendEntries(MicroRaftCore raft, NodeId leader, Message.Append append) {
+    leaderTimeout.onLeaderMessage(append.term());
     leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
     long matchIndex = raft.append(leader, append);
     if (matchIndex < 0) {
@@ -251,7 +262,7 @@ public final class RaftLog implements ReplicatedLog {
     }
     if (leadership == null && raft.isLeader() && !stopped) {
       LOG.info("{} leads in term {}", localNode, store.getTerm());
-      leadership = new Leadership(peers, store, raft, sessions);
+      leadership = new Leadership(peers, store, raft, sessions, leaderTimeout);
       applier.setLeadership(leadership);
     }
     if (!transferCallbacks.isEmpty()

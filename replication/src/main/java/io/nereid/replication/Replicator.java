@@ -56,7 +56,11 @@ final class Replicator {
 
   /** Returns whether the follower has responded within the last few heartbeats. */
   boolean isResponsive() {
-    return silentTickCount < MicroRaftCore.LEADER_TIMEOUT_TICKS / 2;
+    return silentTickCount < LeaderTimeout.MIN_TICKS / 2;
+  }
+
+  int getSilentTickCount() {
+    return silentTickCount;
   }
 
   /** Returns the snapshot that the follower may be downloading, which must not be deleted. */

@@ -114,6 +114,56 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
+  void keepsALeaderWhoseStallsGrowBeyondTheMinimumTimeout() {
+    long term = getMetric(leader, "term");
+    for (int stallMillis : List.of(300, 500, 800, 1_000, 1_000)) {
+      stallLeader(stallMillis);
+    }
+    assertThat(group.isLeading(leader)).isTrue();
+    assertThat(getMetric(leader, "term")).isEqualTo(term);
+  }
+
+  @Test
+  void keepsLeadingWhenBothFollowersStallAgainForLonger() {
+    long term = getMetric(leader, "term");
+    for (int stallMillis : List.of(300, 1_000)) {
+      group.listOthers(leader).forEach(Host::pause);
+      runMillis(stallMillis);
+      group.listOthers(leader).forEach(Host::resume);
+      runMillis(200);
+    }
+    assertThat(group.isLeading(leader)).isTrue();
+    assertThat(getMetric(leader, "term")).isEqualTo(term);
+  }
+
+  @Test
+  void keepsTheNextLeaderAfterAFalseSuspicion() {
+    stallLeader(700);
+    assertThat(group.isLeading(leader)).isFalse();
+    leader = group.waitForLeader();
+    long term = getMetric(leader, "term");
+    stallLeader(700);
+    assertThat(getMetric(leader, "term")).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1700", "12000,600"})
+  void replacesACrashedLeaderAfterStalls(int healthyMillis, int maxFailoverMillis) {
+    List.of(300, 500, 800).forEach(this::stallLeader);
+    runMillis(healthyMillis);
+    leader.crash();
+    runMillis(maxFailoverMillis);
+    assertThat(group.isLeading(follower) || group.isLeading(otherFollower)).isTrue();
+  }
+
+  private void stallLeader(int millis) {
+    leader.pause();
+    runMillis(millis);
+    leader.resume();
+    runMillis(200);
+  }
+
+  @Test
   void electsALeaderDespiteSlowDisksAndLinks() {
     Duration delay = Duration.ofMillis(40);
     network.setConditions(NetworkConditions.RELIABLE.withDelay(delay, delay));
