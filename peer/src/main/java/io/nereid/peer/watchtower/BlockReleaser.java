@@ -189,8 +189,13 @@ public final class BlockReleaser {
     if (synced.height() > target.syncedHeight
         && (synced.height() <= releasedHeight || (block != null && block.id.equals(synced)))) {
       target.syncedHeight = synced.height();
+      // Keeps most of the backoff, or a slow watchtower would receive every block twice.
+      target.retransmitTicks =
+          Math.clamp(
+              Math.max(2 * target.stalledTicks, target.retransmitTicks - 1),
+              MIN_RETRANSMIT_TICKS,
+              MAX_RETRANSMIT_TICKS);
       target.stalledTicks = 0;
-      target.retransmitTicks = MIN_RETRANSMIT_TICKS;
     }
     if (active && acknowledgement.nonce() == nonceBase + startedRound) {
       target.confirmedRound = startedRound;

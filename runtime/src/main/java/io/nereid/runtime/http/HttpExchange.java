@@ -1,10 +1,16 @@
 package io.nereid.runtime.http;
 
+import io.nereid.protocol.codec.Bytes;
 import java.util.Map;
 
 /** A server's view of one request. Owned by the event loop. Output after a close is dropped. */
 public interface HttpExchange {
   HttpRequest getRequest();
+
+  /** Returns the request's body, which the server may then drop from {@link #getRequest}. */
+  default Bytes takeBody() {
+    return getRequest().body();
+  }
 
   /** Sends a complete response. */
   void respond(int status, Map<String, String> headers, byte[] body);

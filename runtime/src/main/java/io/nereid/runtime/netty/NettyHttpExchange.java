@@ -1,6 +1,7 @@
 package io.nereid.runtime.netty;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
@@ -30,7 +31,7 @@ final class NettyHttpExchange implements HttpExchange {
 
   private final HttpServerConnection connection;
   private final NettyEventLoop loop;
-  private final HttpRequest request;
+  private HttpRequest request;
   private final boolean keepAlive;
   private final List<Runnable> tasksAwaitingWritable = new ArrayList<>(0);
   private int status;
@@ -50,6 +51,15 @@ final class NettyHttpExchange implements HttpExchange {
   @Override
   public HttpRequest getRequest() {
     return request;
+  }
+
+  @Override
+  public Bytes takeBody() {
+    Bytes body = request.body();
+    request =
+        new HttpRequest(
+            request.method(), request.path(), request.query(), request.headers(), Bytes.EMPTY);
+    return body;
   }
 
   @Override

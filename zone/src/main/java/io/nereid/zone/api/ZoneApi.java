@@ -193,10 +193,10 @@ public final class ZoneApi implements ChannelHistory {
 
   private void submit(HttpExchange exchange) {
     Leader leader = requireLeader();
-    if (!leader.checkCapacity(new JsonReply<>(exchange), exchange.getRequest().body().size())) {
+    Bytes body = exchange.takeBody();
+    if (!leader.checkCapacity(new JsonReply<>(exchange))) {
       return;
     }
-    Bytes body = exchange.getRequest().body();
     if (body.size() > MAX_SUBMISSION_BYTES) {
       throw new ApiException(
           ErrorCode.REQUEST_TOO_LARGE,
@@ -207,11 +207,11 @@ public final class ZoneApi implements ChannelHistory {
 
   private void submitBatch(HttpExchange exchange) {
     Leader leader = requireLeader();
-    if (!leader.checkCapacity(new JsonReply<>(exchange), exchange.getRequest().body().size())) {
+    Bytes body = exchange.takeBody();
+    if (!leader.checkCapacity(new JsonReply<>(exchange))) {
       return;
     }
-    List<Submission> submissions =
-        BatchFormat.SUBMISSIONS.decode(exchange.getRequest().body().array());
+    List<Submission> submissions = BatchFormat.SUBMISSIONS.decode(body.array());
     Ranges.require("submission count", submissions.size(), 1, BatchFormat.MAX_ITEMS);
     BatchResponse response = new BatchResponse(context.env().loop(), exchange, submissions.size());
     for (int index = 0; index < submissions.size(); index++) {

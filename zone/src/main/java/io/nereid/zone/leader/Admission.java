@@ -68,26 +68,29 @@ final class Admission {
     this.state = state;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
-    this.rejections = new DelayedRejections(loop);
+    this.rejections = new DelayedRejections(loop, () -> overload.isHalfEmpty(queue.size()));
     loop.scheduleRepeating(OverloadControl.INTERVAL, overload::startInterval);
     loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
   }
 
   /** Decides before a request is even parsed. Returns false if it will fail {@code reply}. */
-  boolean checkCapacity(Reply<?> reply, int bodyBytes) {
+  boolean checkCapacity(Reply<?> reply) {
     if (replies.size() - rejections.size() < MAX_OPEN_REQUESTS
-        && queue.size() < overload.getMaxQueueLength()) {
+        && queue.size() < overload.getMaxQueueLength()
+        && !overload.isWindowFull(queue.size())) {
       return true;
     }
-    context.metrics().shedCount++;
-    overload.onShed();
-    rejections.reject(replies.track(reply), bodyBytes);
+    shedRequest(reply);
     return false;
   }
 
   void enqueue(Submission submission, Reply<Outcome> reply, boolean hasLookupCapacity) {
+    if (overload.isWindowFull(queue.size())) {
+      shedRequest(reply); // One batch request can be larger than the window.
+      return;
+    }
     if (isVerificationWasted(submission.terms(), hasLookupCapacity)) {
-      rejections.reject(replies.track(reply), 0);
+      rejections.reject(replies.track(reply));
       return;
     }
     ApiError error = findError(submission);
@@ -126,11 +129,25 @@ final class Admission {
         }
       }
     }
+    overload.onProposed(admitted.size());
     return admitted;
   }
 
   void onApplied(Request request) {
     proposedStates.remove(request.terms().nextStateHash());
+  }
+
+  /** Reports that the outcomes of one result of {@link #admit} are released. */
+  void onReleased(List<Request> admitted) {
+    if (!admitted.isEmpty()) {
+      overload.onReleased(admitted.size(), loop.nanoTime() - admitted.getLast().arrivalNanos);
+    }
+  }
+
+  private void shedRequest(Reply<?> reply) {
+    context.metrics().shedCount++;
+    overload.onShed();
+    rejections.reject(replies.track(reply));
   }
 
   /** Returns false after it has answered, diverted or held {@code request}. */

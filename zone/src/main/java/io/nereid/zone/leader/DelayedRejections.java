@@ -5,48 +5,51 @@ import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
- * Sends {@code overloaded} a little late, so that a client that ignores the retry hint cannot spend
- * the zone's time on its retries. Owned by the event loop.
+ * Withholds {@code overloaded} until the zone can accept more, so that a client that ignores the
+ * retry hint cannot spend the zone's time on its retries. All waiting requests fail together and in
+ * order, because only the oldest of a client's pipelined transfers can be admitted. Owned by the
+ * event loop.
  */
 final class DelayedRejections {
   private static final Duration PERIOD = Duration.ofMillis(125);
+  private static final int MAX_PERIOD_COUNT = 8;
 
   /** Bounds the requests that wait here. Any further one is answered at once. */
-  private static final long MAX_BYTES = 64 << 20;
+  private static final int MAX_WAITING_COUNT = 65_536;
 
-  private static final int OVERHEAD_BYTES = 1_024;
+  private final BooleanSupplier canAcceptRetries;
+  private List<Reply<?>> waiting = new ArrayList<>();
+  private int periodCount;
 
-  private List<Reply<?>> older = new ArrayList<>();
-  private List<Reply<?>> newer = new ArrayList<>();
-  private long olderBytes;
-  private long newerBytes;
-
-  DelayedRejections(EventLoop loop) {
-    loop.scheduleRepeating(PERIOD, this::rejectOlder);
+  DelayedRejections(EventLoop loop, BooleanSupplier canAcceptRetries) {
+    this.canAcceptRetries = canAcceptRetries;
+    loop.scheduleRepeating(PERIOD, this::rejectIfDue);
   }
 
-  /** Fails {@code reply} after one to two periods. It keeps {@code bodyBytes} in memory. */
-  void reject(Reply<?> reply, int bodyBytes) {
-    if (olderBytes + newerBytes > MAX_BYTES) {
+  /** Fails {@code reply} within one second. */
+  void reject(Reply<?> reply) {
+    if (waiting.size() >= MAX_WAITING_COUNT) {
       reply.fail(Admission.OVERLOADED);
     } else {
-      newer.add(reply);
-      newerBytes += bodyBytes + OVERHEAD_BYTES;
+      waiting.add(reply);
     }
   }
 
   int size() {
-    return older.size() + newer.size();
+    return waiting.size();
   }
 
-  private void rejectOlder() {
-    List<Reply<?>> due = older;
-    older = newer;
-    olderBytes = newerBytes;
-    newer = new ArrayList<>();
-    newerBytes = 0;
+  private void rejectIfDue() {
+    if (waiting.isEmpty()
+        || (++periodCount < MAX_PERIOD_COUNT && !canAcceptRetries.getAsBoolean())) {
+      return;
+    }
+    List<Reply<?>> due = waiting;
+    waiting = new ArrayList<>();
+    periodCount = 0;
     due.forEach(reply -> reply.fail(Admission.OVERLOADED));
   }
 }

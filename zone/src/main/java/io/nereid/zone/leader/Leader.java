@@ -84,8 +84,8 @@ public final class Leader {
   }
 
   /** Returns false if no more submissions fit; {@code reply} then fails as overloaded. */
-  public boolean checkCapacity(Reply<?> reply, int bodyBytes) {
-    return admission.checkCapacity(reply, bodyBytes);
+  public boolean checkCapacity(Reply<?> reply) {
+    return admission.checkCapacity(reply);
   }
 
   public void submit(Submission submission, Reply<Outcome> reply) {
@@ -132,6 +132,7 @@ public final class Leader {
       admission.onApplied(request);
       outcomes.onDecision(request, result.decisions().get(i), lastBlock);
     }
+    releases.runWhenReleased(() -> admission.onReleased(proposal.requests()));
     proposal.barriers().forEach(Runnable::run);
 
     if (machine.getState().getEntryCount() / entriesPerUpload > uploadCount) {

@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that a batch decided, each as soon as its evidence may be released. */
 final class OutcomeSender {
-  /** A request that has no countersignature after this long is answered as pending. */
+  /** A debit that has no countersignature this long after its commit is answered as pending. */
   private static final Duration FINALITY_TIMEOUT = Duration.ofSeconds(2);
 
-  private record Waiter(Request request, ProvenBlock block, int entryIndex, long linkSequence) {
+  private record Waiter(
+      Request request, ProvenBlock block, int entryIndex, long linkSequence, long commitNanos) {
     DebitEvidence getDebit() {
       return block.getStateEvidence(entryIndex).debit();
     }
@@ -109,13 +110,13 @@ final class OutcomeSender {
       long linkSequence = ((Entry.Debit) block.getEntry(entryIndex)).linkSequence();
       waiters
           .get(terms.recipient().zone())
-          .add(new Waiter(request, block, entryIndex, linkSequence));
+          .add(new Waiter(request, block, entryIndex, linkSequence, loop.nanoTime()));
     }
   }
 
   private void expireWaiters(Deque<Waiter> queue) {
     while (!queue.isEmpty()
-        && loop.nanoTime() - queue.getFirst().request.arrivalNanos > FINALITY_TIMEOUT.toNanos()
+        && loop.nanoTime() - queue.getFirst().commitNanos > FINALITY_TIMEOUT.toNanos()
         && queue.getFirst().block.getHeader().height() <= releases.getReleasedHeight()) {
       Waiter waiter = queue.remove();
       send(waiter.request, new Outcome.Pending(waiter.getDebit()));

@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Sizes the admission queue by the rate at which it drains, and keeps the work that follows from
- * shedding cheap. See journal/bugs-found-by-chaos.md. Owned by the event loop.
+ * Bounds the submissions in progress by the rate at which they complete, and keeps the work that
+ * follows from shedding cheap. See journal/overload.md. Owned by the event loop.
  */
 final class OverloadControl {
   /** The queue may hold what the zone took from it in one such interval. */
@@ -16,6 +16,17 @@ final class OverloadControl {
   /** Two full batches, so that an idle zone accepts a burst. */
   static final int MIN_QUEUE_LENGTH = 2_048;
 
+  /** A longer time from arrival to release is congestion. */
+  static final Duration CONGESTED_LATENCY = Duration.ofMillis(250);
+
+  /** One full batch, which amortizes the fixed cost however slow the zone is. */
+  static final int MIN_CONGESTED_WINDOW = 1_024;
+
+  private int verifyingCount;
+  private int unreleasedCount;
+  private int releasedCount;
+  private int priorReleasedCount;
+  private boolean isCongested;
   private int takenCount;
   private int priorTakenCount;
   private boolean hasShed;
@@ -31,6 +42,9 @@ final class OverloadControl {
   void startInterval() {
     priorTakenCount = takenCount;
     takenCount = 0;
+    priorReleasedCount = releasedCount;
+    releasedCount = 0;
+    isCongested &= priorReleasedCount > 0 || isShedding();
     hadShed = hasShed;
     hasShed = false;
     priorQueuedStates = queuedStates;
@@ -39,6 +53,20 @@ final class OverloadControl {
 
   int getMaxQueueLength() {
     return Math.max(MIN_QUEUE_LENGTH, Math.max(takenCount, priorTakenCount));
+  }
+
+  /**
+   * Returns whether the zone is congested, and the submissions that it has not released are one
+   * interval of work. More would outlast the finality timeout and return as resubmissions.
+   */
+  boolean isWindowFull(int queueLength) {
+    return isCongested && countInProgress(queueLength) >= getWindow();
+  }
+
+  /** Returns whether at least half of both the queue and the window is free. */
+  boolean isHalfEmpty(int queueLength) {
+    return queueLength <= getMaxQueueLength() / 2
+        && (!isCongested || countInProgress(queueLength) <= getWindow() / 2);
   }
 
   /** Returns whether a request was shed recently, so that pipelines have gaps. */
@@ -58,9 +86,31 @@ final class OverloadControl {
 
   void onTaken() {
     takenCount++;
+    verifyingCount++;
+  }
+
+  /** Ends the verification of the taken submissions, and counts those that enter the log. */
+  void onProposed(int submissionCount) {
+    verifyingCount = 0;
+    unreleasedCount += submissionCount;
+  }
+
+  /** Congestion lasts while the zone sheds, since the window is what keeps the latency low. */
+  void onReleased(int submissionCount, long latencyNanos) {
+    unreleasedCount -= submissionCount;
+    releasedCount += submissionCount;
+    isCongested = latencyNanos > CONGESTED_LATENCY.toNanos() || (isCongested && isShedding());
   }
 
   void onShed() {
     hasShed = true;
+  }
+
+  private int countInProgress(int queueLength) {
+    return queueLength + verifyingCount + unreleasedCount;
+  }
+
+  private int getWindow() {
+    return Math.max(MIN_CONGESTED_WINDOW, Math.max(releasedCount, priorReleasedCount));
   }
 }
