@@ -2,13 +2,16 @@ package io.nereid.cli;
 
 import io.nereid.cli.bench.ReportOptions;
 import io.nereid.cli.bench.ScratchDirectory;
+import io.nereid.cli.bench.TargetOptions;
 import io.nereid.cli.bench.WorkloadOptions;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.chaos.ChaosOptions;
 import io.nereid.testkit.chaos.ChaosReport;
 import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.ExternalFaults;
 import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Scenarios;
 import io.nereid.testkit.chaos.exit.ExitOptions;
@@ -33,7 +36,7 @@ import picocli.CommandLine.Option;
     name = "chaos",
     description = {
       "Injects faults into real processes under load, and checks the promises P1 to P5.",
-      "Faults repeat for at least --seconds."
+      "Faults repeat for at least --seconds. The scenario 'external' only checks a running network."
     },
     sortOptions = false,
     defaultValueProvider = ChaosCommand.Defaults.class)
@@ -58,6 +61,7 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private ChaosExitOptions exitOptions;
+  @Mixin private TargetOptions targetOptions;
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report as JSON.")
   private @Nullable Path reportFile;
@@ -98,20 +102,22 @@ final class ChaosCommand implements Callable<Integer> {
   }
 
   private ChaosReport runScenario(String name) throws IOException {
-    Scenario scenario = Scenarios.findScenario(name, exitOptions.toExitOptions());
     ReportOptions.requireWritable("--report", reportFile);
+    BenchTarget target = targetOptions.openTarget();
+    if (name.equals(ExternalFaults.NAME) != (target != null)) {
+      throw new CommandException(
+          "--scenario external needs --cluster or --client, and no other scenario takes them");
+    }
+    if (target != null) {
+      return ExternalFaults.execute(
+          target, createOptions(target.getZoneCount()), output::printProgress);
+    }
+    Scenario scenario = Scenarios.findScenario(name, exitOptions.toExitOptions());
     if (dataDirectory != null && Files.exists(dataDirectory.resolve("genesis.json"))) {
       throw new CommandException(
           "--data-dir is " + dataDirectory + ", which holds a cluster; expected a new directory");
     }
-    int zoneCount =
-        (int) Ranges.require("--zones", workloadOptions.getZoneCount(), 2, Genesis.MAX_ZONES);
-    ChaosOptions options =
-        new ChaosOptions(
-            zoneCount,
-            workloadOptions.createWorkload(zoneCount),
-            workloadOptions.getSeed(),
-            !noTimingChecks);
+    ChaosOptions options = createOptions(workloadOptions.getZoneCount());
     try (ScratchDirectory directory = ScratchDirectory.open(dataDirectory, "nereid-chaos-")) {
       return ChaosRun.execute(
           name,
@@ -121,6 +127,15 @@ final class ChaosCommand implements Callable<Integer> {
           directory::startCluster,
           output::printProgress);
     }
+  }
+
+  private ChaosOptions createOptions(int zoneCount) throws IOException {
+    Ranges.require("--zones", zoneCount, 2, Genesis.MAX_ZONES);
+    return new ChaosOptions(
+        zoneCount,
+        workloadOptions.createWorkload(zoneCount),
+        workloadOptions.getSeed(),
+        !noTimingChecks);
   }
 
   private static String formatReport(ChaosReport report) {

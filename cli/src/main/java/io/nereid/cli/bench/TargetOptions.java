@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a running network. */
-final class TargetOptions {
+public final class TargetOptions {
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -32,7 +32,7 @@ final class TargetOptions {
   private @Nullable Path treasuryKeyFile;
 
   /** Returns null if no option names a network. */
-  @Nullable BenchTarget openTarget() {
+  public @Nullable BenchTarget openTarget() {
     if ((clientFile == null) != (treasuryKeyFile == null)
         || (clusterFile != null && clientFile != null)) {
       throw new CommandException("give either --cluster, or both --client and --treasury-key");

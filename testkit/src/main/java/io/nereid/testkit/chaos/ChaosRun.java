@@ -7,6 +7,7 @@ import io.nereid.cluster.StatusClient;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.Violation;
 import java.math.BigInteger;
@@ -83,7 +84,13 @@ public final class ChaosRun {
         HistoryChecker checker =
             new HistoryChecker(
                 cluster.getClientConfig().genesis(), () -> System.nanoTime() / 1_000_000);
-        try (Clients clients = new Clients(cluster, scenario, options, checker)) {
+        try (Clients clients =
+            new Clients(
+                BenchTarget.of(cluster),
+                scenario.createWorkload(options),
+                scenario.getGatewayOptions(),
+                options.seed(),
+                checker)) {
           return new ChaosRun(name, options, cluster, proxies, checker, clients, log)
               .runScenario(scenario);
         }

@@ -4,13 +4,13 @@ import io.nereid.client.gateway.GatewayOptions;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
-import io.nereid.cluster.LocalCluster;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Cancellable;
+import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.probe.ConflictProbe;
 import io.nereid.testkit.check.probe.FinalReads;
@@ -22,6 +22,7 @@ import io.nereid.testkit.load.AccountKeys;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadRuntime;
 import io.nereid.testkit.load.Shard;
+import io.nereid.testkit.load.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,7 +45,7 @@ public final class Clients implements AutoCloseable {
   private static final Duration READ_PERIOD = Duration.ofMillis(5);
   private static final long PROBE_BALANCE = 1_000_000_000;
 
-  private final LocalCluster cluster;
+  private final SigningKey treasuryKey;
   private final int zoneCount;
   private final HistoryChecker checker;
   private final PaymentMonitor payments;
@@ -62,24 +63,22 @@ public final class Clients implements AutoCloseable {
   private final List<Cancellable> probes = new ArrayList<>();
   private CompletableFuture<?> load = CompletableFuture.completedFuture(null);
 
-  Clients(LocalCluster cluster, Scenario scenario, ChaosOptions options, HistoryChecker checker) {
-    this.cluster = cluster;
-    this.zoneCount = options.zoneCount();
+  Clients(
+      BenchTarget target,
+      Workload source,
+      GatewayOptions gateway,
+      long seed,
+      HistoryChecker checker) {
+    this.treasuryKey = target.treasuryKey();
+    this.zoneCount = target.getZoneCount();
     this.checker = checker;
     this.payments = new PaymentMonitor(checker, zoneCount);
-    this.workload = new ControlledWorkload(scenario.createWorkload(options));
-    GatewayOptions gateway = scenario.getGatewayOptions();
+    this.workload = new ControlledWorkload(source);
     // Retries without backoff need more than one loop to saturate a cluster.
     int loopCount = gateway.backoff() ? 1 : zoneCount;
-    this.runtime = new LoadRuntime(cluster.getClientConfig(), loopCount, gateway, payments);
+    this.runtime = new LoadRuntime(target.config(), loopCount, gateway, payments);
     this.engine =
-        new LoadEngine(
-            runtime.getGateways(),
-            workload,
-            Shard.ALL,
-            cluster.getTreasuryKey(),
-            options.seed(),
-            payments);
+        new LoadEngine(runtime.getGateways(), workload, Shard.ALL, treasuryKey, seed, payments);
     this.network = runtime.startClient("probes");
     this.context = new ProbeContext(network, checker, this::getKey);
     this.reads = new ReadProbe(context);
@@ -230,14 +229,14 @@ public final class Clients implements AutoCloseable {
   }
 
   private CompletableFuture<?> submitDeposit(Address channel) {
-    SigningKey treasury = cluster.getTreasuryKey();
+
     Hash nonce = Hash.generate(network.getLoop().getRandom());
     DepositOrder order =
         new DepositOrder(
-            network.getNetworkId(), treasury.getPublicKey(), channel, PROBE_BALANCE, nonce);
+            network.getNetworkId(), treasuryKey.getPublicKey(), channel, PROBE_BALANCE, nonce);
     LedgerHttpClient client = network.getLedger();
     return client.submitUntilFound(
-        order.sign(treasury),
+        order.sign(treasuryKey),
         timeout -> client.findDeposit(order.computeId(), timeout),
         Deadline.after(network.getLoop(), TIMEOUT));
   }
