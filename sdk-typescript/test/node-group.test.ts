@@ -41,3 +41,15 @@ test('a node is skipped if its proxy fails or its body stalls', async () => {
   assert.deepEqual(await group.fetchBytes(request), Uint8Array.of(7));
   assert.ok(isCancelled);
 });
+
+test('a timeout during a retry names the failure that caused the retry', async () => {
+  const controller = new AbortController();
+  const { group } = createGroup({
+    a: () => new Response('', { status: 502 }),
+    b: () => {
+      controller.abort();
+      return new Response('too late');
+    },
+  });
+  await assert.rejects(group.fetchBytes({ ...request, signal: controller.signal }), /HTTP 502/);
+});

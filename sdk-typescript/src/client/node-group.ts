@@ -77,12 +77,15 @@ export class NodeGroup {
 
   /** Returns the response body, retrying transient failures until the request's signal aborts. */
   async fetchBytes(request: NodeRequest): Promise<Uint8Array> {
+    let failure: Error | undefined;
     for (let attemptIndex = 0; ; attemptIndex++) {
       try {
         return await collectChunks(this.streamChunks(request));
       } catch (error) {
         if (!isTransient(error)) throw error;
-        await backOff(attemptIndex, error, request.signal);
+        // An attempt that the caller's deadline cut short does not explain the timeout.
+        if (failure === undefined || !request.signal?.aborted) failure = error;
+        await backOff(attemptIndex, failure, request.signal);
       }
     }
   }
