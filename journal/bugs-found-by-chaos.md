@@ -21,7 +21,7 @@ block time, and the scenario has 7 expired payments.
 Still true of the zone: a clock error of `d` on one leader lasts for `8 d`. A client that trusts its own clock is refused for that long. A
 leader could refuse to run far ahead of its peers' and the ledger's time; that is not built.
 
-## Goodput fell to 45% under overload (improved, still open)
+## Goodput fell to 45% under overload (continued in [overload.md](overload.md))
 
 Reading the admission code after `overload` failed gave four causes. The first three were changed together, so their shares are unknown.
 
@@ -43,7 +43,7 @@ Reading the admission code after `overload` failed gave four causes. The first t
 | **1 to 4, as shipped** | 4,424 | 107% | 1,178 | 0 |
 | 1 to 4, `-G1UseAdaptiveIHOP`, `InitiatingHeapOccupancyPercent=20` | 4,746 | 59% | 611 | 0 |
 
-Goodput above 100% means that other jobs or smaller batches lowered the measured capacity. Two problems remain, and `overload` fails on the first.
+Goodput above 100% means that other jobs or smaller batches lowered the measured capacity. Two problems remained, and `overload` failed on the first.
 
 - **Resident memory exceeds the scenario's 1 GiB.** It is not a leak: just after the overload, a zone replica had 51 MB of live objects and a
   watchtower 88 MB. Without spare CPU, young pauses take 100 to 300 ms, G1 counts that as overhead and expands, and garbage fills the new space.

@@ -78,7 +78,7 @@ Restarts first measured 1.1-1.3 s. The benchmark had started the log before it g
 
 ## Elections
 
-One second of MicroRaft's clock is one 50 ms tick, and the leader timeout is 8 ticks. The clock counts ticks, not elapsed time, so
+One second of MicroRaft's clock is one 50 ms tick, and the leader timeout is 8 ticks, or [up to 30 after a stall](overload.md). The clock counts ticks, not elapsed time, so
 a paused process sees no timeout. A heartbeat's reply does not wait for a sync. Four corrections were needed:
 
 - **Split votes.** Both followers time out together. Over 200 simulated failovers with aligned ticks, the median was about 545 ms, the 95th percentile 639 ms
