@@ -1,0 +1,24 @@
+# The title tree and the checkpoint stall
+
+## Problem
+
+Every checkpoint has the root of a Merkle sum tree of all titles. Each ledger block makes every replica of every zone close its epoch at the
+same moment. At 260,000 channels and 625 payments/s, about 2,000 changed leaves need about 18,000 hashes: an estimated 7-20 ms in which no
+payment moves anywhere, every 2 s. That is enough to reach the 99th percentile.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Hash everything at the checkpoint | `baseline`. Simple, and the tree stays frozen for title proofs |
+| Compute the root on a worker, and sign it in a later block | Removes the stall at any load. It changes the checkpoint format and both audit verifiers, and delays the audit by a block. Not built |
+| Update the tree with every block | About 18 hashes per changed leaf on all three replicas: an estimated 8 µs a payment in a busy zone |
+| Hash the lower 8 levels in slices, during the last quarter of the epoch | Chosen. The root is a pure function of the titles, so replicas may slice differently. Its gain was not measured by itself |
+
+Slicing costs one thing: while the tree is between two checkpoints, a title proof is answered with `unavailable` and a retry hint.
+
+## A wrong guess
+
+Slicing first ran whenever many leaves had changed. With 25,000 channels and 25,000 payments/s in a zone, every prepared leaf was stale again
+by the checkpoint, so it was pure overhead. It now runs only while at most half the leaves have changed. Such a dense zone still stalls: at
+100,000/s, the p99 of seconds with a checkpoint was 20-45 ms above that of the seconds between. The worker option is the fix for that.
