@@ -48,7 +48,8 @@ Seeds 1034581, 1037748 and 1050031, by `StoreThenRelease`: 3 of 100,000. Seeds 3
 A running zone was sealed while its last blocks were on one watchtower. The rule was that a watchtower acts on all that it holds at the seal, because the
 other holder of a released block may be lost. It also served those blocks to zones, which issued receipts from them before a peer had copied them.
 The loss of that one disk, which the fault model allows, would have left a final receipt for a credit that no watchtower holds, and the ledger would
-have reclaimed it. No seed lost the disk; the check caught the cause.
+have reclaimed it. In these seeds the check caught the cause before any disk was lost. Seed 1015610 shows an effect: the ledger had the books of a
+sealed zone's block 45, a watchtower came back with an old disk, and no audit completed again, since the watchtowers ended at block 44.
 
 | Option | Verdict |
 | --- | --- |

@@ -1,7 +1,7 @@
 package io.nereid.testkit.simulation;
 
 import io.nereid.protocol.evidence.DebitSegment;
-import io.nereid.testkit.check.Violation;
+import io.nereid.simulator.Simulation;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -91,8 +91,32 @@ enum Defect {
                   WATCHTOWER + "duty.ExitDuty",
                   "buildChallenge",
                   "findStateHead",
-                  (code, _) -> code.pop2().lconst_0()));
+                  (code, _) -> code.pop2().lconst_0()),
+              // A top-up is a challenge too, and its credit state carries the debit total.
+              new CodePatch(
+                  WATCHTOWER + "duty.ExitDuty",
+                  "buildTopUp",
+                  "findHigherCredit",
+                  (code, _) -> code.pop2().pop().aconst_null()));
     };
+  }
+
+  /** Returns whether {@code seed} concentrates on what exposes this defect, without running it. */
+  boolean isPromising(long seed) {
+    Scenario scenario = Scenario.draw(new Simulation(seed).getRandom());
+    List<Fault> faults = scenario.faults();
+    return scenario.minRoundCount() == 1
+        && scenario.incidents().stream().allMatch(Scenario.Incident.NONE::equals)
+        && switch (this) {
+          case NO_STARTUP_GUARD ->
+              faults.size() <= 3
+                  && faults.contains(Fault.DISK_LOSS_IN_QUORUM)
+                  && !scenario.hasExits();
+          case READ_FROM_DEPOSED_LEADER ->
+              faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
+          case NO_CHALLENGE -> scenario.hasExits();
+          default -> !scenario.hasExits();
+        };
   }
 
   /** Calls the method {@code name} of the same class and type instead. */
@@ -118,7 +142,7 @@ enum Defect {
         .lsub();
   }
 
-  /** Returns a function from a seed to the names of the invariants that its run violates. */
+  /** Returns a function from a seed to the violations in its run. */
   @SuppressWarnings("unchecked")
   LongFunction<List<String>> loadSimulation() throws ReflectiveOperationException {
     return (LongFunction<List<String>>)
@@ -133,8 +157,7 @@ enum Defect {
     @Override
     public List<String> apply(long seed) {
       return SimulationRun.runSeed(seed, _ -> {}).violations().stream()
-          .map(Violation::invariant)
-          .distinct()
+          .map(violation -> violation.invariant() + ": " + violation.description())
           .toList();
     }
   }
