@@ -46,8 +46,8 @@ half the cost, and are what the design requires.
 | G1, young generation 64 MiB, `GCTimeRatio=4`, native heap trimming | 393-456 |
 | Parallel, young generation 64 MiB | 520-690, with young pauses up to 40 ms |
 
-The live heap is about 125 MiB. G1 grows by a fifth of the uncommitted heap at a time, which with a 2 GiB limit took replicas past 1 GiB
-under load; `G1ExpandByPercentOfAvailable=3` stopped that. The serial collector used less memory at low load (326 against 566 MiB) and the same
+The live heap is about 125 MiB. G1 grows by a fifth of the uncommitted heap at a time, which with a 2 GiB limit took replicas to 770-1,050 MiB
+at 100,000/s; with `G1ExpandByPercentOfAvailable=3` and smaller batches, five of six runs stayed below 570 MiB. The serial collector used less memory at low load (326 against 566 MiB) and the same
 CPU within noise, but its full collections would stop a leader for long enough to risk an election. Huge pages looked useless on the noisy
 machines (303 against 297 µs) and saved 14% on the quiet one.
 
