@@ -102,9 +102,9 @@ final class HealedPhase {
   }
 
   /** P1 and P4: what a wallet told its owner agrees with the channel's chain. */
-  void checkVerdicts(HonestWallet wallet) {
+  void checkVerdicts(HonestWallet wallet, LedgerHead head) {
     Map<String, StateRecord> records = new HashMap<>();
-    for (StateRecord record : readStates(wallet.getAddress())) {
+    for (StateRecord record : readStates(wallet.getAddress(), head)) {
       if (records.put(record.terms().reference(), record) != null) {
         context.reportViolation("P4", "PaysOnce", record.terms().reference() + " was paid twice");
       }
@@ -255,8 +255,14 @@ final class HealedPhase {
     return cluster.await(network.getLedger().getAccount(key, TIMEOUT)).balance();
   }
 
-  private List<StateRecord> readStates(Address channel) {
-    ChannelReader reader = createReader(channel, network.getWatchtowers(channel.zone()));
+  /** Reads from the zone unless it is sealed, since one of its watchtowers may lag. */
+  private List<StateRecord> readStates(Address channel, LedgerHead head) {
+    int zone = channel.zone();
+    ServerGroup servers =
+        head.getZone(zone).isSealed()
+            ? network.getWatchtowers(zone)
+            : network.getZone(zone).getReplicas();
+    ChannelReader reader = createReader(channel, servers);
     List<StateRecord> records = new ArrayList<>();
     Chain.Page<StateRecord> page;
     do {

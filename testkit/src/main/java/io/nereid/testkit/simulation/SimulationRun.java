@@ -177,7 +177,7 @@ public final class SimulationRun {
     cluster.await(new FinalReads(probes).readEverything());
     LedgerHead head = cluster.await(ledger.readBlocks());
     healed.checkSupply(head);
-    wallets.listHonestWallets().forEach(healed::checkVerdicts);
+    wallets.listHonestWallets().forEach(wallet -> healed.checkVerdicts(wallet, head));
     checkKeys(head);
     supervisor.finish();
     if (context.checker().finish().isEmpty()) {
