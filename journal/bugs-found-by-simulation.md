@@ -63,8 +63,29 @@ before its first ledger head. What remains is in [security](../docs/security.md)
 serves such a block to the channel's owner, who needs it to exit. Tests: `ReleaseTest.sealedZonesBlockWaitsForASecondCopy` and
 `blockWithOneCopyIsNeverDeliveredToAPeerZone`.
 
+## 5. A key was registered at a block with one copy
+
+Seed 1087976, by `Progress`: 1 of 100,000.
+
+The operator's command took the highest head as the cut. That was block 4, which was unreleased and on one watchtower. 0.1 s after the registration
+that watchtower was lost, as the fault model allows. The new generation fetched blocks 1 to 3 and then asked for block 4 forever. No final payment was
+lost, but the ledger never lowers a cut, so the zone could not have served again.
+
+| Option | Verdict |
+| --- | --- |
+| Cut at the second highest head | With one watchtower named as lost, a released block may be on only one of the other two |
+| Let the ledger lower a cut | It cannot know that the new generation has released nothing |
+| Wait until two watchtowers have synced the highest head | Chosen. They already copy unreleased blocks from each other while the key is retired |
+
+The cost: if the holder of that head cannot reach a peer, the command waits or times out while the seal countdown runs. It selects the head again at each
+poll, so a repeated command recovers if the holder is lost meanwhile; the seed now registers after block 3. Test:
+`ZoneOperatorTest.cutSurvivesTheLossOfTheWatchtowerWithTheHighestHead`.
+
 ## Faults of the simulation itself
 
+- **A stale read in a check.** Seed 1070054 failed `WalletVerdicts` for eight final payments. The check read each chain from any one watchtower, 1.3 s after
+  the heal. For the first wallet that one had 34 states and the other two had all 38, which is what a release requires. The check now reads from the zone, whose reads
+  are linearizable, and from watchtowers only after a seal. That is stricter too: a stale read could hide a payment that was made twice or reported as abandoned.
 - **A wrong bound.** Seed 5831 failed the 30 s bound with a payment to a destroyed zone. The ledger allows a reclaim only two challenge windows after the first exit,
   25.6 s in that run, and the exit took 3 s to file. A lost zone is not a healed partition. A pending payment to such a zone now has until 8 s after the
   block that allows its reclaim, if that is later. A first version also exempted unsigned payments, and a model-labelled review found that too loose.

@@ -47,12 +47,33 @@ final class CutSelector {
   /**
    * Waits until each watchtower has seen the retirement of {@code generation}, which makes its head
    * final, and returns the highest head. Every released block is on two of the three watchtowers.
+   *
+   * <p>That head may be an unreleased block on one disk. A cut can never be lowered, so this also
+   * waits until a second watchtower has copied and synced it.
    */
   CompletableFuture<WatchtowerStatus.Zone> selectCut(int generation, Deadline deadline) {
-    return waitForReports(
-            report -> report.state() == State.RETIRED && report.generation() == generation,
-            deadline)
-        .thenCompose(_ -> selectHead(deadline));
+    Predicate<WatchtowerStatus.Zone> isRetired =
+        report -> report.state() == State.RETIRED && report.generation() == generation;
+    return network
+        .getLedger()
+        .pollUntilFound(_ -> findReplicatedHead(isRetired, deadline), deadline)
+        .thenApply(found -> found.orElseThrow(() -> describeTimeout(isRetired)));
+  }
+
+  private CompletableFuture<Optional<WatchtowerStatus.Zone>> findReplicatedHead(
+      Predicate<WatchtowerStatus.Zone> condition, Deadline deadline) {
+    return fetchReports(condition)
+        .thenCompose(
+            accepted ->
+                accepted.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : selectHead(deadline)
+                        .thenApply(head -> Optional.of(head).filter(this::isReplicated)));
+  }
+
+  private boolean isReplicated(WatchtowerStatus.Zone head) {
+    return reports.values().stream().filter(it -> it.storedHash().equals(head.storedHash())).count()
+        >= 2;
   }
 
   /**
@@ -129,6 +150,12 @@ final class CutSelector {
       } else if (!condition.test(report)) {
         problems.add(node + " is in state " + report.state());
       }
+    }
+    if (problems.isEmpty()) {
+      List<Long> heights = reports.values().stream().map(it -> it.storedHeight()).toList();
+      return new ClusterException(
+          "the cut of zone %d must be on two watchtowers, but %s have stored the heights %s. Restore the connections between them, and repeat the command."
+              .formatted(zone, reports.keySet(), heights));
     }
     return new ClusterException(
         "the cut of zone %d needs the heads of %s, but %s. Name a watchtower as lost only if its disk is gone."

@@ -160,6 +160,27 @@ class ZoneOperatorTest {
   }
 
   @Test
+  void cutSurvivesTheLossOfTheWatchtowerWithTheHighestHead() {
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    Host highest = watchtowers.getFirst();
+    List<Host> others = new ArrayList<>(cluster.listReplicas(0));
+    others.add(highest);
+    simulation.getNetwork().partition(watchtowers.subList(1, 3), others);
+    CompletableFuture<PaymentResult> payment = startPayment();
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(readReport(highest.getNodeId()).storedHeight())
+        .isGreaterThan(readReport(watchtowers.getLast().getNodeId()).storedHeight());
+
+    host.getLoop().schedule(Duration.ofSeconds(3), simulation.getNetwork()::heal);
+    replaceKey(null);
+    highest.losePower();
+    highest.getDrive().wipe();
+
+    assertThat(cluster.await(payment).status()).isEqualTo(PaymentResult.Status.FINAL);
+    assertZoneServes(1);
+  }
+
+  @Test
   void resumesAfterTheRetirement() {
     cluster.submitClaim(
         new OperatorOrder(network.getNetworkId(), 0, new OperatorOrder.RetireKey(0))
