@@ -36,8 +36,8 @@
     <lint.option>-Xlint:all,-processing,-classfile</lint.option>
     <!-- One test JVM per 8 cores, and at least one. A test may start a dozen more JVMs. -->
     <forkCount>0.125C</forkCount>
-    <!-- Ends a test JVM that hangs. -->
-    <test.timeoutSeconds>2400</test.timeoutSeconds>
+    <!-- Ends a test JVM that hangs. On 2 cores, one JVM runs all the chaos scenarios in turn. -->
+    <test.timeoutSeconds>5400</test.timeoutSeconds>
   </properties>
 
   <dependencyManagement>
