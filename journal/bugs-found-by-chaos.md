@@ -3,7 +3,7 @@
 All figures are from one 32-core machine that other jobs kept at a load average of 40 to 115, with one run for each row. They show
 directions, not sizes.
 
-No run has broken P1 to P5. That includes 15 minutes of `random` (3 zones, 1,000 payments a second, seed 2): 210 faults, 865,299 final
+No run has broken P1 to P5, except for the reports of P4 under `kill-all` below. That includes 15 minutes of `random` (3 zones, 1,000 payments a second, seed 2): 210 faults, 865,299 final
 payments, 68,406 reads, 11,554 conflicts and 837 audits. The bugs were all in availability.
 
 ## Streams that catch up stalled payments (fixed)
@@ -50,6 +50,29 @@ Goodput above 100% means that other jobs or smaller batches lowered the measured
   Both options in the table met the limit and missed the goodput, so neither was adopted.
 - **Leader changes under CPU starvation.** Such pauses are close to the election timeout, and each change turns every open transfer into a
   resubmission. One zone reached term 18. An election timeout that grows after repeated changes is the next thing to try.
+
+## `kill-all` ended while every node was down (fixed in the scenario)
+
+Two runs failed `TimelyResolution`: 30 minutes of `random` on 8 cores (two transfers, 30.9 s), and `kill-all` on a saturated machine (30.1 to
+30.6 s). The scenario ended its fault as soon as it had launched the processes, about 0.5 s after the kill. So the "30 s without a fault"
+included the time in which 16 JVMs started on one machine and none accepted a connection.
+
+These runs repeat only `kill-all` on the cluster of `random` (3 zones, 1,000 payments a second, no class archive), on otherwise idle 8-core
+machines. Open ports were sampled every 2 s.
+
+| Fault ends at | CPUs | Kills | Launch until all listen | Longest time that P4 counted | Result |
+| --- | --- | --- | --- | --- | --- |
+| The launch | 8 | 8 | 14 to 17 s | 18 to 24 s | Passed |
+| The launch | 5 | 1 | 24 s | 36.9 s | Failed `TimelyResolution` |
+| The last open port | 5 | 2 | 18.8 and 19.9 s | 10.2 and 12.7 s | Passed |
+
+No transfer was stuck: the whole backlog resolved together, at most 13 s after the last port opened. The fault now ends when every node
+accepts a TCP connection. It does not wait for readiness, so elections, catching up and the backlog still count. The invariant and its limit
+are unchanged, and all other faults end where they did. The start has its own limit of 30 s, and is reported as `longest_restart_ms`.
+Nothing became faster: a client waited about 32 s in the last run, and up to 60 s from the launch would now pass.
+
+The 30-minute run kept no logs, so its cause is inferred. Its nine `kill-all` rounds took 24 to 33 s each, and it was not repeated. Clock
+skew was the other suspect, but in 12 rounds of `clock-skew` P4 never counted 2 s for a transfer.
 
 ## A false alarm
 

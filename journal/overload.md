@@ -66,5 +66,6 @@ expired or timed out in it.
 - Not changed: about a quarter of a follower's CPU answers clients that probe for a new leader, and a zone pulls from a slow peer's
   watchtowers after 600 ms of silence.
 - The other scenarios were run two at a time, which saturated the eight cores (load average 60 to 76). There the longest failovers were 2.3 to
-  2.8 s, and `kill-all` failed once: transfers stayed unresolved for more than 30 s. The cause was not isolated, and there is no run
-  of the earlier build under the same load.
+  2.8 s, and `kill-all` failed once: transfers stayed unresolved for more than 30 s. The check was counting
+  [the start of the JVMs](bugs-found-by-chaos.md#kill-all-ended-while-every-node-was-down-fixed-in-the-scenario). There is no run of the
+  earlier build under the same load.

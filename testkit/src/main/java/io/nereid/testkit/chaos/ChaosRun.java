@@ -165,6 +165,18 @@ public final class ChaosRun {
     measurements.merge(key, value, Math::max);
   }
 
+  /** Waits until {@code nodes} accept connections, ready or not. A stopped node fails. */
+  public void waitUntilListening(List<NodeId> nodes) {
+    for (NodeId node : nodes) {
+      Waits.waitUntil(
+          node + " accepts connections",
+          () -> {
+            requireRunning(node);
+            return NodeProcesses.isListening(cluster, node);
+          });
+    }
+  }
+
   /** Waits until {@code nodes} are ready and their zones have leaders. A stopped node fails. */
   public void waitUntilReady(List<NodeId> nodes) {
     List<String> problems = new ArrayList<>();

@@ -4,6 +4,9 @@ import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,8 @@ import java.util.stream.IntStream;
 
 /** What a scenario does to a node's process through the operating system. It needs Linux. */
 public final class NodeProcesses {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
   private NodeProcesses() {}
 
   /** Makes every write beyond {@code bytes} of any file fail, until the node restarts. */
@@ -41,6 +46,17 @@ public final class NodeProcesses {
   /** Returns the highest resident memory of the node's current process, in MiB. */
   public static long readPeakMemory(LocalCluster cluster, NodeId node) {
     return Long.parseLong(readStatusField(getPid(cluster, node), "VmHWM").replace(" kB", "")) >> 10;
+  }
+
+  /** Returns whether the node's HTTP port accepts a TCP connection. */
+  public static boolean isListening(LocalCluster cluster, NodeId node) {
+    URI url = URI.create(cluster.getClientConfig().topology().getNode(node).url());
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), CONNECT_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Returns the start of the log line in which the node last said why it halted, or "". */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.fault.ProcessFaults;
+import io.nereid.testkit.chaos.fault.Round;
 import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.Workload;
 import java.nio.file.Path;
@@ -43,6 +45,24 @@ class ChaosIT {
     assertThat(report.finalCount()).isPositive();
     assertThat(List.of("reads", "streamed", "conflicts", "audits", "stored_blocks"))
         .allSatisfy(key -> assertThat(report.measurements().get(key)).as(key).isPositive());
+  }
+
+  /** The 30 s of P4 start when a fault ends, so no node may still be down then. */
+  @Test
+  void endsKillAllWhenEveryNodeListens() {
+    ChaosReport report =
+        runScenario(
+            "restart",
+            run -> {
+              LocalCluster cluster = run.getCluster();
+              ProcessFaults.killAll(new Round(run, 0, 0, true, run.getRandom()));
+              assertThat(cluster.listNodes())
+                  .allMatch(node -> NodeProcesses.isListening(cluster, node), "listens");
+              run.waitUntilHealthy();
+            });
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.measurements().get("longest_restart_ms")).isPositive();
   }
 
   /** Losing a zone's newest blocks on every disk is outside the fault model, and breaks P1. */

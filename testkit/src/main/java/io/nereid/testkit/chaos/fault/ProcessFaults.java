@@ -2,12 +2,17 @@ package io.nereid.testkit.chaos.fault;
 
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Waits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
 /** Killed and paused processes. */
 public final class ProcessFaults {
+  /** Bounds the part of an outage that P4 does not count: from the launch until nodes listen. */
+  private static final long MAX_RESTART_MILLIS = 30_000;
+
   private ProcessFaults() {}
 
   public static void killLeader(Round round) {
@@ -30,10 +35,24 @@ public final class ProcessFaults {
     }
   }
 
+  /**
+   * The fault ends when every node listens, since a JVM that is still starting is unreachable.
+   * Elections, catching up and the clients' backlog all count against the 30 s of P4.
+   */
   public static void killAll(Round round) {
-    try (var _ = round.run().beginFault("kill-all", "every node")) {
+    ChaosRun run = round.run();
+    List<NodeId> nodes = round.getCluster().listNodes();
+    try (var _ = run.beginFault("kill-all", "every node")) {
       round.getCluster().killAll();
-      startShuffled(round, round.getCluster().listNodes());
+      long launchTime = System.nanoTime();
+      startShuffled(round, nodes);
+      run.waitUntilListening(nodes);
+      long millis = Waits.measureMillis(launchTime);
+      run.recordMeasurement("longest_restart_ms", millis);
+      run.require(
+          millis <= MAX_RESTART_MILLIS,
+          "Restart",
+          "the nodes listened after " + millis + " ms, expected at most " + MAX_RESTART_MILLIS);
     }
   }
 
