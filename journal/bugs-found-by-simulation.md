@@ -81,6 +81,24 @@ The cost: if the holder of that head cannot reach a peer, the command waits or t
 poll, so a repeated command recovers if the holder is lost meanwhile; the seed now registers after block 3. Test:
 `ZoneOperatorTest.cutSurvivesTheLossOfTheWatchtowerWithTheHighestHead`.
 
+## 6. A rebuild and a restarted watchtower waited for each other
+
+Seed 2058357, by `Progress`. The run was inside the fault model: one watchtower was lost, and another lost power for 4 ms.
+
+A key was registered after block 34, which both remaining watchtowers had synced but not released, since neither counts while the key is retired.
+One of them restarted 0.3 s later. With a peer lost, it could finish its recovery only with a recovery point from the new leader. That leader could not
+start without the blocks up to the cut, watchtowers serve only released blocks, and a release needed two watchtowers that had recovered. The deadlock
+lasted until the ledger sealed the zone, 16 s after the heal. The reported symptom, a wallet of the other zone that could not pay, came only after that seal.
+
+| Option | Verdict |
+| --- | --- |
+| Leave it to the operator, who replaces the lost watchtower | The command has already reported success, and the seal is permanent |
+| Release up to the cut as soon as the ledger has it | The ledger does not check that a cut has two copies |
+| Release up to the cut once a peer reports it as synced, whatever the standing of either | Chosen. The ledger never lowers a cut, so no later key can void these blocks |
+
+Blocks above the cut still need two watchtowers that count. With the fix, seeds 2058000 to 2059499 pass. Test:
+`ZoneOperatorTest.rebuildsFromAnUnreleasedCutWithOneWatchtowerLostAndOneRestarted`.
+
 ## Faults of the simulation itself
 
 - **A stale read in a check.** Seed 1070054 failed `WalletVerdicts` for eight final payments. The check read each chain from any one watchtower, 1.3 s after

@@ -38,6 +38,7 @@ It first commits an entry after A's start, and then names its height.
 ## Release without the zone
 
 Heartbeats carry each head's height and hash every 50 ms. Two watchtowers that count and hold the same block release it.
+Up to a registered cut, two synced copies suffice even if a holder is recovering, because the new leader needs those blocks to start.
 The same heartbeats drive repair, so a leader keeps only unreleased blocks and never waits for the third watchtower.
 A block is requested from a peer only after 100 ms, when it is no longer likely to be on its way from the leader.
 

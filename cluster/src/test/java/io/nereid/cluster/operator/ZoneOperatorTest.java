@@ -181,6 +181,37 @@ class ZoneOperatorTest {
   }
 
   @Test
+  void rebuildsFromAnUnreleasedCutWithOneWatchtowerLostAndOneRestarted() {
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    Host restarted = watchtowers.get(1);
+    Host lost = watchtowers.getLast();
+    lost.losePower();
+    List<Host> others = new ArrayList<>(cluster.listReplicas(0));
+    others.add(watchtowers.getFirst());
+    simulation.getNetwork().partition(List.of(restarted), others);
+    CompletableFuture<PaymentResult> payment = startPayment();
+    simulation.runFor(Duration.ofMillis(500));
+
+    // The second copy is made while the key is retired, so the blocks stay unreleased.
+    host.getLoop().schedule(Duration.ofSeconds(3), simulation.getNetwork()::heal);
+    List<String> steps = new ArrayList<>();
+    CompletableFuture<ZoneAccount> replacement =
+        new ZoneOperator(network, cluster.getOperatorKey(), 0, steps::add)
+            .replaceKey(this::prepareKey, lost.getNodeId(), TIMEOUT);
+    assertThat(
+            simulation.tryRunUntil(
+                () -> steps.stream().anyMatch(step -> step.startsWith("Registering")), TIMEOUT))
+        .isTrue();
+    restarted.restart();
+    WatchtowerStatus.Zone report = readReport(watchtowers.getFirst().getNodeId());
+    assertThat(cluster.await(replacement).keys().getLast().cutHeight())
+        .isGreaterThan(report.releasedHeight());
+
+    assertThat(cluster.await(payment).status()).isEqualTo(PaymentResult.Status.FINAL);
+    assertZoneServes(1);
+  }
+
+  @Test
   void resumesAfterTheRetirement() {
     cluster.submitClaim(
         new OperatorOrder(network.getNetworkId(), 0, new OperatorOrder.RetireKey(0))

@@ -269,6 +269,11 @@ final class ZoneStore implements ZoneArchive {
         releaseSettledBlocks();
       } else if (report.standing() == Standing.ACTIVE && getStanding() == Standing.ACTIVE) {
         releaseUpTo(Math.min(peerBlock.height(), chain.getSyncedHeight()));
+      } else if (chain.containsRecent(fence.getCut())
+          && fence.getCut().height() <= Math.min(peerBlock.height(), chain.getSyncedHeight())) {
+        // The ledger never lowers a cut, so its two copies count whatever their holders' standing.
+        // A recovering holder may await the new leader, which needs these blocks to start.
+        releaseUpTo(fence.getCut().height());
       }
     } else if (peerBlock.height() > chain.getReleasedHeight()
         && peerBlock.height() <= chain.getLastHeight()) {
