@@ -99,6 +99,27 @@ lasted until the ledger sealed the zone, 16 s after the heal. The reported sympt
 Blocks above the cut still need two watchtowers that count. With the fix, seeds 2058000 to 2059499 pass. Test:
 `ZoneOperatorTest.rebuildsFromAnUnreleasedCutWithOneWatchtowerLostAndOneRestarted`.
 
+## 7. The audit reported an overpayment that had not happened
+
+Seed 2095882, by `ValidEvidence`: "exits of zone 1 were overpaid by 9736". The run was inside the fault model, and no money was wrong. The ledger paid an exit
+244,441, exactly the channel's title at block 149, which has a credit of 9,736.
+
+Watchtowers 1 and 2 had synced that block. A fault hit watchtower 1 before it learned of the release, and watchtower 2 lost its disk after the payout.
+Watchtower 0 was at block 139. Both 0 and 1 read the payout from the ledger before they had caught up, and attested overpayments of 17,638 and 9,736. The audit
+believes two watchtowers, because one of any two has synced each released block. But the comparison reads only the blocks that the watchtower knows to be released,
+and for those the argument does not hold. Both corrected their attestations one ledger block later; by then a proof that fails verification had been served.
+
+| Option | Verdict |
+| --- | --- |
+| Require all three watchtowers | One lost watchtower would keep a real overpayment from being reported |
+| Compare with unreleased blocks too | A cut can void them, and a void credit would hide a real overpayment |
+| Withhold an overpayment until the blocks that were synced at the comparison are released or cut | Chosen. The height is fixed, so a busy zone cannot postpone the report |
+
+Reading this code showed a second cause of the same report: a payout that arrived during a read was compared with that read's older title. A batch now keeps the ledger's
+totals from its start. The cost: while a watchtower holds a block that is neither released nor cut, a real overpayment needs the other two, or else shows as an audit
+that does not complete. Not covered: if a sealed zone's watchtower files a credit alone (bug 4), its two peers lack that block and can still report an overpayment
+while it is unreachable; no seed has shown that. Test: `PayoutComparisonTest`.
+
 ## Faults of the simulation itself
 
 - **A stale read in a check.** Seed 1070054 failed `WalletVerdicts` for eight final payments. The check read each chain from any one watchtower, 1.3 s after

@@ -4,6 +4,9 @@ import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
+import io.nereid.runtime.EventLoop;
+import io.nereid.watchtower.store.ArchiveStatus;
+import io.nereid.watchtower.store.ZoneArchive;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +14,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares each exit payout of a zone with the channel's true title, for the audit. */
@@ -30,16 +34,26 @@ final class PayoutComparison {
   /** A comparison that was requested after the ledger block {@code priorHeight}. */
   private record Task(Address channel, Payout payout, long priorHeight) {}
 
-  private final DutyContext context;
+  /** A task in the batch, with the ledger's totals at the start of the batch. */
+  private record Comparison(Task task, Int128 paidTotal, Int128 depositTotal) {
+    Int128 computeOverpayment(Totals stored) {
+      Int128 title = depositTotal.add(stored.creditTotal()).subtract(stored.debitTotal());
+      return paidTotal.subtract(title).max(Int128.ZERO);
+    }
+  }
+
+  private final EventLoop loop;
+  private final ZoneArchive archive;
   private final Map<Address, Payout> payouts = new HashMap<>();
   private final Deque<Task> queue = new ArrayDeque<>();
-  private List<Task> batch = List.of();
+  private List<Comparison> batch = List.of();
   private long ledgerHeight;
   private Int128 comparedTotal = Int128.ZERO;
   private Int128 overpaidTotal = Int128.ZERO;
 
-  PayoutComparison(DutyContext context) {
-    this.context = context;
+  PayoutComparison(EventLoop loop, ZoneArchive archive) {
+    this.loop = loop;
+    this.archive = archive;
   }
 
   void addPayout(Address channel, Int128 paidTotal, Int128 depositTotal) {
@@ -66,48 +80,60 @@ final class PayoutComparison {
   }
 
   @Nullable ExitAttestation findAttestation(long epoch) {
-    Task oldest = batch.isEmpty() ? queue.peekFirst() : batch.getFirst();
+    Task oldest = batch.isEmpty() ? queue.peekFirst() : batch.getFirst().task;
     long comparedHeight = oldest == null ? ledgerHeight : oldest.priorHeight;
     return comparedHeight < epoch ? null : new ExitAttestation(comparedTotal, overpaidTotal);
   }
 
   private void startBatch() {
-    if (!batch.isEmpty() || queue.isEmpty() || context.archive().getStatus().awaitingBackfill()) {
+    if (!batch.isEmpty() || queue.isEmpty() || archive.getStatus().awaitingBackfill()) {
       return;
     }
     batch = new ArrayList<>();
     while (batch.size() < BATCH_SIZE && !queue.isEmpty()) {
-      batch.add(queue.removeFirst());
-      batch.getLast().payout.queued = false;
+      Task task = queue.removeFirst();
+      task.payout.queued = false;
+      batch.add(new Comparison(task, task.payout.paidTotal, task.payout.depositTotal));
     }
-    readBatch();
+    readBatch(archive.getStatus().stored().height());
   }
 
-  private void readBatch() {
-    List<Address> channels = batch.stream().map(Task::channel).toList();
-    context
-        .archive()
-        .<List<Totals>>read(
-            history -> channels.stream().map(history::readTotals).toList(),
-            totals -> {
-              if (totals == null) {
-                context.env().loop().schedule(RETRY_DELAY, this::readBatch);
-                return;
-              }
-              for (int i = 0; i < totals.size(); i++) {
-                compareTitle(batch.get(i).payout, totals.get(i));
-              }
-              batch = List.of();
-              startBatch();
-            });
+  /**
+   * Two watchtowers have synced the credit that justifies a payout, but one of them may not know of
+   * its release yet, and reads omit it until then. An overpayment therefore counts only once the
+   * blocks up to {@code syncedHeight}, the height at the start of the batch, are actionable or cut.
+   */
+  private void readBatch(long syncedHeight) {
+    List<Address> channels = batch.stream().map(comparison -> comparison.task.channel).toList();
+    ArchiveStatus status = archive.getStatus();
+    boolean omitsBlocks =
+        status.actionableHeight() < Math.min(syncedHeight, status.stored().height());
+    archive.<List<Totals>>read(
+        history -> channels.stream().map(history::readTotals).toList(),
+        totals -> {
+          if (totals == null || (omitsBlocks && hasOverpayment(totals))) {
+            loop.schedule(RETRY_DELAY, () -> readBatch(syncedHeight));
+            return;
+          }
+          for (int i = 0; i < totals.size(); i++) {
+            recordResult(batch.get(i), totals.get(i));
+          }
+          batch = List.of();
+          startBatch();
+        });
   }
 
-  private void compareTitle(Payout payout, Totals stored) {
-    Int128 title = payout.depositTotal.add(stored.creditTotal()).subtract(stored.debitTotal());
-    Int128 overpaid = payout.paidTotal.subtract(title).max(Int128.ZERO);
-    comparedTotal = comparedTotal.add(payout.paidTotal).subtract(payout.comparedTotal);
+  private boolean hasOverpayment(List<Totals> totals) {
+    return IntStream.range(0, totals.size())
+        .anyMatch(i -> batch.get(i).computeOverpayment(totals.get(i)).signum() > 0);
+  }
+
+  private void recordResult(Comparison comparison, Totals stored) {
+    Payout payout = comparison.task.payout;
+    Int128 overpaid = comparison.computeOverpayment(stored);
+    comparedTotal = comparedTotal.add(comparison.paidTotal).subtract(payout.comparedTotal);
     overpaidTotal = overpaidTotal.add(overpaid).subtract(payout.overpaidTotal);
-    payout.comparedTotal = payout.paidTotal;
+    payout.comparedTotal = comparison.paidTotal;
     payout.overpaidTotal = overpaid;
   }
 }

@@ -25,7 +25,7 @@ final class ZoneDuties {
   ZoneDuties(DutyContext context) {
     this.context = context;
     this.exits = new ExitDuty(context);
-    this.payouts = new PayoutComparison(context);
+    this.payouts = new PayoutComparison(context.env().loop(), context.archive());
     this.books = new BooksDuty(context);
     this.withdrawals = DebitDuty.ofWithdrawals(context);
     this.reclaims = DebitDuty.ofReclaims(context);

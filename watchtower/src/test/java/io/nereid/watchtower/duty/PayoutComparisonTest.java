@@ -1,0 +1,141 @@
+package io.nereid.watchtower.duty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.EventLoop;
+import io.nereid.simulator.Simulation;
+import io.nereid.watchtower.store.ArchiveStatus;
+import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.store.ZoneHead;
+import io.nereid.watchtower.store.ZoneHistory;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class PayoutComparisonTest {
+  private static final long CREDIT_PER_BLOCK = 100;
+  private static final long PAYOUT_EPOCH = 1;
+
+  private final Simulation simulation = new Simulation(1);
+  private final EventLoop loop = simulation.addClient("watchtower", _ -> {}).getLoop();
+  private final Address channel =
+      new Address(0, SigningKey.generate(simulation.getRandom()).getPublicKey());
+  private final PayoutComparison comparison = new PayoutComparison(loop, new CreditArchive());
+  private long syncedHeight = 2;
+  private long actionableHeight = 1;
+
+  @Test
+  void waitsForTheReleaseOfASyncedCredit() {
+    addPayout(200, PAYOUT_EPOCH);
+    assertThat(awaitAttestation()).isNull();
+
+    actionableHeight = 2;
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(200, 0));
+  }
+
+  @Test
+  void attestsACoveredPayoutWithoutWaiting() {
+    addPayout(100, PAYOUT_EPOCH);
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(100, 0));
+  }
+
+  @Test
+  void reportsAnOverpaymentWhileLaterBlocksAreUnreleased() {
+    addPayout(250, PAYOUT_EPOCH);
+    syncedHeight = 3;
+    actionableHeight = 2;
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(250, 50));
+  }
+
+  @Test
+  void reportsAnOverpaymentAfterACutDropsTheUnreleasedBlock() {
+    addPayout(200, PAYOUT_EPOCH);
+    syncedHeight = 1;
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(200, 100));
+  }
+
+  @Test
+  void neverComparesAPayoutWithAnEarlierRead() {
+    syncedHeight = 1;
+    addPayout(100, PAYOUT_EPOCH);
+    syncedHeight = 2;
+    addPayout(200, PAYOUT_EPOCH + 1);
+
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(100, 0));
+    assertThat(comparison.findAttestation(PAYOUT_EPOCH + 1)).isNull();
+  }
+
+  private void addPayout(long paidTotal, long ledgerHeight) {
+    comparison.addPayout(channel, Int128.of(paidTotal), Int128.ZERO);
+    comparison.finishLedgerBlock(ledgerHeight);
+  }
+
+  private @Nullable ExitAttestation awaitAttestation() {
+    simulation.runFor(Duration.ofSeconds(1));
+    return comparison.findAttestation(PAYOUT_EPOCH);
+  }
+
+  private static ExitAttestation createAttestation(long comparedTotal, long overpaidTotal) {
+    return new ExitAttestation(Int128.of(comparedTotal), Int128.of(overpaidTotal));
+  }
+
+  /** An archive in which each block credits the channel with {@code CREDIT_PER_BLOCK}. */
+  private final class CreditArchive implements ZoneArchive {
+    @Override
+    public ArchiveStatus getStatus() {
+      BlockId stored = new BlockId(syncedHeight, Hash.ZERO);
+      return new ArchiveStatus(0, stored, actionableHeight, 0, false, false, false, false, true);
+    }
+
+    @Override
+    public <T> void read(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+      Totals totals =
+          new Totals(Int128.ZERO, Int128.of(actionableHeight * CREDIT_PER_BLOCK), Int128.ZERO);
+      ZoneHistory history =
+          (ZoneHistory)
+              Proxy.newProxyInstance(
+                  ZoneHistory.class.getClassLoader(),
+                  new Class<?>[] {ZoneHistory.class},
+                  (_, _, _) -> totals);
+      loop.execute(() -> callback.accept(query.apply(history)));
+    }
+
+    @Override
+    public int getZone() {
+      return 0;
+    }
+
+    @Override
+    public @Nullable ZoneHead getHead() {
+      throw new UnsupportedOperationException("getHead");
+    }
+
+    @Override
+    public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+      throw new UnsupportedOperationException("findHeader");
+    }
+
+    @Override
+    public void addBlockListener(Consumer<ProvenBlock> listener) {
+      throw new UnsupportedOperationException("addBlockListener");
+    }
+
+    @Override
+    public void addEquivocationListener(BiConsumer<SignedHeader, SignedHeader> listener) {
+      throw new UnsupportedOperationException("addEquivocationListener");
+    }
+  }
+}
