@@ -19,7 +19,32 @@ The encoding, the Merkle and sum trees, the signature rule, the evidence checks,
 | The unit of times | Inferred | The test vectors | protocol.md |
 | `refunded_payment_id` in a webhook | Seen in a statement, whose rows are a webhook's `data` | The CLI's output | merchants.md |
 
-Because the audit's formulas came from the Java source, the two audit verifiers are not independent implementations.
+## The audit verifier, written twice
+
+The first version took its formulas from the Java source, so a mistake there would have been in both verifiers. It was deleted unread and
+written again by a model that had seen neither implementation. Its sources were `audit.md`, `protocol.md`, `formats.txt`, `schemas.json` and
+`openapi.yaml`. The result's field names came from the tests and the console, and one recorded proof was at hand. The signature and hash checks
+in `verifier.ts`, which came from `protocol.md` in the first place, were kept.
+
+It passed the recorded proof and the tamper tests on its first run. The documents left these to inference, and now state them:
+
+| Gap | Inferred |
+| --- | --- |
+| The value of `version` | 1 |
+| The order of `zones` | By zone number |
+| "A link's count" had no formula | The amount's formula with counts |
+| Whether a zone's link to itself is a term; a link with no `reclaimed` element | It is; zero |
+| The formulas of the proved and the attested payouts | `exit_payouts_seen` of zones with a checkpoint; the rest |
+| Which total is reported as "titles" | Net of unseen payouts, since the console's four terms add up to the pool |
+
+After it was committed, a comparison with `AuditVerifier` and `Cut` found no rule that differs. The independence has a limit: `audit.md`'s
+formulas were themselves written from the Java source. So the exercise shows that the page is sufficient and that the code matches it, but an
+error in the design would be in all three.
+
+The recorded proof has no transfer in flight, reclaim or exit, and changing one field of it breaks the pool equation whether or not any other
+rule is checked. `test/audit.test.ts` therefore builds 7 valid cuts, and 12 invalid ones in which the equation holds.
+
+## Remaining gaps
 
 The shared vectors have no audit, title proof, invoice or webhook. `sdk-typescript/test/fixtures/dev-cluster.json` holds one of each, recorded
 from the Java servers and CLI. The wallet key file's encrypted form is still unspecified, so the SDK cannot read it.
