@@ -44,28 +44,39 @@ final class JvmOptions {
 
   private static List<String> listHeapOptions(NodeId.Role role) {
     return switch (role) {
-      case ZONE -> listCompactHeapOptions("2g");
-      case LEDGER -> listCompactHeapOptions("4g");
-      // Sized by its live data alone. Without spare CPU, pauses are long at any heap size, and G1
-      // would keep expanding to shorten them (journal/overload.md).
-      case WATCHTOWER ->
+      // Holds 260,000 channels, and keeps the process below 512 MiB (journal/overload.md).
+      case ZONE -> listStableHeapOptions("320m", "2g");
+      // Holds the full block cache.
+      case WATCHTOWER -> listStableHeapOptions("512m", "4g");
+      // Small except during a mass exit, and not on the payment path.
+      case LEDGER ->
           List.of(
-              "-Xms384m",
+              "-Xms64m",
               "-Xmx4g",
-              "-XX:G1ExpandByPercentOfAvailable=0",
-              "-XX:MinHeapFreeRatio=40",
-              "-XX:MaxHeapFreeRatio=60");
+              "-XX:G1ExpandByPercentOfAvailable=3",
+              "-XX:GCTimeRatio=9",
+              "-XX:MinHeapFreeRatio=20",
+              "-XX:MaxHeapFreeRatio=40");
     };
   }
 
-  /** These keep a replica with 260,000 channels below 512 MiB (journal/payment-cost.md). */
-  private static List<String> listCompactHeapOptions(String maxHeap) {
+  /**
+   * Returns the options of a heap that exceeds {@code initialSize} only for live data. By default
+   * it would grow with the garbage that overload promotes (journal/overload.md).
+   */
+  private static List<String> listStableHeapOptions(String initialSize, String maxSize) {
     return List.of(
-        "-Xms64m",
-        "-Xmx" + maxHeap,
-        "-XX:G1ExpandByPercentOfAvailable=3",
-        "-XX:GCTimeRatio=9",
+        "-Xms" + initialSize,
+        "-Xmx" + maxSize,
+        // Without spare CPU every pause is long. G1 would respond by shrinking the young
+        // generation, which promotes more, and by expanding the heap, which postpones marking.
+        "-XX:NewSize=96m",
+        "-XX:G1ExpandByPercentOfAvailable=0",
+        "-XX:GCTimeRatio=1",
+        // G1 applies this after marking, while the garbage still counts as used. With a higher
+        // ratio, each cycle would expand the heap.
         "-XX:MinHeapFreeRatio=20",
-        "-XX:MaxHeapFreeRatio=40");
+        // Memory that is returned must be faulted in again, during a pause.
+        "-XX:MaxHeapFreeRatio=100");
   }
 }
