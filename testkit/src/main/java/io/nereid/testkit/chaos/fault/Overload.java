@@ -14,8 +14,8 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Confines the cluster to two CPUs, measures its capacity there, and offers three times as much
- * from clients that retry and poll without backoff.
+ * Confines the cluster to two CPUs, measures its capacity there, and offers three times as much for
+ * the workload's duration, from clients that retry and poll without backoff.
  */
 public final class Overload implements Scenario {
   static final long MAX_MEMORY_MIB = 1_024;
@@ -29,6 +29,7 @@ public final class Overload implements Scenario {
   /** Enough outstanding payments to keep the cluster busy, and too few to make it shed any. */
   private static final int SATURATING_WINDOW = 2_048;
 
+  private static final double MAX_STABLE_GROWTH = 1.05;
   private static final double MIN_RATE = 100;
   private static final double WARM_UP_RATE = 5_000;
   private static final double NORMAL_UTILIZATION = 0.25;
@@ -45,8 +46,7 @@ public final class Overload implements Scenario {
     setRate(run, WARM_UP_RATE);
     Waits.sleep(WARM_UP);
     confineCluster(run);
-    measureCapacity(run, LATENCY_PHASE);
-    long capacity = measureCapacity(run, PHASE);
+    long capacity = measureWarmCapacity(run);
     run.recordMeasurement("capacity_per_second", capacity);
     setRate(run, capacity * NORMAL_UTILIZATION);
     waitForBacklog(run);
@@ -86,7 +86,15 @@ public final class Overload implements Scenario {
     long offeredBefore = payments.getOfferedCount();
     long finalBefore = payments.getFinalCount();
     setRate(run, 3.0 * capacity);
-    Waits.sleep(PHASE);
+    long durationMillis = run.getOptions().workload().getDuration().toMillis();
+    long phaseCount = Math.max(1, Math.ceilDiv(durationMillis, PHASE.toMillis()));
+    for (long phase = 0; phase < phaseCount; phase++) {
+      long phaseStartTime = System.nanoTime();
+      long finalCount = payments.getFinalCount();
+      Waits.sleep(PHASE);
+      long rate = computeRate(payments.getFinalCount() - finalCount, phaseStartTime);
+      run.printProgress(rate + " payments a second became final");
+    }
     long offered = computeRate(payments.getOfferedCount() - offeredBefore, startTime);
     long goodput = computeRate(payments.getFinalCount() - finalBefore, startTime);
     run.recordMeasurement("overload_offered_per_second", offered);
@@ -111,12 +119,28 @@ public final class Overload implements Scenario {
         .forEach(node -> NodeProcesses.pinThreads(run.getCluster(), node, selected));
   }
 
+  /**
+   * Measures until two phases in a row have not raised the capacity, which triples while the JIT
+   * compiler shares the CPUs. Three times an early figure would be no overload.
+   */
+  private static long measureWarmCapacity(ChaosRun run) {
+    long capacity = 0;
+    int stablePhaseCount = 0;
+    while (stablePhaseCount < 2) {
+      long rate = measureCapacity(run);
+      run.printProgress(rate + " payments a second became final");
+      stablePhaseCount = rate > capacity * MAX_STABLE_GROWTH ? 0 : stablePhaseCount + 1;
+      capacity = Math.max(capacity, rate);
+    }
+    return capacity;
+  }
+
   /** Returns the final payments per second of a closed loop. */
-  private static long measureCapacity(ChaosRun run, Duration duration) {
+  private static long measureCapacity(ChaosRun run) {
     PaymentMonitor payments = run.getPayments();
     long startTime = System.nanoTime();
     long finalBefore = payments.getFinalCount();
-    while (Waits.measureMillis(startTime) < duration.toMillis()) {
+    while (Waits.measureMillis(startTime) < PHASE.toMillis()) {
       long room = SATURATING_WINDOW - payments.getOutstandingCount();
       setRate(run, room * 1e3 / CONTROL_PERIOD.toMillis());
       Waits.sleep(CONTROL_PERIOD);
