@@ -1,6 +1,7 @@
 package io.nereid.testkit.chaos.fault;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.nereid.cluster.StatusClient.NodeStatus;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.net.NodeId;
@@ -12,9 +13,11 @@ import io.nereid.testkit.chaos.ScenarioFailure;
 import io.nereid.testkit.load.GeneratedWorkload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,10 @@ public final class SlowClients implements Scenario {
   private static final int UPLOAD_COUNT = 256;
   private static final int READER_COUNT = 256;
   private static final int SPARE_DESCRIPTORS = 2_000;
+  private static final int ADDRESSES_PER_PORT = 256;
+
+  /** 127.1.0.1. */
+  private static final int FIRST_SOURCE_ADDRESS = 0x7f010001;
 
   @Override
   public void run(ChaosRun run) {
@@ -45,10 +52,11 @@ public final class SlowClients implements Scenario {
         run.recordMeasurement("connections", sockets.size());
         round.holdFault();
         round.expectFailover();
+        NodeStatus status = run.getCluster().fetchStatuses(List.of(leader)).getFirst();
         run.require(
-            run.getCluster().fetchStatuses(List.of(leader)).getFirst().isReady(),
+            status.isReady(),
             "Availability",
-            leader + " does not answer a status request");
+            leader + " does not answer a status request: " + status.error());
         round.holdFault();
       } finally {
         for (Socket socket : sockets) {
@@ -101,12 +109,27 @@ public final class SlowClients implements Scenario {
     for (int i = 0; i < count; i++) {
       Socket socket = new Socket();
       sockets.add(socket);
+      socket.setReuseAddress(true);
+      socket.bind(selectSourceAddress(sockets));
       socket.setReceiveBufferSize(4_096);
       socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), 30_000);
       if (bytes.length > 0) {
         Thread.startVirtualThread(() -> writeRequest(socket, bytes));
       }
     }
+  }
+
+  /**
+   * Returns the source of the last of {@code sockets}: a loopback address of its own, since one
+   * address may have fewer ephemeral ports than the server accepts connections. The addresses share
+   * ports, because Linux withholds a bound port from every outgoing connection of the machine.
+   */
+  private static InetSocketAddress selectSourceAddress(List<Socket> sockets) throws IOException {
+    int index = sockets.size() - 1;
+    byte[] address =
+        ByteBuffer.allocate(Integer.BYTES).putInt(FIRST_SOURCE_ADDRESS + index).array();
+    int port = index % ADDRESSES_PER_PORT == 0 ? 0 : sockets.get(index - 1).getLocalPort();
+    return new InetSocketAddress(InetAddress.getByAddress(address), port);
   }
 
   private static void writeRequest(Socket socket, byte[] bytes) {
