@@ -58,10 +58,7 @@ sealed zone's block 45, a watchtower came back with an old disk, and no audit co
 | Wait for a second copy for `W/4` blocks, then act alone | Chosen for the ledger. With one contact in every half window, a quarter of the window remains |
 | Answer a zone's query only if two watchtowers have synced the history | Chosen too. Delivery has no deadline, so this rule needs no timeout |
 
-The costs: with two watchtowers lost, a sealed zone's pending transfers wait for a replacement, and a restarted watchtower answers no zone's history query
-before its first ledger head. What remains is in [security](../docs/security.md): a watchtower that has filed alone can still lose the only copy. It also
-serves such a block to the channel's owner, who needs it to exit. Tests: `ReleaseTest.sealedZonesBlockWaitsForASecondCopy` and
-`blockWithOneCopyIsNeverDeliveredToAPeerZone`.
+Both chosen rules left holes, and were [replaced](last-blocks.md): the ledger's disk is now the second copy.
 
 ## 5. A key was registered at a block with one copy
 
@@ -117,8 +114,7 @@ and for those the argument does not hold. Both corrected their attestations one 
 
 Reading this code showed a second cause of the same report: a payout that arrived during a read was compared with that read's older title. A batch now keeps the ledger's
 totals from its start. The cost: while a watchtower holds a block that is neither released nor cut, a real overpayment needs the other two, or else shows as an audit
-that does not complete. Not covered: if a sealed zone's watchtower files a credit alone (bug 4), its two peers lack that block and can still report an overpayment
-while it is unreachable; no seed has shown that. Test: `PayoutComparisonTest`.
+that does not complete. A credit that one watchtower of a sealed zone files alone is [covered separately](last-blocks.md). Test: `PayoutComparisonTest`.
 
 ## Faults of the simulation itself
 

@@ -146,6 +146,7 @@ final class ServerRequests {
     claims.add(new Claim.Reclaim(debit));
     claims.add(new Claim.Close(debit));
     claims.add(new Claim.HeaderEquivocation(block, credit.inclusion().block()));
+    claims.add(new Claim.LastBooks(block, Books.createEmpty(2)));
     claims.add(new Claim.StateEquivocation(debit, debit));
     for (OperatorOrder.Action action :
         List.of(

@@ -38,6 +38,8 @@ final class PeerService {
   private final ContractReader reader;
   private final ClaimIntake intake;
   private final Set<NodeId> members;
+  private final Topology topology;
+  private final ZoneBlockStore zoneBlocks;
 
   /** The monotonic time of each subscriber's last renewal. */
   private final Map<NodeId, Long> subscribers = new LinkedHashMap<>();
@@ -50,6 +52,8 @@ final class PeerService {
     this.chain = chain;
     this.reader = chain.createReader();
     this.intake = new ClaimIntake(environment, genesis, chain, "node");
+    this.topology = topology;
+    this.zoneBlocks = new ZoneBlockStore(loop, environment.disk().openDirectory("zone-blocks"));
     this.members = topology.nodes().stream().map(Topology.Node::name).collect(Collectors.toSet());
   }
 
@@ -76,6 +80,20 @@ final class PeerService {
       case LedgerTopics.FetchBlocks fetch -> sendBlocks(sender, fetch);
       case LedgerTopics.FetchFreshHead(Hash nonce) -> sendFreshHead(sender, nonce);
       case LedgerTopics.SubmitClaims submit -> submitClaims(sender, submit);
+      case LedgerTopics.StoreZoneBlocks store -> {
+        if (isWatchtowerOfSealedZone(sender, store.zone())) {
+          Response response = new LedgerTopics.ZoneBlocksStored(store.nonce());
+          zoneBlocks.storeBlocks(store.zone(), store.blocks(), () -> send(sender, response));
+        }
+      }
+      case LedgerTopics.FetchZoneBlocks fetch -> {
+        if (isWatchtowerOfSealedZone(sender, fetch.zone())) {
+          zoneBlocks.tryReadBlocks(
+              fetch.zone(),
+              fetch.fromHeight(),
+              blocks -> send(sender, new LedgerTopics.ZoneBlocks(fetch, blocks)));
+        }
+      }
       case LedgerTopics.FetchExits fetch -> {
         if (fetch.zone() < reader.getZoneCount()) {
           ExitPage page = reader.listExits(fetch.zone(), fetch.fromIndex(), fetch.limit());
@@ -89,6 +107,16 @@ final class PeerService {
         }
       }
     }
+  }
+
+  /** Blocks hold channels' totals, which only the zone's own watchtowers may read. */
+  private boolean isWatchtowerOfSealedZone(NodeId sender, int zone) {
+    LedgerHead head = chain.getHead();
+    return head != null
+        && zone >= 0
+        && zone < reader.getZoneCount()
+        && head.getZone(zone).isSealed()
+        && topology.getWatchtowers(zone).contains(sender);
   }
 
   private void subscribe(NodeId sender, @Nullable SignedLedgerHeader known) {

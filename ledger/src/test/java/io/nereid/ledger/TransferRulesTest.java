@@ -12,6 +12,7 @@ import static io.nereid.ledger.LedgerFixture.ZONE_COUNT;
 import static io.nereid.ledger.LedgerFixture.toAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.Hash;
@@ -209,6 +210,30 @@ class TransferRulesTest {
                 new LedgerEvent.LinkPosition(1, 2)));
     assertThat(listSlices()).containsExactly(90L, 10L, 0L);
     assertThat(ledger.reader.getCursors(0).links().get(1).nextReclaimSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void lastBooksCountOnlyBeforeTheCursorsAreFinalAndRestartOpenWindows() {
+    ledger.fund(zoneA, ALICE, 100);
+    ledger.include(ledger.signExit(zoneA, ALICE, null, null));
+    ledger.assertRejected(signLastBooks(), "sealed_at is 0");
+    ledger.runBlocks(2 * WINDOW - 1);
+
+    Claim accepted = signLastBooks();
+    ledger.include(accepted);
+    assertThat(ledger.contract.getHeight()).isEqualTo(ledger.getAccount(0).sealedAt() + WINDOW);
+    ledger.assertDone(accepted);
+    ledger.assertRejected(signLastBooks(), "only for 30 blocks after its seal");
+
+    ledger.runBlocks(WINDOW - 1);
+    assertThat(ledger.getExit(zoneA, ALICE).phase()).isEqualTo(ExitView.Phase.CHALLENGE_WINDOW);
+    ledger.runBlocks(1);
+    assertThat(ledger.getExit(zoneA, ALICE).phase()).isEqualTo(ExitView.Phase.PAID);
+  }
+
+  private Claim signLastBooks() {
+    Claim.Settlement books = zoneA.signBooks();
+    return new Claim.LastBooks(books.block(), books.books());
   }
 
   @Test

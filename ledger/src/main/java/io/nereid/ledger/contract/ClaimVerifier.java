@@ -4,7 +4,9 @@ import io.nereid.ledger.contract.Instruction.Debit;
 import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.ledger.contract.Instruction.Observation;
 import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.CreditOpening;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
@@ -55,6 +57,8 @@ public final class ClaimVerifier {
     return switch (claim) {
       case Claim.Deposit deposit -> verifyDeposit(deposit);
       case Claim.Settlement settlement -> verifySettlement(settlement);
+      case Claim.LastBooks(SignedHeader block, Books books) ->
+          new Instruction.LastBooks(verifySettlement(new Claim.Settlement(block, books)));
       case Claim.Withdrawal(DebitEvidence debit) -> verifyWithdrawal(debit);
       case Claim.Reclaim(DebitEvidence debit) -> new Instruction.Reclaim(verifyCrossZone(debit));
       case Claim.Close(DebitEvidence debit) -> new Instruction.Close(verifyCrossZone(debit));
@@ -78,7 +82,7 @@ public final class ClaimVerifier {
     return new Instruction.Deposit(order.computeId(), order.account(), recipient, order.amount());
   }
 
-  private Instruction verifySettlement(Claim.Settlement claim) {
+  private Instruction.Settlement verifySettlement(Claim.Settlement claim) {
     BlockHeader header = claim.block().header();
     verifier.verifyBooks(claim.block(), claim.books());
     require(

@@ -105,6 +105,7 @@ public final class Contract {
       case Instruction.Deposit deposit -> checkDeposit(deposit);
       case Instruction.Settlement books ->
           zones.get(zone).authority.checkBooks(books.header(), getHeight());
+      case Instruction.LastBooks last -> checkLastBooks(zones.get(zone), last.settlement());
       case Instruction.Withdrawal(Debit debit) -> checkWithdrawal(zones.get(zone), debit);
       case Instruction.Reclaim(Debit debit) -> checkReclaim(zones.get(zone), debit);
       case Instruction.Close(Debit debit) -> checkClose(zones.get(zone), debit);
@@ -137,6 +138,7 @@ public final class Contract {
     switch (instruction) {
       case Instruction.Deposit deposit -> applyDeposit(deposit);
       case Instruction.Settlement(BlockHeader header, Books books) -> applyBooks(header, books);
+      case Instruction.LastBooks last -> applyLastBooks(last.settlement());
       case Instruction.Withdrawal(Debit debit) -> applyWithdrawal(debit);
       case Instruction.Reclaim(Debit debit) -> applyReclaim(debit);
       case Instruction.Close close -> zones.get(close.zone()).authority.requestClose(openHeight);
@@ -228,6 +230,24 @@ public final class Contract {
     }
     zone.authority.settleBooks(header, books, openHeight);
     events.add(new LedgerEvent.BooksSettled(zone.zone, header.height()));
+  }
+
+  private boolean checkLastBooks(ZoneState zone, Instruction.Settlement settlement) {
+    if (!check(settlement)) {
+      return false;
+    }
+    if (!zone.authority.isSealed() || hasFinalReceivedCursors(zone)) {
+      throw new ClaimRejectedException(
+          "zone %d accepts last books only for %d blocks after its seal; sealed_at is %d",
+          zone.zone, genesis.challengeWindow(), zone.authority.getSealedAt());
+    }
+    return true;
+  }
+
+  /** The other watchtowers learn of these blocks only now, and need a whole window to challenge. */
+  private void applyLastBooks(Instruction.Settlement settlement) {
+    applyBooks(settlement.header(), settlement.books());
+    zones.get(settlement.zone()).exits.extendWindows(windowClock + 1 + genesis.challengeWindow());
   }
 
   private static boolean checkWithdrawal(ZoneState zone, Debit debit) {

@@ -25,8 +25,8 @@ final class Exits {
   record Exit(
       PublicKey owner, ExitEvidence evidence, long includedAt, long dueAt, Int128 paidTotal) {}
 
-  record Snapshot(List<Exit> exits, int startedCount, int dueCount) {
-    static final Snapshot INITIAL = new Snapshot(List.of(), 0, 0);
+  record Snapshot(List<Exit> exits, int startedCount, int dueCount, long minDueAt) {
+    static final Snapshot INITIAL = new Snapshot(List.of(), 0, 0, 0);
   }
 
   private static final Int128 MAX_PAYOUT = Int128.of(Long.MAX_VALUE);
@@ -43,6 +43,9 @@ final class Exits {
   private int startedCount;
   private int dueCount;
 
+  /** No open window ends before this time on the window clock. */
+  private long minDueAt;
+
   Exits(int zone, ChannelRecords records, PayoutQueue payouts, Snapshot snapshot) {
     this.zone = zone;
     this.records = records;
@@ -50,6 +53,7 @@ final class Exits {
     this.exits = new ArrayList<>(snapshot.exits);
     this.startedCount = snapshot.startedCount;
     this.dueCount = snapshot.dueCount;
+    this.minDueAt = snapshot.minDueAt;
     for (int index = 0; index < exits.size(); index++) {
       indices.put(exits.get(index).owner, index);
       updatePayout(index);
@@ -57,7 +61,7 @@ final class Exits {
   }
 
   Snapshot takeSnapshot() {
-    return new Snapshot(List.copyOf(exits), startedCount, dueCount);
+    return new Snapshot(List.copyOf(exits), startedCount, dueCount, minDueAt);
   }
 
   boolean contains(PublicKey owner) {
@@ -140,8 +144,13 @@ final class Exits {
     }
   }
 
+  /** Keeps every open window open until {@code dueAt}. */
+  void extendWindows(long dueAt) {
+    minDueAt = dueAt;
+  }
+
   void endWindows(long windowClock) {
-    while (dueCount < startedCount && exits.get(dueCount).dueAt <= windowClock) {
+    while (dueCount < startedCount && getDueAt(exits.get(dueCount)) <= windowClock) {
       updatePayout(dueCount++);
     }
   }
@@ -188,6 +197,7 @@ final class Exits {
 
   private ExitView createView(Exit exit, ExitView.Phase phase, long windowClock) {
     ExitEvidence evidence = exit.evidence;
+    boolean isOpen = phase == ExitView.Phase.CHALLENGE_WINDOW;
     return new ExitView(
         new Address(zone, exit.owner),
         phase,
@@ -196,11 +206,15 @@ final class Exits {
         evidence.openedSequence(),
         evidence.getProvenSequence(),
         exit.includedAt,
-        exit.dueAt == 0 ? null : Math.max(0, exit.dueAt - windowClock),
+        exit.dueAt == 0 ? null : (isOpen ? getDueAt(exit) - windowClock : 0),
         evidence.isHeld(),
         evidence.unopened(),
         exit.paidTotal,
         Int128.of(payouts.getAmount(PayoutQueue.Id.ofExit(exit.owner))));
+  }
+
+  private long getDueAt(Exit exit) {
+    return Math.max(exit.dueAt, minDueAt);
   }
 
   /** Keeps a waiting payout equal to what is owed, so a late challenge still lowers it. */

@@ -121,4 +121,12 @@ public sealed interface Instruction {
 
   @Variant(9)
   record TopUpBond(int zone, Hash id, long amount) implements Instruction {}
+
+  @Variant(10)
+  record LastBooks(Settlement settlement) implements Instruction {
+    @Override
+    public int zone() {
+      return settlement.zone();
+    }
+  }
 }

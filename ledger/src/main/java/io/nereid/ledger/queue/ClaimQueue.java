@@ -28,8 +28,8 @@ public final class ClaimQueue {
   /** The capacity of each dispute lane: a whole zone's channels with room to spare. */
   public static final int DEFAULT_DISPUTE_CAPACITY = 400_000;
 
-  /** Books, a close request, a retirement and a registration for each zone. */
-  private static final int BOOKS_CAPACITY = 4 * Genesis.MAX_ZONES;
+  /** Books, last books, a close request, a retirement and a registration for each zone. */
+  private static final int BOOKS_CAPACITY = 5 * Genesis.MAX_ZONES;
 
   /** The instructions that took effect in a block, in order. */
   public record Selection(List<Instruction> instructions, boolean windowsPaused) {}
@@ -101,6 +101,7 @@ public final class ClaimQueue {
       case Instruction.Reclaim reclaim -> transfers.offer(reclaim.debit().id(), reclaim);
       case Dispute challenge -> enqueueChallenge(challenge);
       case Instruction.Settlement _,
+          Instruction.LastBooks _,
           Instruction.Close _,
           Instruction.RetireKey _,
           Instruction.RegisterKey _ ->
@@ -110,13 +111,23 @@ public final class ClaimQueue {
 
   private boolean enqueueForZone(Instruction instruction) {
     ZoneSlot slot = new ZoneSlot(instruction.zone(), instruction.getClass());
-    if (books.find(slot) instanceof Instruction.Settlement queued
-        && instruction instanceof Instruction.Settlement offered
-        && queued.header().height() >= offered.header().height()
+    Instruction queued = books.find(slot);
+    if (queued != null
+        && getBooksHeight(instruction) > 0
+        && getBooksHeight(queued) >= getBooksHeight(instruction)
         && contract.isEffective(queued)) {
       return true;
     }
     return books.offer(slot, instruction, BOOKS_CAPACITY);
+  }
+
+  /** Returns the zone block whose books {@code instruction} settles, or 0. */
+  private static long getBooksHeight(Instruction instruction) {
+    return switch (instruction) {
+      case Instruction.Settlement settlement -> settlement.header().height();
+      case Instruction.LastBooks last -> getBooksHeight(last.settlement());
+      default -> 0;
+    };
   }
 
   private boolean enqueueChallenge(Dispute challenge) {

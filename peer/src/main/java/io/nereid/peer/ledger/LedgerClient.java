@@ -8,13 +8,18 @@ import io.nereid.peer.ledger.LedgerTopics.FetchBlocks;
 import io.nereid.peer.ledger.LedgerTopics.FetchCursors;
 import io.nereid.peer.ledger.LedgerTopics.FetchExits;
 import io.nereid.peer.ledger.LedgerTopics.FetchFreshHead;
+import io.nereid.peer.ledger.LedgerTopics.FetchZoneBlocks;
 import io.nereid.peer.ledger.LedgerTopics.FreshHead;
 import io.nereid.peer.ledger.LedgerTopics.Freshness;
 import io.nereid.peer.ledger.LedgerTopics.NewHead;
 import io.nereid.peer.ledger.LedgerTopics.Request;
 import io.nereid.peer.ledger.LedgerTopics.Response;
+import io.nereid.peer.ledger.LedgerTopics.StoreZoneBlocks;
 import io.nereid.peer.ledger.LedgerTopics.SubmitClaims;
 import io.nereid.peer.ledger.LedgerTopics.Subscribe;
+import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
+import io.nereid.peer.ledger.LedgerTopics.ZoneBlocks;
+import io.nereid.peer.ledger.LedgerTopics.ZoneBlocksStored;
 import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CursorView;
@@ -60,6 +65,8 @@ public final class LedgerClient {
   private final List<Call<FetchFreshHead, LedgerHead>> freshHeadCalls = new ArrayList<>();
   private final List<Call<FetchExits, ExitPage>> exitCalls = new ArrayList<>();
   private final List<Call<FetchCursors, CursorView>> cursorCalls = new ArrayList<>();
+  private final List<Call<StoreZoneBlocks, Hash>> storeCalls = new ArrayList<>();
+  private final List<Call<FetchZoneBlocks, List<ZoneBlock>>> zoneBlockCalls = new ArrayList<>();
   private final Map<Long, Consumer<List<ClaimResult>>> submissions = new HashMap<>();
   private @Nullable LedgerHead head;
   private @Nullable SignedLedgerHeader storedHeader;
@@ -131,6 +138,23 @@ public final class LedgerClient {
         freshHeadCalls, new FetchFreshHead(Hash.generate(loop.getRandom())), callback);
   }
 
+  /**
+   * Runs {@code callback} once the ledger has synced a sealed zone's {@code blocks}. It retries.
+   */
+  public Cancellable storeZoneBlocks(int zone, List<ZoneBlock> blocks, Runnable callback) {
+    StoreZoneBlocks request = new StoreZoneBlocks(Hash.generate(loop.getRandom()), zone, blocks);
+    return new Call<>(storeCalls, request, _ -> callback.run());
+  }
+
+  /**
+   * Passes a run of unverified blocks of a sealed zone to {@code callback}. It retries until the
+   * ledger has block {@code fromHeight}.
+   */
+  public Cancellable fetchZoneBlocks(
+      int zone, long fromHeight, Consumer<List<ZoneBlock>> callback) {
+    return new Call<>(zoneBlockCalls, new FetchZoneBlocks(zone, fromHeight), callback);
+  }
+
   /** Sends {@code claim} once. The caller retries until it sees the effect in a block. */
   public void submit(Claim claim) {
     submit(List.of(claim), _ -> {});
@@ -188,6 +212,12 @@ public final class LedgerClient {
       case Exits(FetchExits request, ExitPage page) -> completeCalls(exitCalls, request, page);
       case Cursors(FetchCursors request, CursorView cursors) ->
           completeCalls(cursorCalls, request, cursors);
+      case ZoneBlocks(FetchZoneBlocks request, List<ZoneBlock> blocks) ->
+          completeCalls(zoneBlockCalls, request, blocks);
+      case ZoneBlocksStored(Hash nonce) ->
+          List.copyOf(storeCalls).stream()
+              .filter(call -> call.request.nonce().equals(nonce))
+              .forEach(call -> call.complete(nonce));
       case FreshHead fresh -> receiveFreshHead(fresh);
       case ClaimResults(long requestId, List<ClaimResult> results) ->
           finishSubmit(requestId, results);

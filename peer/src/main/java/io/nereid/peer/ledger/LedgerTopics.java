@@ -1,8 +1,10 @@
 package io.nereid.peer.ledger;
 
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Signature;
@@ -47,6 +49,17 @@ public final class LedgerTopics {
   @Variant(6)
   public record FetchCursors(Hash nonce, int zone) implements Request {}
 
+  /** From a sealed zone's watchtower: consecutive blocks that the ledger is to keep on its disk. */
+  @Variant(7)
+  public record StoreZoneBlocks(Hash nonce, int zone, List<ZoneBlock> blocks) implements Request {}
+
+  /** From the zone's watchtower. The ledger stays silent if it lacks block {@code fromHeight}. */
+  @Variant(8)
+  public record FetchZoneBlocks(int zone, long fromHeight) implements Request {}
+
+  /** A zone's encoded block, which the ledger does not verify. */
+  public record ZoneBlock(BlockId id, Bytes payload) {}
+
   /** A message from the ledger. */
   public sealed interface Response {}
 
@@ -69,6 +82,13 @@ public final class LedgerTopics {
 
   @Variant(6)
   public record Cursors(FetchCursors request, CursorView cursors) implements Response {}
+
+  /** The blocks of the request with {@code nonce} are synced. */
+  @Variant(7)
+  public record ZoneBlocksStored(Hash nonce) implements Response {}
+
+  @Variant(8)
+  public record ZoneBlocks(FetchZoneBlocks request, List<ZoneBlock> blocks) implements Response {}
 
   /** States that {@code header} was the newest after the ledger had received {@code nonce}. */
   public record Freshness(Hash nonce, LedgerHeader header) {}

@@ -78,4 +78,12 @@ public sealed interface Claim {
   @Variant(10)
   @JsonTypeName("operator")
   record Operator(OperatorOrder order, Signature signature) implements Claim {}
+
+  /**
+   * The books of a sealed zone's block whose release is unknown. They count in full or not at all:
+   * only until the received cursors are final, and they restart the zone's open challenge windows.
+   */
+  @Variant(11)
+  @JsonTypeName("last_books")
+  record LastBooks(SignedHeader block, Books books) implements Claim {}
 }

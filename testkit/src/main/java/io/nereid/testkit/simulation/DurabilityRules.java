@@ -6,6 +6,7 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.Hash;
 import io.nereid.simulator.Host;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,19 +44,24 @@ final class DurabilityRules {
     }
   }
 
-  /** Store, then release: two watchtowers have synced {@code released} and all blocks before it. */
+  /**
+   * Store, then release: two disks have synced {@code released} and all blocks before it. They are
+   * watchtowers' disks, or the ledger's, whose claims hold no zone signature.
+   */
   void checkRelease(SignedHeader released, String route) {
-    List<Host> watchtowers = context.cluster().listWatchtowers(released.header().zone());
+    List<Host> holders =
+        new ArrayList<>(context.cluster().listWatchtowers(released.header().zone()));
+    holders.add(context.getLedgerHost());
     SignedHeader signed = released;
     while (signed != null && releasedHashes.add(signed.header().computeHash())) {
       BlockHeader header = signed.header();
       context.coverage().increment("zone.blocks_released");
-      int copyCount = syncedWrites.countCopies(watchtowers, signed.signature());
+      int copyCount = syncedWrites.countCopies(holders, signed.signature());
       if (copyCount < SyncedWrites.QUORUM) {
         context.reportViolation(
             "P1",
             "StoreThenRelease",
-            "block %d of zone %d was released by %s when %d watchtowers had synced it"
+            "block %d of zone %d was released by %s when %d disks had synced it"
                 .formatted(header.height(), header.zone(), route, copyCount));
       }
       signed = sentHeaders.get(header.priorHash());

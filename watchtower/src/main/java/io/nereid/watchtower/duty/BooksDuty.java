@@ -10,9 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Posts a zone's books when its leader does not. A dead zone's last books are overdue long before
- * its seal, and what a watchtower alone holds follows a quarter of a challenge window after it,
- * before the received cursors become final and reclaims begin.
+ * Posts a zone's books when its leader does not. It posts only actionable blocks; the store claims
+ * a sealed zone's blocks whose release is unknown.
  */
 final class BooksDuty {
   /** Twice the period at which a healthy leader posts. */

@@ -95,24 +95,27 @@ final class PayoutComparison {
       task.payout.queued = false;
       batch.add(new Comparison(task, task.payout.paidTotal, task.payout.depositTotal));
     }
-    readBatch(archive.getStatus().stored().height());
+    ArchiveStatus status = archive.getStatus();
+    readBatch(status.stored().height(), status.booksHeight());
   }
 
   /**
    * Two watchtowers have synced the credit that justifies a payout, but one of them may not know of
    * its release yet, and reads omit it until then. An overpayment therefore counts only once the
-   * blocks up to {@code syncedHeight}, the height at the start of the batch, are actionable or cut.
+   * blocks up to {@code syncedHeight}, the height at the start of the batch, are actionable or cut,
+   * and so are those up to {@code booksHeight}, which may have been on one other watchtower only.
    */
-  private void readBatch(long syncedHeight) {
+  private void readBatch(long syncedHeight, long booksHeight) {
     List<Address> channels = batch.stream().map(comparison -> comparison.task.channel).toList();
     ArchiveStatus status = archive.getStatus();
     boolean omitsBlocks =
-        status.actionableHeight() < Math.min(syncedHeight, status.stored().height());
+        status.actionableHeight()
+            < Math.max(booksHeight, Math.min(syncedHeight, status.stored().height()));
     archive.<List<Totals>>read(
         history -> channels.stream().map(history::readTotals).toList(),
         totals -> {
           if (totals == null || (omitsBlocks && hasOverpayment(totals))) {
-            loop.schedule(RETRY_DELAY, () -> readBatch(syncedHeight));
+            loop.schedule(RETRY_DELAY, () -> readBatch(syncedHeight, booksHeight));
             return;
           }
           for (int i = 0; i < totals.size(); i++) {

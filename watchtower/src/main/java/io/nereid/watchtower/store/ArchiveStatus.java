@@ -6,6 +6,7 @@ import io.nereid.peer.watchtower.BlockId;
  * The state of one zone in one watchtower.
  *
  * @param stored the end of the synced chain
+ * @param booksHeight the block of the zone's books on the ledger, as far as it is known here
  * @param generation the zone's newest key generation on the ledger, as far as it is known here
  * @param retired the key of {@code generation} is retired, so no new block is acknowledged
  * @param recovering blocks acknowledged before this process started may still be missing, so {@code
@@ -17,6 +18,7 @@ public record ArchiveStatus(
     int zone,
     BlockId stored,
     long actionableHeight,
+    long booksHeight,
     int generation,
     boolean retired,
     boolean sealed,

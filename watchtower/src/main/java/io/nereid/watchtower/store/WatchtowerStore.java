@@ -41,7 +41,11 @@ public final class WatchtowerStore {
   private static final Duration ARCHIVE_PERIOD = Duration.ofSeconds(2);
 
   private record AssignedZone(
-      ZoneStore store, LeaderEndpoint leaders, ZoneRepair repair, QueryEndpoint queries) {}
+      ZoneStore store,
+      LeaderEndpoint leaders,
+      ZoneRepair repair,
+      QueryEndpoint queries,
+      LastBlockExchange lastBlocks) {}
 
   private final StoreContext context;
   private final int challengeWindow;
@@ -76,7 +80,7 @@ public final class WatchtowerStore {
             new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
     BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
     for (int zone : topology.listAssignedZones(network.getLocalNode())) {
-      addZone(zone, inboxBudget);
+      addZone(zone, inboxBudget, ledger);
     }
     subscribeTopics();
     registerStoreMetrics(environment.metrics());
@@ -99,14 +103,15 @@ public final class WatchtowerStore {
                 () -> scheduleArchiving(loop, directory, localSegments)));
   }
 
-  private void addZone(int zone, BlockInbox.Budget inboxBudget) {
+  private void addZone(int zone, BlockInbox.Budget inboxBudget, LedgerClient ledger) {
     ZoneStore store = new ZoneStore(context, zone, inboxBudget);
     AssignedZone assigned =
         new AssignedZone(
             store,
             new LeaderEndpoint(context, store),
             new ZoneRepair(context, store),
-            new QueryEndpoint(context, store));
+            new QueryEndpoint(context, store),
+            new LastBlockExchange(context.environment().loop(), ledger, store));
     zones.put(zone, assigned);
     for (NodeId peer : context.listPeers(zone)) {
       sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(store);
@@ -210,6 +215,7 @@ public final class WatchtowerStore {
     for (AssignedZone zone : zones.values()) {
       zone.store.appendBlocks();
       zone.repair.tick();
+      zone.lastBlocks.tick();
     }
     sharedZones.forEach(
         (peer, stores) -> {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One zone's blocks in a watchtower. A block is <em>actionable</em> once a quorum holds it, or once
- * the zone is sealed; nothing else is served. While it is recovering, it may serve less than it did
- * before its start. Owned by the event loop.
+ * the ledger's books cover it; nothing else is served. While it is recovering, it may serve less
+ * than it did before its start. Owned by the event loop.
  */
 public interface ZoneArchive {
   int getZone();

@@ -7,7 +7,9 @@ import io.nereid.protocol.block.BooksAccumulator;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.VerificationException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -88,6 +90,26 @@ final class ZoneChain {
 
   Collection<StoredBlock> listUnreleased(long fromHeight) {
     return unreleased.tailMap(fromHeight, true).values();
+  }
+
+  /** Returns as many of the unreleased blocks in the inclusive range as one message may hold. */
+  List<DecodedBlock> listUnreleasedBatch(long fromHeight, long toHeight) {
+    List<DecodedBlock> blocks = new ArrayList<>();
+    long byteCount = 0;
+    for (StoredBlock stored : listUnreleased(fromHeight)) {
+      int size = stored.block.payload().size();
+      if (stored.block.id().height() > toHeight
+          || !BlockReader.fitsBatch(blocks.size(), byteCount, size)) {
+        break;
+      }
+      blocks.add(stored.block);
+      byteCount += size;
+    }
+    return blocks;
+  }
+
+  @Nullable StoredBlock findUnreleased(BlockId id) {
+    return containsRecent(id) ? unreleased.get(id.height()) : null;
   }
 
   /** Returns the header of a recent or unsynced block, or null for any other height. */

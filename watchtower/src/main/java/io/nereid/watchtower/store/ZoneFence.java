@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 record ZoneFence(
     KeyRegistry registry, ZoneAccount account, long ledgerHeight, int challengeWindow) {
   /**
-   * Returns whether the seal is too old to wait for a second copy of a block. A watchtower reaches
-   * the ledger in every half window, so it still files with a quarter of the window to spare.
+   * Returns whether the ledger accepts no more last books. It may have paid exits and reclaims
+   * without the blocks above its books, so those are void unless their release is known.
    */
-  boolean isQuorumOverdue() {
-    return account.isSealed() && ledgerHeight - account.sealedAt() >= challengeWindow / 4;
+  boolean hasFinalBooks() {
+    return account.isSealed() && ledgerHeight - account.sealedAt() >= challengeWindow;
   }
 
   int getGeneration() {

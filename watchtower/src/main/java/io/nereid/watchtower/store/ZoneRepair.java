@@ -8,10 +8,8 @@ import io.nereid.watchtower.store.BlockInbox.Source;
 import io.nereid.watchtower.store.PeerTopics.ChainReport;
 import io.nereid.watchtower.store.PeerTopics.RepairRequest;
 import io.nereid.watchtower.store.PeerTopics.RepairResponse;
-import io.nereid.watchtower.store.ZoneChain.StoredBlock;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -202,24 +200,15 @@ final class ZoneRepair {
 
   /** Offers unreleased blocks only from a chain that is known to agree with the requester's cut. */
   private List<Bytes> listUnreleased(RepairRequest received) {
-    List<Bytes> payloads = new ArrayList<>();
     ZoneFence fence = zoneStore.getFence();
     if (fence == null
         || fence.getGeneration() != received.generation()
         || chain.getLastHeight() < fence.getCut().height()) {
-      return payloads;
+      return List.of();
     }
-    long byteCount = 0;
-    for (StoredBlock stored : chain.listUnreleased(received.fromHeight())) {
-      Bytes payload = stored.block().payload();
-      if (stored.block().id().height() > received.toHeight()
-          || !BlockReader.fitsBatch(payloads.size(), byteCount, payload.size())) {
-        break;
-      }
-      payloads.add(payload);
-      byteCount += payload.size();
-    }
-    return payloads;
+    return chain.listUnreleasedBatch(received.fromHeight(), received.toHeight()).stream()
+        .map(DecodedBlock::payload)
+        .toList();
   }
 
   private long getNanos() {

@@ -60,9 +60,6 @@ final class ZoneStore implements ZoneArchive {
   /** When a peer last reported more than this watchtower holds; at first, the first head's time. */
   private long lastBehindNanos;
 
-  /** The highest block that a peer has reported as synced since this process saw the seal. */
-  private long sealedPeerHeight;
-
   /** The last block copied from a peer, which may have held the only other copy. */
   private long repairedHeight;
 
@@ -96,6 +93,7 @@ final class ZoneStore implements ZoneArchive {
         zone,
         chain.getSyncedId(),
         chain.getReleasedHeight(),
+        fence == null ? 0 : fence.account().booksHeight(),
         getGeneration(),
         fence != null && fence.isRetired(),
         isSealed(),
@@ -159,15 +157,10 @@ final class ZoneStore implements ZoneArchive {
     return fence != null && fence.getGeneration() >= generation && !contradictsLedger;
   }
 
-  /**
-   * Returns whether two watchtowers have synced every released block. After a seal, one watchtower
-   * may release a block alone, to file it on the ledger in time.
-   */
+  /** Returns whether two disks hold every released block. */
   boolean isHistoryReplicated() {
-    long releasedHeight = chain.getReleasedHeight();
-    return isSealed()
-        ? releasedHeight <= Math.min(sealedPeerHeight, chain.getSyncedHeight())
-        : fence != null && Math.min(releasedHeight, repairedHeight) <= chain.getSyncedHeight();
+    return fence != null
+        && Math.min(chain.getReleasedHeight(), repairedHeight) <= chain.getSyncedHeight();
   }
 
   private boolean isSealed() {
@@ -212,6 +205,15 @@ final class ZoneStore implements ZoneArchive {
       lastBehindNanos = getNanos();
       dropVoidBlocks(newFence);
     }
+    long endHeight = Math.max(chain.getReleasedHeight(), newFence.account().booksHeight());
+    if (newFence.hasFinalBooks() && chain.getLastHeight() > endHeight) {
+      LOG.warn(
+          "Dropped the unreleased blocks {} to {} of zone {}, whose last books are final",
+          endHeight + 1,
+          chain.getLastHeight(),
+          zone);
+      truncateAbove(endHeight);
+    }
     releaseSettledBlocks();
   }
 
@@ -240,7 +242,6 @@ final class ZoneStore implements ZoneArchive {
 
   private void truncateAbove(long height) {
     chain.truncateAbove(height);
-    sealedPeerHeight = Math.min(sealedPeerHeight, height);
     repairedHeight = Math.min(repairedHeight, height);
     inbox.clear();
   }
@@ -263,11 +264,7 @@ final class ZoneStore implements ZoneArchive {
       lastBehindNanos = getNanos();
     }
     if (chain.containsRecent(peerBlock)) {
-      if (isSealed()) {
-        // No cut can follow a seal, so a copy counts whatever its holder's standing.
-        sealedPeerHeight = Math.max(sealedPeerHeight, peerBlock.height());
-        releaseSettledBlocks();
-      } else if (report.standing() == Standing.ACTIVE && getStanding() == Standing.ACTIVE) {
+      if (report.standing() == Standing.ACTIVE && getStanding() == Standing.ACTIVE) {
         releaseUpTo(Math.min(peerBlock.height(), chain.getSyncedHeight()));
       } else if (chain.containsRecent(fence.getCut())
           && fence.getCut().height() <= Math.min(peerBlock.height(), chain.getSyncedHeight())) {
@@ -338,6 +335,11 @@ final class ZoneStore implements ZoneArchive {
     if (fence == null || (source == Source.LEADER && !isAccepting())) {
       return;
     }
+    if (source != Source.PEER_RELEASED
+        && fence.hasFinalBooks()
+        && header.height() > fence.account().booksHeight()) {
+      return;
+    }
     if (fence.isVoid(header, block.id()) || !chain.isExtendedBy(header)) {
       rejectedCount++;
       forkSuspected = true;
@@ -367,15 +369,12 @@ final class ZoneStore implements ZoneArchive {
   }
 
   /**
-   * No cut can void a sealed zone's blocks, or those up to its books on the ledger. Those books may
-   * have started an exit's window, so its challenge must not wait for a quorum that is gone. A
-   * sealed zone's later blocks wait for a second copy for as long as the ledger's deadlines allow.
+   * No cut can void the blocks up to the zone's books on the ledger. Those books may have started
+   * an exit's window, so its challenge must not wait for a quorum that is gone.
    */
   private void releaseSettledBlocks() {
     if (fence != null) {
-      long syncedHeight = chain.getSyncedHeight();
-      long settledHeight = Math.max(fence.account().booksHeight(), sealedPeerHeight);
-      releaseUpTo(fence.isQuorumOverdue() ? syncedHeight : Math.min(syncedHeight, settledHeight));
+      releaseUpTo(Math.min(chain.getSyncedHeight(), fence.account().booksHeight()));
     }
   }
 

@@ -36,6 +36,19 @@ class PayoutComparisonTest {
   private final PayoutComparison comparison = new PayoutComparison(loop, new CreditArchive());
   private long syncedHeight = 2;
   private long actionableHeight = 1;
+  private long booksHeight;
+
+  @Test
+  void waitsForTheBlocksThatTheLedgersBooksCover() {
+    syncedHeight = 1;
+    booksHeight = 2;
+    addPayout(200, PAYOUT_EPOCH);
+    assertThat(awaitAttestation()).isNull();
+
+    syncedHeight = 2;
+    actionableHeight = 2;
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(200, 0));
+  }
 
   @Test
   void waitsForTheReleaseOfASyncedCredit() {
@@ -97,7 +110,8 @@ class PayoutComparisonTest {
     @Override
     public ArchiveStatus getStatus() {
       BlockId stored = new BlockId(syncedHeight, Hash.ZERO);
-      return new ArchiveStatus(0, stored, actionableHeight, 0, false, false, false, false, true);
+      return new ArchiveStatus(
+          0, stored, actionableHeight, booksHeight, 0, false, false, false, false, true);
     }
 
     @Override

@@ -2,11 +2,14 @@ package io.nereid.watchtower.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
@@ -18,6 +21,7 @@ import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.store.StoreFixture.Leader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -211,7 +215,7 @@ class ReleaseTest {
   }
 
   @Test
-  void loneWatchtowerActsOnAllThatItHoldsAQuarterWindowAfterTheSeal() {
+  void loneWatchtowerActsOnAllThatItHeldAtTheSeal() {
     watchtowers.get(1).crash();
     watchtowers.get(2).crash();
     leader.appendBlocks(2);
@@ -227,41 +231,64 @@ class ReleaseTest {
     assertThat(fixture.getStatus(0).stored().height()).isEqualTo(7);
   }
 
-  @Test
-  void sealedZonesBlockWaitsForASecondCopy() {
-    sealWithOneCopyOfBlockSix();
-    simulation.runFor(SECOND);
-    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(5);
-
-    network.heal();
-    simulation.runFor(SECOND);
-
-    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(6);
-    assertThat(queryDebitHeights()).contains(6L);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void blockWithOneCopyIsNeverDeliveredToAPeerZone(boolean restarts) {
+  void sealedZonesBlockWaitsUntilTheLedgerHasACopy(boolean restarts) {
+    network.dropMessages(
+        message ->
+            message.decode(LedgerTopics.REQUESTS).orElse(null)
+                instanceof LedgerTopics.StoreZoneBlocks);
     sealWithOneCopyOfBlockSix();
     simulation.runFor(StoreFixture.CHALLENGE_WINDOW.dividedBy(2));
-    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(6);
     if (restarts) {
-      watchtowers.get(0).crash();
-      watchtowers.get(0).start();
+      watchtowers.get(0).restart();
     }
     // Only the watchtower with the single copy can answer.
     watchtowers.get(1).crash();
     watchtowers.get(2).crash();
-    assertThat(queryDebitHeights()).isEmpty();
+    assertThat(queryDebitHeights()).doesNotContain(6L);
+    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(5);
 
-    // The operator's replacement for a lost watchtower provides the second copy.
-    watchtowers.get(1).getDrive().wipe();
-    watchtowers.get(1).start();
     network.heal();
     simulation.runFor(SECOND.multipliedBy(2));
-
     assertThat(queryDebitHeights()).contains(6L);
+
+    watchtowers.get(0).losePower();
+    watchtowers.get(1).start();
+    simulation.runFor(SECOND);
+    assertThat(queryDebitHeights()).contains(6L);
+  }
+
+  @Test
+  void ledgerKeepsOnlyASealedZonesBlocksAndOnlyForItsWatchtowers() {
+    sealWithOneCopyOfBlockSix();
+    simulation.runFor(SECOND.multipliedBy(2));
+    List<NodeId> answeredNodes = new ArrayList<>();
+    network.addMessageObserver(
+        message -> {
+          Object response = message.decode(LedgerTopics.RESPONSES).orElse(null);
+          if (response instanceof LedgerTopics.ZoneBlocks
+              || response instanceof LedgerTopics.ZoneBlocksStored) {
+            answeredNodes.add(message.destination());
+          }
+        });
+    List<LedgerTopics.ZoneBlock> conflicting =
+        List.of(new LedgerTopics.ZoneBlock(new BlockId(6, Hash.ZERO), Bytes.EMPTY));
+
+    sendToLedger(leader.host, new LedgerTopics.FetchZoneBlocks(0, 6));
+    sendToLedger(leader.host, new LedgerTopics.StoreZoneBlocks(Hash.ZERO, 0, List.of()));
+    for (int zone = 0; zone < 3; zone++) {
+      sendToLedger(
+          watchtowers.get(1), new LedgerTopics.StoreZoneBlocks(Hash.ZERO, zone, conflicting));
+    }
+    sendToLedger(watchtowers.get(2), new LedgerTopics.FetchZoneBlocks(0, 6));
+    simulation.runFor(SECOND);
+
+    assertThat(answeredNodes).containsExactly(watchtowers.get(2).getNodeId());
+  }
+
+  private static void sendToLedger(Host sender, LedgerTopics.Request request) {
+    sender.getEnvironment().network().send(NodeId.LEDGER, LedgerTopics.REQUESTS, request);
   }
 
   /** Block 6 holds a debit to zone 1. Watchtower 0 has it, and is cut off from its peers. */

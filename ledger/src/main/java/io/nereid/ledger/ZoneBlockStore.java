@@ -1,0 +1,104 @@
+package io.nereid.ledger;
+
+import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.RecordLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The last blocks of sealed zones. It is their second copy, so that a watchtower that reaches
+ * neither peer can act on them. The contract never reads them, and no public route serves them.
+ * Owned by the event loop.
+ */
+final class ZoneBlockStore {
+  /** Three times the unreleased blocks that one watchtower may hold. */
+  private static final long MAX_ZONE_BYTES = 192 << 20;
+
+  private static final long MAX_BATCH_BYTES = 2 << 20;
+  private static final int MAX_OPEN_READS = 4;
+  private static final Codec<StoredBlock> CODEC = Codec.of(StoredBlock.class).withVersion(1);
+
+  record StoredBlock(int zone, ZoneBlock block) {}
+
+  private record Location(BlockId id, long position, int byteCount) {}
+
+  private static final class ZoneIndex {
+    final Map<Long, Location> locationsByHeight = new HashMap<>();
+    long byteCount;
+  }
+
+  private final EventLoop loop;
+  private final RecordLog log;
+  private final Map<Integer, ZoneIndex> indexes = new HashMap<>();
+  private int openReadCount;
+
+  /** Blocks while it reads {@code directory}. */
+  ZoneBlockStore(EventLoop loop, Disk directory) {
+    this.loop = loop;
+    this.log = RecordLog.open(loop, directory);
+    log.replay(0, (position, record) -> addLocation(CODEC.decode(record), position));
+  }
+
+  /**
+   * Runs {@code onDurable} once all of {@code blocks} are synced. It never runs if the zone's limit
+   * is reached, or if another block has one of their heights, which takes a stolen key.
+   */
+  void storeBlocks(int zone, List<ZoneBlock> blocks, Runnable onDurable) {
+    ZoneIndex index = getIndex(zone);
+    for (ZoneBlock block : blocks) {
+      Location known = index.locationsByHeight.get(block.id().height());
+      if (known == null && index.byteCount + block.payload().size() <= MAX_ZONE_BYTES) {
+        StoredBlock stored = new StoredBlock(zone, block);
+        addLocation(stored, log.append(CODEC.encode(stored)));
+      } else if (known == null || !known.id.equals(block.id())) {
+        log.flush(() -> {});
+        return;
+      }
+    }
+    log.flush(onDurable);
+  }
+
+  /** Passes consecutive blocks to {@code callback}, unless there are none or the store is busy. */
+  void tryReadBlocks(int zone, long fromHeight, Consumer<List<ZoneBlock>> callback) {
+    Map<Long, Location> locations = getIndex(zone).locationsByHeight;
+    List<Long> positions = new ArrayList<>();
+    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES; ) {
+      Location location = locations.get(fromHeight + positions.size());
+      if (location == null || location.position >= log.getDurablePosition()) {
+        break;
+      }
+      positions.add(location.position);
+      byteCount += location.byteCount;
+    }
+    if (positions.isEmpty() || openReadCount >= MAX_OPEN_READS) {
+      return;
+    }
+    openReadCount++;
+    List<ZoneBlock> blocks = new ArrayList<>();
+    loop.runBlocking(
+        () -> positions.forEach(position -> blocks.add(CODEC.decode(log.read(position)).block)),
+        () -> {
+          openReadCount--;
+          callback.accept(blocks);
+        });
+  }
+
+  private void addLocation(StoredBlock stored, long position) {
+    ZoneIndex index = getIndex(stored.zone);
+    BlockId id = stored.block.id();
+    int byteCount = stored.block.payload().size();
+    index.locationsByHeight.put(id.height(), new Location(id, position, byteCount));
+    index.byteCount += byteCount;
+  }
+
+  private ZoneIndex getIndex(int zone) {
+    return indexes.computeIfAbsent(zone, _ -> new ZoneIndex());
+  }
+}
