@@ -18,6 +18,9 @@ final class Leadership {
    */
   private static final int MAX_UNSYNCED_BYTES = 16 << 20;
 
+  /** 30 s, which keeps a replica that crashes or stalls repeatedly from taking over each time. */
+  static final int MIN_STABLE_TICKS = 600;
+
   private final int term;
   private final long firstIndex;
   private final LogStore store;
@@ -27,7 +30,7 @@ final class Leadership {
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
   private final Deque<byte[]> waitingProposals = new ArrayDeque<>();
   private final Deque<byte[]> unappliedProposals = new ArrayDeque<>();
-  private boolean transferring;
+  private List<NodeId> successors = List.of();
   private boolean timeoutNowSent;
 
   Leadership(
@@ -77,14 +80,14 @@ final class Leadership {
 
   /** Appends and sends whatever can go now. */
   void advance() {
-    while (!transferring
+    while (successors.isEmpty()
         && !waitingProposals.isEmpty()
         && store.getUnsyncedBytes() < MAX_UNSYNCED_BYTES) {
       core.propose(waitingProposals.remove());
     }
     for (Replicator replicator : replicators.values()) {
       replicator.sendEntries();
-      if (transferring
+      if (successors.contains(replicator.getFollower())
           && !timeoutNowSent
           && replicator.isResponsive()
           && replicator.getMatchIndex() == store.getLastIndex()) {
@@ -96,11 +99,18 @@ final class Leadership {
   }
 
   /**
-   * While {@code transferring}, the log stops growing, and a follower that has it all takes over.
+   * Unless {@code candidates} is empty, the log stops growing, and one that has it all takes over.
    */
-  void setTransferring(boolean transferring) {
-    this.transferring = transferring;
+  void setSuccessors(List<NodeId> candidates) {
+    successors = candidates;
+    // A failed handover stalls proposals, so the next one waits for a full period again.
+    replicators.values().forEach(Replicator::resetStableTicks);
     advance();
+  }
+
+  /** Returns whether {@code follower} has kept up for long enough to be trusted with leading. */
+  boolean isStable(NodeId follower) {
+    return getReplicator(follower).getStableTickCount() >= MIN_STABLE_TICKS;
   }
 
   void tick() {

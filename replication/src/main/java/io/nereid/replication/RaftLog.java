@@ -44,6 +44,7 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable MicroRaftCore core;
 
   private @Nullable Leadership leadership;
+  private @Nullable NodeId preferredLeader;
   private long leaderCommitIndex;
   private long tickCount;
   private long lastTickNanos;
@@ -134,7 +135,16 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void setPreferredLeader(NodeId peer) {
+    preferredLeader = peer;
+  }
+
+  @Override
   public void transferLeadership(Runnable onDone) {
+    transferLeadership(peers, onDone);
+  }
+
+  private void transferLeadership(List<NodeId> candidates, Runnable onDone) {
     if (leadership == null) {
       loop.execute(onDone);
       return;
@@ -143,7 +153,7 @@ public final class RaftLog implements ReplicatedLog {
       transferDeadlineTick = tickCount + TRANSFER_TIMEOUT_TICKS;
     }
     transferCallbacks.add(onDone);
-    leadership.setTransferring(true);
+    leadership.setSuccessors(candidates);
   }
 
   @Override
@@ -179,6 +189,10 @@ public final class RaftLog implements ReplicatedLog {
       leadership.tick();
       if (leadership.isDiskLagging()) {
         transferLeadership(() -> {});
+      } else if (preferredLeader != null
+          && transferCallbacks.isEmpty()
+          && leadership.isStable(preferredLeader)) {
+        transferLeadership(List.of(preferredLeader), () -> {});
       }
     }
     advance();
@@ -301,7 +315,7 @@ public final class RaftLog implements ReplicatedLog {
     transferCallbacks.forEach(loop::execute);
     transferCallbacks.clear();
     if (leadership != null) {
-      leadership.setTransferring(false);
+      leadership.setSuccessors(List.of());
     }
   }
 

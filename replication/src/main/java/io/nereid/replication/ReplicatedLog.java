@@ -46,6 +46,9 @@ public interface ReplicatedLog {
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
   void transferLeadership(Runnable onDone);
 
+  /** From now on, this replica hands over to {@code peer} once that has kept up for a while. */
+  void setPreferredLeader(NodeId peer);
+
   /** Leaves the group. The state machine receives no further call, not even a leadership loss. */
   void stop();
 }

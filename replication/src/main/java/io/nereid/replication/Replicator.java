@@ -22,6 +22,9 @@ final class Replicator {
   /** Long enough for a follower to load a large snapshot, during which it does not respond. */
   private static final int RETENTION_TIMEOUT_TICKS = 200;
 
+  /** A stable follower has synced each entry within this many ticks, or twice as many. */
+  private static final int LAG_CHECK_TICKS = 10;
+
   private final NodeId follower;
   private final int term;
   private final LogStore store;
@@ -34,6 +37,8 @@ final class Replicator {
   private boolean sentSinceTick;
   private boolean stopped;
   private int silentTickCount;
+  private int stableTickCount;
+  private long indexAtLastCheck;
   private @Nullable SnapshotFile offeredSnapshot;
 
   /** Starts with the first entry of the term, which is the last of the log. */
@@ -63,6 +68,16 @@ final class Replicator {
     return silentTickCount;
   }
 
+  /** Returns for how many ticks the follower has been responsive, with a disk that keeps up. */
+  int getStableTickCount() {
+    return stableTickCount;
+  }
+
+  void resetStableTicks() {
+    stableTickCount = 0;
+    indexAtLastCheck = 0;
+  }
+
   /** Returns the snapshot that the follower may be downloading, which must not be deleted. */
   @Nullable SnapshotFile getOfferedSnapshot() {
     return offeredSnapshot;
@@ -84,6 +99,16 @@ final class Replicator {
       sendHeartbeat();
     }
     sentSinceTick = false;
+    countStableTick();
+  }
+
+  private void countStableTick() {
+    boolean isCheckDue = ++stableTickCount % LAG_CHECK_TICKS == 0;
+    if (!streaming || !isResponsive() || (isCheckDue && matchIndex < indexAtLastCheck)) {
+      resetStableTicks();
+    } else if (isCheckDue) {
+      indexAtLastCheck = store.getLastIndex();
+    }
   }
 
   void sendEntries() {

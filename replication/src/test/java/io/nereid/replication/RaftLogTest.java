@@ -200,6 +200,28 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
+  void handsOverToThePreferredLeaderOnceItIsStable() {
+    group.getReplica(leader).log.setPreferredLeader(otherFollower.getNodeId());
+    runMillis(20_000);
+    otherFollower.restart();
+    runMillis(20_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+    runMillis(12_000);
+    assertThat(group.waitForLeader()).isSameAs(otherFollower);
+    group.waitForProgress(10);
+  }
+
+  @Test
+  void neverHandsOverToAPreferredLeaderWhoseDiskStalls() {
+    group.getReplica(leader).log.setPreferredLeader(otherFollower.getNodeId());
+    otherFollower.getDrive().setLatency(Duration.ofSeconds(2));
+    int initialCount = group.getCommandCount();
+    runMillis(40_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+    assertThat(group.getCommandCount() - initialCount).isGreaterThan(3_950);
+  }
+
+  @Test
   void doesNotVoteBeforeTheVoteIsSynced() {
     group.stopLoad();
     otherFollower.getDrive().setLatency(STALLED);

@@ -1,8 +1,13 @@
 package io.nereid.runtime.config;
 
 import io.nereid.runtime.net.NodeId;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the nodes of a network run. It holds no secret, and clients use it to find servers.
@@ -29,6 +34,29 @@ public record Topology(List<Node> nodes, List<List<NodeId>> zoneWatchtowers) {
         .filter(zone -> getWatchtowers(zone).contains(watchtower))
         .boxed()
         .toList();
+  }
+
+  /**
+   * Returns the replica to which {@code leader} should hand over so that leaders spread evenly over
+   * the hosts, or null if it should stay. A leader that has its host to itself always stays.
+   */
+  public @Nullable NodeId findPreferredLeader(NodeId leader) {
+    Map<String, Integer> leaderCountByHost = new HashMap<>();
+    Node preferred = getNode(leader);
+    for (int zone = 0; zone <= leader.zone(); zone++) {
+      preferred =
+          Collections.min(
+              NodeId.listReplicas(zone).stream().map(this::getNode).toList(),
+              Comparator.comparing(node -> leaderCountByHost.getOrDefault(node.host(), 0)));
+      leaderCountByHost.merge(preferred.host(), 1, Integer::sum);
+    }
+    String host = getNode(leader).host();
+    boolean isShared =
+        nodes.stream()
+                .filter(node -> node.name().role() == NodeId.Role.ZONE && node.host().equals(host))
+                .count()
+            > 1;
+    return isShared && !preferred.host().equals(host) ? preferred.name() : null;
   }
 
   public List<NodeId> listNames() {

@@ -74,6 +74,10 @@ public final class Replica implements ReplicatedLog.StateMachine {
             generation,
             this,
             context.options().snapshots());
+    NodeId preferredLeader = context.topology().findPreferredLeader(env.network().getLocalNode());
+    if (preferredLeader != null) {
+      log.setPreferredLeader(preferredLeader);
+    }
   }
 
   public int getGeneration() {
