@@ -17,6 +17,7 @@ import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One term of leadership: it wires the stages of a payment together, and is dropped whole when the
@@ -43,6 +44,9 @@ public final class Leader {
   private final Sequencer sequencer;
   private final ZoneReads reads;
   private boolean uploading;
+
+  /** Awaits its block's release. An upload that has started outlives the term. */
+  private @Nullable ZoneSnapshot unreleasedSnapshot;
 
   /**
    * Starts to lead. {@code log} proposes a batch, and {@link #applyProposal} follows its commit.
@@ -145,6 +149,9 @@ public final class Leader {
   public void stop(ApiError error) {
     loop.cancel();
     releases.stop();
+    if (unreleasedSnapshot != null) {
+      unreleasedSnapshot.close();
+    }
     replies.failAll(error);
     watchers.closeAll();
   }
@@ -162,18 +169,19 @@ public final class Leader {
     }
     uploading = true;
     ZoneSnapshot snapshot = machine.takeSnapshot();
+    unreleasedSnapshot = snapshot;
     releases.runWhenReleased(
-        () ->
-            loop.compute(
-                snapshot::toChunks,
-                chunks ->
-                    context
-                        .watchtowers()
-                        .uploadSnapshot(
-                            context.getZone(),
-                            snapshot.getHeight(),
-                            chunks,
-                            () -> uploading = false)));
+        () -> {
+          unreleasedSnapshot = null;
+          Runnable onDone =
+              () -> {
+                snapshot.close();
+                uploading = false;
+              };
+          context
+              .watchtowers()
+              .uploadSnapshot(context.getZone(), snapshot.getHeight(), snapshot.toChunks(), onDone);
+        });
   }
 
   private void confirmLeadership(Runnable callback) {

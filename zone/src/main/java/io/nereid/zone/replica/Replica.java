@@ -142,8 +142,10 @@ public final class Replica implements ReplicatedLog.StateMachine {
     ZoneSnapshot snapshot = machine == null ? null : machine.takeSnapshot();
     List<byte[]> partial = List.copyOf(loadedChunks);
     return sink -> {
-      sink.accept(STAGE.encode(snapshot == null ? Stage.LOADING : Stage.RUNNING));
-      (snapshot == null ? partial : snapshot.toChunks()).forEach(sink);
+      try (snapshot) {
+        sink.accept(STAGE.encode(snapshot == null ? Stage.LOADING : Stage.RUNNING));
+        (snapshot == null ? partial : snapshot.toChunks()).forEach(sink);
+      }
     };
   }
 
@@ -242,7 +244,9 @@ public final class Replica implements ReplicatedLog.StateMachine {
     }
     loadedChunks.add(chunk.chunk().array());
     if (loadedChunks.size() == chunk.count()) {
-      ZoneStateMachine loaded = loadState(ZoneSnapshot.fromChunks(loadedChunks.iterator()));
+      // A snapshot of the partly loaded state may still be reading the original arrays.
+      Iterator<byte[]> copies = loadedChunks.stream().map(byte[]::clone).iterator();
+      ZoneStateMachine loaded = loadState(ZoneSnapshot.fromChunks(copies));
       loadedChunks.clear();
       if (term != null) {
         checkWatchtowers(term, loaded);

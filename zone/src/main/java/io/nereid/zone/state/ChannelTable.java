@@ -5,18 +5,17 @@ import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
  * A zone's channels as fixed-size rows in flat pages, in the order in which they opened. The pages
- * hold no references for the collector to trace, and are copied on write after a snapshot.
+ * hold no references for the collector to trace, and never move once they are old.
  */
 final class ChannelTable {
   static final int ROWS_PER_PAGE = 1_024;
 
   private final List<byte[]> pages = new ArrayList<>();
-  private final BitSet sharedPages = new BitSet();
+  private final List<PageSnapshot> openSnapshots = new ArrayList<>();
   private final Encoder rowBuffer = new Encoder(Channel.ROW_BYTES);
 
   /** Payers choose the keys, so the slot function has a secret. It affects no output. */
@@ -32,7 +31,6 @@ final class ChannelTable {
     this.slotSeed = slotSeed;
     this.rowCount = rowCount;
     pages.addAll(initialPages);
-    sharedPages.set(0, pages.size());
     rebuildSlots();
   }
 
@@ -58,36 +56,37 @@ final class ChannelTable {
     int row = slots[slot] - 1;
     channel.writeRow(rowBuffer.reset());
     System.arraycopy(
-        rowBuffer.getBuffer(),
-        0,
-        getWritablePage(row / ROWS_PER_PAGE),
-        row % ROWS_PER_PAGE * Channel.ROW_BYTES,
-        Channel.ROW_BYTES);
+        rowBuffer.getBuffer(), 0, prepareWrite(row), getOffset(row), Channel.ROW_BYTES);
     if (rowCount > slots.length / 2) {
       rebuildSlots();
     }
     return row;
   }
 
-  /** Returns the current pages, which this table never modifies afterwards. */
-  List<byte[]> sharePages() {
-    sharedPages.set(0, pages.size());
-    return List.copyOf(pages);
+  /** Writes cost more until the result is closed. */
+  PageSnapshot openSnapshot() {
+    openSnapshots.add(new PageSnapshot(pages));
+    return openSnapshots.getLast();
   }
 
-  private byte[] getWritablePage(int pageIndex) {
-    if (pageIndex == pages.size()) {
-      pages.add(new byte[ROWS_PER_PAGE * Channel.ROW_BYTES]);
-    } else if (sharedPages.get(pageIndex)) {
-      sharedPages.clear(pageIndex);
-      pages.set(pageIndex, pages.get(pageIndex).clone());
+  /** Returns where {@code row} starts in its page. */
+  static int getOffset(int row) {
+    return row % ROWS_PER_PAGE * Channel.ROW_BYTES;
+  }
+
+  /** Returns the page of {@code row}, after the open snapshots have saved that row. */
+  private byte[] prepareWrite(int row) {
+    if (!openSnapshots.isEmpty()) {
+      openSnapshots.removeIf(snapshot -> !snapshot.saveRow(row));
     }
-    return pages.get(pageIndex);
+    if (row / ROWS_PER_PAGE == pages.size()) {
+      pages.add(new byte[ROWS_PER_PAGE * Channel.ROW_BYTES]);
+    }
+    return pages.get(row / ROWS_PER_PAGE);
   }
 
   private Decoder openRow(int row) {
-    return new Decoder(
-        pages.get(row / ROWS_PER_PAGE), row % ROWS_PER_PAGE * Channel.ROW_BYTES, Channel.ROW_BYTES);
+    return new Decoder(pages.get(row / ROWS_PER_PAGE), getOffset(row), Channel.ROW_BYTES);
   }
 
   private int findSlot(Hash key) {

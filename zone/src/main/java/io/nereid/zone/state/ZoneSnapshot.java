@@ -11,13 +11,18 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable copy of a state machine. It shares the channel pages, so taking one is cheap. */
-public final class ZoneSnapshot {
+/**
+ * A state machine's state at one moment. Taking one is cheap, since it shares the machine's channel
+ * pages, but it grows with every changed channel until it is closed.
+ */
+public final class ZoneSnapshot implements AutoCloseable {
   private static final Codec<Manifest> MANIFEST = Codec.of(Manifest.class).withVersion(1);
   private static final Codec<List<Entry.Refusal>> REFUSALS =
       Codec.of(Entry.Refusal.class).toListCodec();
@@ -37,16 +42,32 @@ public final class ZoneSnapshot {
   final List<Entry.Refusal> refusals;
   final List<Block> unreleasedBlocks;
   final List<byte[]> channelPages;
+  private final Runnable onClose;
 
   ZoneSnapshot(
       Manifest manifest,
       List<Entry.Refusal> refusals,
       List<Block> unreleasedBlocks,
-      List<byte[]> channelPages) {
+      PageSnapshot pages) {
+    this(
+        manifest,
+        refusals,
+        unreleasedBlocks,
+        createLazyList(pages.getPageCount(), pages::readPage),
+        pages::close);
+  }
+
+  private ZoneSnapshot(
+      Manifest manifest,
+      List<Entry.Refusal> refusals,
+      List<Block> unreleasedBlocks,
+      List<byte[]> channelPages,
+      Runnable onClose) {
     this.manifest = manifest;
     this.refusals = refusals;
     this.unreleasedBlocks = unreleasedBlocks;
     this.channelPages = channelPages;
+    this.onClose = onClose;
   }
 
   /** Returns the state of {@code zone} before its first block. */
@@ -57,9 +78,11 @@ public final class ZoneSnapshot {
             ZoneState.createInitialSummary(genesis.zones().size()), Hash.ZERO, bond, null, 0),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        () -> {});
   }
 
+  /** The one machine that resumes from the result writes to the arrays of {@code chunks}. */
   public static ZoneSnapshot fromChunks(Iterator<byte[]> chunks) {
     Manifest manifest = MANIFEST.decode(chunks.next());
     List<Entry.Refusal> refusals = REFUSALS.decode(chunks.next());
@@ -78,21 +101,47 @@ public final class ZoneSnapshot {
                     page, ChannelTable.ROWS_PER_PAGE * Channel.ROW_BYTES, "channel page")));
     int pageCount = Math.ceilDiv(manifest.summary.channelCount(), ChannelTable.ROWS_PER_PAGE);
     Ranges.require("channel page count", pages.size(), pageCount, pageCount);
-    return new ZoneSnapshot(manifest, refusals, blocks, pages);
+    return new ZoneSnapshot(manifest, refusals, blocks, pages, () -> {});
   }
 
   public long getHeight() {
     return manifest.summary.head().height();
   }
 
+  /** Returns a view that encodes a chunk each time that it is read, on any thread. */
   public List<byte[]> toChunks() {
-    List<byte[]> chunks =
-        new ArrayList<>(List.of(MANIFEST.encode(manifest), REFUSALS.encode(refusals)));
-    unreleasedBlocks.forEach(
-        block ->
-            chunks.add(
-                BLOCK.encode(new StoredBlock(block.header(), block.entries(), block.books()))));
-    chunks.addAll(channelPages);
-    return chunks;
+    return createLazyList(2 + unreleasedBlocks.size() + channelPages.size(), this::encodeChunk);
+  }
+
+  /** No chunk may be read afterwards. */
+  @Override
+  public void close() {
+    onClose.run();
+  }
+
+  private byte[] encodeChunk(int index) {
+    int blockIndex = index - 2;
+    if (blockIndex < 0) {
+      return index == 0 ? MANIFEST.encode(manifest) : REFUSALS.encode(refusals);
+    }
+    if (blockIndex >= unreleasedBlocks.size()) {
+      return channelPages.get(blockIndex - unreleasedBlocks.size());
+    }
+    Block block = unreleasedBlocks.get(blockIndex);
+    return BLOCK.encode(new StoredBlock(block.header(), block.entries(), block.books()));
+  }
+
+  private static List<byte[]> createLazyList(int size, IntFunction<byte[]> elementOfIndex) {
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int index) {
+        return elementOfIndex.apply(index);
+      }
+
+      @Override
+      public int size() {
+        return size;
+      }
+    };
   }
 }

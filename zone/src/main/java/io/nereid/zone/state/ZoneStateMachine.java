@@ -167,7 +167,7 @@ public final class ZoneStateMachine {
             state.toSummary(), titleSeed, netDebitCap, epochHeader, unreleasedBlocks.size()),
         state.refusals.toList(),
         getUnreleasedBlocks(),
-        state.channels.sharePages());
+        state.channels.openSnapshot());
   }
 
   private Block closeEpoch(SignedLedgerHeader nextEpoch, long time) {
