@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.AuditVerifier;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.LedgerBlock;
@@ -33,8 +34,11 @@ import org.slf4j.LoggerFactory;
 public final class AuditService {
   private static final Logger LOG = LoggerFactory.getLogger(AuditService.class);
 
-  /** Keeps a recent cut at hand for when a zone's watchtowers become unreachable. */
-  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
+  /** Keeps a recent cut at hand, so that a request need not wait for other watchtowers. */
+  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
+
+  private static final int MAX_RECENT_AGE_BLOCKS = 2;
+  private static final Duration VERIFICATION_PERIOD = Duration.ofSeconds(5);
 
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
@@ -69,7 +73,8 @@ public final class AuditService {
     this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
     this.nextCutTimeout = Duration.ofMillis(3L * genesis.blockIntervalMillis()).plusSeconds(5);
     ledger.followHead(this::cacheHead);
-    loop.scheduleRepeating(REFRESH_PERIOD, () -> refreshCut(this::verifyNewest));
+    loop.scheduleRepeating(REFRESH_PERIOD, () -> refreshCut(() -> {}));
+    loop.scheduleRepeating(VERIFICATION_PERIOD, this::verifyNewest);
     env.metrics()
         .registerGauge(
             "nereid_audit_failed",
@@ -82,9 +87,13 @@ public final class AuditService {
             () -> getLedgerHeight() - getNewestEpoch());
   }
 
-  /** Replies with the newest cut that can be completed. */
+  /** Replies with a recent cut if there is one, and else with the newest that can be completed. */
   public void readNewest(Reply<AuditProof> reply) {
-    refreshCut(() -> sendNewest(reply));
+    if (newest != null && getLedgerHeight() - getNewestEpoch() <= MAX_RECENT_AGE_BLOCKS) {
+      sendNewest(reply);
+    } else {
+      refreshCut(() -> sendNewest(reply));
+    }
   }
 
   /** Replies with a cut that contains every payment that was final before this call. */
@@ -131,7 +140,10 @@ public final class AuditService {
         });
   }
 
-  /** Clients verify for themselves; this result is for the operator's alert. */
+  /**
+   * Clients verify for themselves; this result is for the operator's alert. It goes through JSON as
+   * theirs does, which also keeps the encoder's start-up out of the first request.
+   */
   private void verifyNewest() {
     if (newest != null) {
       AuditProof proof = createProof(newest, missing);
@@ -141,7 +153,7 @@ public final class AuditService {
 
   private boolean isValid(AuditProof proof) {
     try {
-      new AuditVerifier(genesis).verify(proof);
+      new AuditVerifier(genesis).verify(Json.decode(Json.encode(proof), AuditProof.class));
       return true;
     } catch (VerificationException e) {
       LOG.error("The audit of epoch {} failed: {}", proof.epoch(), e.getMessage());
