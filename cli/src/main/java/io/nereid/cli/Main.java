@@ -14,9 +14,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "nereid",
     description = "Runs, operates and uses a Nereid payment network.",
-    footer =
-        "%n'nereid test' runs all tests and checks in a source checkout."
-            + "%n'nereid cache' writes a class archive, which shortens the start of nodes and commands.",
+    footer = "%n'nereid test' runs all tests and checks in a source checkout.",
     version = "nereid 0.1.0",
     mixinStandardHelpOptions = true,
     usageHelpAutoWidth = true,

@@ -136,7 +136,8 @@ public record ClusterOptions(
         router);
   }
 
-  NetworkSpec createSpec() {
+  /** Returns the network on loopback ports, which this call reserves if {@code basePort} is 0. */
+  public NetworkSpec createSpec() {
     int firstPort =
         basePort != 0 ? basePort : FreePorts.findRange(countPorts(zoneCount, watchtowerCount));
     Iterator<NetworkSpec.Machine> machines =

@@ -17,8 +17,10 @@ import java.util.stream.Collectors;
 
 /** Prepares the files and the command line of each node of a local cluster. */
 final class LaunchPlan {
-  /** The launcher script sets it once {@code nereid cache} has archived this class path. */
-  private static final String CLASS_ARCHIVE_PROPERTY = "nereid.classArchive";
+  /** The launcher script sets these, so that nodes run from its jars and their class archive. */
+  private static final String CLASS_PATH_VARIABLE = "NEREID_CLASS_PATH";
+
+  private static final String CLASS_ARCHIVE_VARIABLE = "NEREID_CLASS_ARCHIVE";
 
   private LaunchPlan() {}
 
@@ -38,9 +40,9 @@ final class LaunchPlan {
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       command.add("@" + config.getJvmOptionsFile());
-      String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
+      String classArchive = System.getenv(CLASS_ARCHIVE_VARIABLE);
       if (classArchive != null) {
-        command.add("-XX:SharedArchiveFile=" + classArchive);
+        command.addAll(List.of("-XX:SharedArchiveFile=" + classArchive, "-Xlog:cds=off"));
       }
       command.addAll(options.jvmOptions().apply(name));
       command.addAll(
@@ -72,10 +74,12 @@ final class LaunchPlan {
         topology.zoneWatchtowers());
   }
 
-  /** Writes this JVM's class path as an argument file, which keeps each command short. */
+  /** Writes the nodes' class path as an argument file, which keeps each command short. */
   private static Path writeClassPath(Path root) throws IOException {
+    String source =
+        System.getenv().getOrDefault(CLASS_PATH_VARIABLE, System.getProperty("java.class.path"));
     String classPath =
-        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        Arrays.stream(source.split(File.pathSeparator, -1))
             .filter(element -> !element.isEmpty())
             .map(element -> Path.of(element).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator));

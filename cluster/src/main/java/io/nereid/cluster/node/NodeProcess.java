@@ -3,6 +3,7 @@ package io.nereid.cluster.node;
 import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.cluster.deploy.Placement;
+import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
@@ -42,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int MAX_DEFAULT_WORKERS = 8;
+  private static final int WARM_UP_DELAY_FACTOR = 3;
   private static final Duration RELOAD_PERIOD = Duration.ofSeconds(1);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -52,6 +54,7 @@ final class NodeProcess {
 
   static void run(NodeDirectory config, NodeDirectory.Settings settings, Path dataDirectory)
       throws IOException, InterruptedException {
+    long startTime = System.nanoTime();
     List<FileTime> loadedVersion = config.readModificationTimes();
     ClientConfig description = config.readNetwork();
     Topology.Node self = description.topology().getNode(settings.name());
@@ -90,7 +93,17 @@ final class NodeProcess {
     http.listen(new InetSocketAddress(bindAddress, url.getPort()));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, server), "node-shutdown"));
     LOG.info("Serving {} and peer port {} of network {}", url, self.peerPort(), health.networkId);
+    scheduleWarmUp(loop, Duration.ofNanos(System.nanoTime() - startTime));
     watchConfig(config, loadedVersion, loop, network);
+  }
+
+  /**
+   * Compiling the vector verifier would take CPU time from the log's replay and the elections. The
+   * duration of the start shows how scarce that time is (journal/start-up.md).
+   */
+  private static void scheduleWarmUp(NettyEventLoop loop, Duration startDuration) {
+    Duration delay = startDuration.multipliedBy(WARM_UP_DELAY_FACTOR);
+    loop.execute(() -> loop.schedule(delay, Ed25519::startBatchWarmUp));
   }
 
   private static void checkCertificate(X509Certificate certificate, NodeId name) {

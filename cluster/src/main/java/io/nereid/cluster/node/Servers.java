@@ -1,7 +1,6 @@
 package io.nereid.cluster.node;
 
 import io.nereid.cluster.deploy.NodeDirectory;
-import io.nereid.crypto.Ed25519;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.Environment;
@@ -26,7 +25,6 @@ final class Servers {
 
   /** Runs on the event loop. */
   static Server start(Environment environment, ClientConfig network, NodeDirectory config) {
-    Ed25519.startBatchWarmUp();
     Genesis genesis = network.genesis();
     Topology topology = network.topology();
     NodeDirectory.Settings settings = config.readSettings();

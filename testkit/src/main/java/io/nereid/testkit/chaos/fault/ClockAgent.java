@@ -28,17 +28,20 @@ public final class ClockAgent {
   public static void premain(String offsetFile, Instrumentation instrumentation)
       throws ClassNotFoundException {
     Thread.ofPlatform().daemon().name("clock-agent").start(() -> followFile(Path.of(offsetFile)));
-    instrumentation.addTransformer(
+    ClassFileTransformer transformer =
         new ClassFileTransformer() {
           @Override
           public byte @Nullable [] transform(
               ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] code) {
             return LOOP_CLASS.equals(name) ? redirectClock(code) : null;
           }
-        });
+        };
+    instrumentation.addTransformer(transformer);
     // An agent that no longer matches the runtime would otherwise pass every run.
     Class<?> loopClass =
         Class.forName(LOOP_CLASS.replace('/', '.'), false, ClockAgent.class.getClassLoader());
+    // While a transformer exists, the JVM reads the class file of every archived class too.
+    instrumentation.removeTransformer(transformer);
     if (!isRedirected) {
       throw new IllegalStateException(loopClass + " does not call System.currentTimeMillis");
     }
