@@ -5,8 +5,6 @@ import static io.nereid.crypto.Scalars.DIGIT_COUNT;
 
 import io.nereid.crypto.PointVector.Addend;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,13 +23,11 @@ import java.util.List;
  * <p>Not thread-safe. The measurements are in journal/batch-verification.md.
  */
 final class BatchVerifier {
-  /** Keeps the tables (28 KB for each row of 8 lanes) within the L2 cache. */
+  /**
+   * Keeps the tables (28 KB for each row of 8 lanes) within the L2 cache, and the limbs of the sum
+   * of z S from overflowing.
+   */
   private static final int MAX_ROW_COUNT = 16;
-
-  private static final int COEFFICIENT_LENGTH = 16;
-
-  /** The sum of z S: 5 limbs times 10. Each limb takes at most 5 * MAX_ROW_COUNT products. */
-  private static final int BASE_SCALAR_LIMB_COUNT = 15;
 
   private static final PointTable NEGATED_BASE_TABLE = PointTable.precomputeNegatedBase(1);
 
@@ -60,7 +56,7 @@ final class BatchVerifier {
   }
 
   private final MessageDigest sha512 = Scalars.createSha512();
-  private final SecureRandom random = createRandom();
+  private final Coefficients coefficients = new Coefficients();
   private final List<Row> rows = new ArrayList<>();
   private final PointDecoder keyDecoder = new PointDecoder();
   private final PointDecoder commitmentDecoder = new PointDecoder();
@@ -108,8 +104,8 @@ final class BatchVerifier {
   }
 
   private void loadRows(List<Item> chunk) {
-    long[][] baseScalars = new long[LANES][BASE_SCALAR_LIMB_COUNT];
-    long[][] coefficients = drawCoefficients(chunk.size());
+    long[][] baseScalars = new long[LANES][Coefficients.PRODUCT_LIMB_COUNT];
+    long[][] drawn = coefficients.draw(Math.max(0, chunk.size() - LANES));
     for (int start = 0; start < chunk.size(); start += LANES) {
       if (rows.size() == start / LANES) {
         rows.add(new Row());
@@ -122,7 +118,7 @@ final class BatchVerifier {
       for (int lane = 0; lane < rowItems.size(); lane++) {
         Item item = rowItems.get(lane);
         if (item.isOnCurve) {
-          long[] coefficient = coefficients[start + lane];
+          long[] coefficient = start == 0 ? new long[] {1} : drawn[start - LANES + lane];
           long[] keyScalar = Scalars.multiply(coefficient, item.challenge);
           Scalars.recodeRadix16(keyScalar, row.keyDigits, lane * DIGIT_COUNT);
           Scalars.recodeRadix16(coefficient, row.commitmentDigits, lane * DIGIT_COUNT);
@@ -151,21 +147,6 @@ final class BatchVerifier {
     row.commitmentTable.fill(point, addend, nextAddend);
   }
 
-  private long[][] drawCoefficients(int count) {
-    long[][] coefficients = new long[count][];
-    Arrays.fill(coefficients, new long[] {1});
-    if (count > LANES) {
-      byte[] bytes = new byte[(count - LANES) * COEFFICIENT_LENGTH];
-      random.nextBytes(bytes);
-      for (int i = LANES; i < count; i++) {
-        int offset = (i - LANES) * COEFFICIENT_LENGTH;
-        bytes[offset + COEFFICIENT_LENGTH - 1] &= 0x3f;
-        coefficients[i] = Scalars.decode(bytes, offset, COEFFICIENT_LENGTH);
-      }
-    }
-    return coefficients;
-  }
-
   /** Leaves the left side of each lane's equation in {@link #point}. */
   private void computeSums(int rowCount) {
     point.setIdentity();
@@ -180,7 +161,7 @@ final class BatchVerifier {
     for (int i = 0; i < rowCount; i++) {
       Row row = rows.get(i);
       addMultiple(row.keyTable, row.keyDigits, position);
-      int coefficientDigitCount = i == 0 ? 1 : 2 * COEFFICIENT_LENGTH;
+      int coefficientDigitCount = i == 0 ? 1 : 2 * Coefficients.LENGTH;
       if (position < coefficientDigitCount) {
         addMultiple(row.commitmentTable, row.commitmentDigits, position);
       }
@@ -193,14 +174,5 @@ final class BatchVerifier {
   private void addMultiple(PointTable table, byte[] digits, int position) {
     table.select(addend, digits, position, DIGIT_COUNT);
     point.add(addend);
-  }
-
-  /** The default generator takes a process-wide lock; instances of this one are independent. */
-  private static SecureRandom createRandom() {
-    try {
-      return SecureRandom.getInstance("DRBG");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK has no DRBG", e);
-    }
   }
 }

@@ -62,14 +62,24 @@ final class PointVector {
   }
 
   void add(Addend addend) {
+    multiply(d, z, addend.twiceZ);
+    finishAddition(addend);
+  }
+
+  /** Adds points whose Z is 1, without reading {@code addend.twiceZ}. */
+  void addAffine(Addend addend) {
+    addAndSubtract(d, a, z, z); // [2]
+    finishAddition(addend);
+  }
+
+  private void finishAddition(Addend addend) {
     multiply(c, e, h);
     addAndSubtract(b, a, y, x);
-    multiply(d, z, addend.twiceZ);
     multiply(b, b, addend.yPlusX);
     multiply(a, a, addend.yMinusX);
     multiply(c, c, addend.scaledT);
     addAndSubtract(h, e, b, a); // [2, 2]
-    addAndSubtract(g, f, d, c); // [2, 2]
+    addAndSubtract(g, f, d, c); // [3, 3]
     computeCoordinates();
   }
 

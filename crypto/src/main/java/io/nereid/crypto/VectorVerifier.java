@@ -1,20 +1,32 @@
 package io.nereid.crypto;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** Chooses the fastest of the vector verifiers and a provider for each call. */
 @SuppressWarnings("ThreadLocalUsage") // A process has one instance of this class.
 final class VectorVerifier implements Verifier {
   /** Below this size, too many lanes are idle for BatchVerifier to be faster than the provider. */
   private static final int MIN_BATCH_SIZE = 32 / FieldKernels.LANES;
 
+  /** From this size on, BucketVerifier has amortized its 128 sums for each digit position. */
+  private static final int MIN_BUCKET_BATCH_SIZE = 96;
+
+  /** An invalid signature wastes a bucket pass, so this many large batches then skip it. */
+  private static final int SKIPPED_BATCHES_AFTER_FAILURE = 16;
+
   /** At 14 KB for a table of 8 lanes, a full cache takes 7 MB. */
   private static final int CACHE_SLOT_COUNT = 512;
 
   private final ThreadLocal<BatchVerifier> batchVerifiers =
       ThreadLocal.withInitial(BatchVerifier::new);
+  private final ThreadLocal<BucketVerifier> bucketVerifiers =
+      ThreadLocal.withInitial(BucketVerifier::new);
   private final ThreadLocal<CachedKeyVerifier> cachedKeyVerifiers =
       ThreadLocal.withInitial(CachedKeyVerifier::new);
   private final ThreadLocal<SmallBatchVerifier> smallBatchVerifiers;
   private final KeyTableCache cache = new KeyTableCache(CACHE_SLOT_COUNT);
+  private final AtomicInteger remainingSkipCount = new AtomicInteger();
   private final Verifier provider;
 
   VectorVerifier(Verifier provider) {
@@ -40,11 +52,38 @@ final class VectorVerifier implements Verifier {
 
   @Override
   public boolean[] verifyBatch(byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
+    if (messages.length >= MIN_BUCKET_BATCH_SIZE
+        && passesBucketCheck(publicKeys, messages, signatures)) {
+      boolean[] results = new boolean[messages.length];
+      Arrays.fill(results, true);
+      return results;
+    }
     if (messages.length >= 2 && messages.length <= SmallBatchVerifier.MAX_SIZE) {
       return smallBatchVerifiers.get().verify(publicKeys, messages, signatures);
     }
     return messages.length < MIN_BATCH_SIZE
         ? Verifier.super.verifyBatch(publicKeys, messages, signatures)
         : batchVerifiers.get().verify(publicKeys, messages, signatures);
+  }
+
+  /** Returns true only if every signature is valid. False decides nothing. */
+  private boolean passesBucketCheck(byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
+    if (remainingSkipCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+      return false;
+    }
+    BucketVerifier verifier = bucketVerifiers.get();
+    int chunkSize =
+        Math.ceilDiv(messages.length, Math.ceilDiv(messages.length, BucketVerifier.MAX_SIZE));
+    for (int start = 0; start < messages.length; start += chunkSize) {
+      int end = Math.min(start + chunkSize, messages.length);
+      if (!verifier.areAllValid(
+          Arrays.copyOfRange(publicKeys, start, end),
+          Arrays.copyOfRange(messages, start, end),
+          Arrays.copyOfRange(signatures, start, end))) {
+        remainingSkipCount.set(SKIPPED_BATCHES_AFTER_FAILURE);
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
 final class VerificationBenchmark {
   private static final int POOL_SIZE = 1 << 14;
   private static final long PHASE_NANOS = 5_000_000_000L;
-  private static final int[] BATCH_SIZES = {1, 2, 3, 4, 5, 8, 16, 32, 64, 128, 256, 1024};
+  private static final int[] BATCH_SIZES = {1, 2, 3, 4, 5, 8, 16, 32, 64, 96, 128, 256, 512, 1024};
 
   private record Scenario(
       String name, Verifier verifier, int size, IntFunction<SignatureCase> caseByIndex) {}
@@ -60,10 +60,28 @@ final class VerificationBenchmark {
     for (int size : BATCH_SIZES) {
       scenarios.add(new Scenario("distinct keys", vector, size, i -> valid[i]));
     }
+    // A separate dispatcher, because a forged signature changes the algorithm of the next batches.
+    Verifier attacked = new VectorVerifier(Ed25519.PROVIDER);
     for (int size : new int[] {16, 128}) {
       scenarios.add(
-          new Scenario("one forged", vector, size, i -> i % size == 0 ? forged[i] : valid[i]));
-      scenarios.add(new Scenario("all forged", vector, size, i -> forged[i]));
+          new Scenario("one forged", attacked, size, i -> i % size == 0 ? forged[i] : valid[i]));
+      scenarios.add(new Scenario("all forged", attacked, size, i -> forged[i]));
+    }
+    BatchVerifier straus = new BatchVerifier();
+    Verifier strausOnly =
+        new Verifier() {
+          @Override
+          public boolean checkEquation(byte[] key, byte[] message, byte[] signature) {
+            return vector.checkEquation(key, message, signature);
+          }
+
+          @Override
+          public boolean[] verifyBatch(byte[][] keys, byte[][] messages, byte[][] signatures) {
+            return straus.verify(keys, messages, signatures);
+          }
+        };
+    for (int size : new int[] {96, 256}) {
+      scenarios.add(new Scenario("Straus's method only", strausOnly, size, i -> valid[i]));
     }
     return scenarios;
   }

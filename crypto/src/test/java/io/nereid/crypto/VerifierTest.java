@@ -46,6 +46,9 @@ class VerifierTest {
     }
   }
 
+  private static final ThreadLocal<BucketVerifier> BUCKET_VERIFIERS =
+      ThreadLocal.withInitial(BucketVerifier::new);
+
   static Stream<Named<Verifier>> createVerifiers() {
     Verifier cachedKeyVerifier =
         (key, message, signature) -> {
@@ -61,6 +64,10 @@ class VerifierTest {
         named("default provider", Ed25519.PROVIDER),
         named("BouncyCastle", new BouncyCastleProvider()),
         named("batch", new AlwaysBatchVerifier()),
+        named(
+            "bucket",
+            (key, message, signature) ->
+                areAllValid(List.of(new SignatureCase("single", key, message, signature, true)))),
         named("small batch", smallBatchVerifier),
         named("cached key", cachedKeyVerifier),
         named("vector dispatch", new VectorVerifier(Ed25519.PROVIDER)));
@@ -133,6 +140,54 @@ class VerifierTest {
         assertBatchResults(verifier, cases);
       }
     }
+  }
+
+  /** The dispatch would hide a false rejection, by falling back to another verifier. */
+  @Test
+  void bucketVerifierAcceptsValidBatchesOfEverySize() {
+    for (int size = 0; size <= BucketVerifier.MAX_SIZE; size += size < 40 ? 1 : 59) {
+      assertThat(areAllValid(VALID_CASES.subList(size, 2 * size))).as("size %d", size).isTrue();
+    }
+    assertThat(areAllValid(Collections.nCopies(BucketVerifier.MAX_SIZE, VALID_CASES.get(0))))
+        .isTrue();
+  }
+
+  @Test
+  void bucketVerifierDecidesEachEdgeCaseAmongValidSignatures() {
+    Random random = new Random(SEED);
+    for (SignatureCase edgeCase : EdgeCases.ALL) {
+      List<SignatureCase> cases = new ArrayList<>(VALID_CASES.subList(0, random.nextInt(1, 300)));
+      cases.set(random.nextInt(cases.size()), edgeCase);
+      assertThat(areAllValid(cases)).as("%s", edgeCase).isEqualTo(edgeCase.expected());
+    }
+  }
+
+  @Test
+  void bucketVerifierRejectsErrorsThatSumToZero() {
+    for (int index = 1; index < 100; index++) {
+      List<SignatureCase> cases = new ArrayList<>(Collections.nCopies(100, VALID_CASES.get(0)));
+      cases.set(index - 1, cases.get(0).addToS("S + 1", BigInteger.ONE));
+      cases.set(index, cases.get(index).addToS("S - 1", BigInteger.ONE.negate()));
+      assertThat(areAllValid(cases)).as("index %d", index).isFalse();
+    }
+  }
+
+  @Test
+  void findsOneInvalidSignatureInEachChunkOfALargeBatch() {
+    for (int index : new int[] {0, 366, 367, 733, 734, 1099}) {
+      List<SignatureCase> cases = new ArrayList<>(VALID_CASES.subList(0, 1100));
+      cases.set(index, cases.get(index).addToS("S + 1", BigInteger.ONE));
+      assertBatchResults(new VectorVerifier(Ed25519.PROVIDER), cases);
+    }
+  }
+
+  private static boolean areAllValid(List<SignatureCase> cases) {
+    return BUCKET_VERIFIERS
+        .get()
+        .areAllValid(
+            cases.stream().map(SignatureCase::publicKey).toArray(byte[][]::new),
+            cases.stream().map(SignatureCase::message).toArray(byte[][]::new),
+            cases.stream().map(SignatureCase::signature).toArray(byte[][]::new));
   }
 
   private static void assertBatchResults(Verifier verifier, List<SignatureCase> cases) {
