@@ -13,12 +13,19 @@ final class EntryIndex {
   private static final int MAX_CACHED_BYTES = 8 << 20;
   private static final int MAX_CACHED_ENTRIES = 256;
 
+  /**
+   * Older commands would only survive young collections. A lagging follower's are read from disk.
+   */
+  private static final int MAX_COMMITTED_BYTES = 1 << 20;
+
   private static final class Slot {
+    final long index;
     final int term;
     final long position;
     @Nullable Bytes command;
 
-    Slot(int term, long position) {
+    Slot(long index, int term, long position) {
+      this.index = index;
       this.term = term;
       this.position = position;
     }
@@ -53,14 +60,16 @@ final class EntryIndex {
   /** Adds the entry at {@code index}, and removes those that were at or after it. */
   void put(long index, int term, long position) {
     slots.subList(Math.toIntExact(index - base.index() - 1), slots.size()).clear();
-    slots.add(new Slot(term, position));
+    slots.add(new Slot(index, term, position));
   }
 
-  void cacheLastCommand(Bytes command) {
+  void cacheLastCommand(Bytes command, long commitIndex) {
     slots.getLast().command = command;
     cachedSlots.add(slots.getLast());
     cachedBytes += command.size();
-    while (cachedBytes > MAX_CACHED_BYTES || cachedSlots.size() > MAX_CACHED_ENTRIES) {
+    while (cachedBytes > MAX_CACHED_BYTES
+        || cachedSlots.size() > MAX_CACHED_ENTRIES
+        || (cachedBytes > MAX_COMMITTED_BYTES && cachedSlots.getFirst().index <= commitIndex)) {
       Slot oldest = cachedSlots.remove();
       cachedBytes -= Objects.requireNonNull(oldest.command).size();
       oldest.command = null;

@@ -117,7 +117,7 @@ final class LogStore {
     invalidateFrom(index);
     long position = appendRecord(new StoredRecord.Entry(index, entryTerm, commitIndex, command));
     entries.put(index, entryTerm, position);
-    entries.cacheLastCommand(command);
+    entries.cacheLastCommand(command, commitIndex);
   }
 
   private void invalidateFrom(long index) {
