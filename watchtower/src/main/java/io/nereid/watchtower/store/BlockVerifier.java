@@ -22,12 +22,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decodes blocks and checks their Merkle roots and signatures on the compute pool. Blocks that wait
- * for a worker share one signature batch. The callers bound the queue. Owned by the event loop.
+ * Decodes blocks and checks their Merkle roots and signatures, on the compute pool unless they are
+ * small. Blocks that wait for a worker share one signature batch. The callers bound the queue.
+ * Owned by the event loop.
  */
 final class BlockVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(BlockVerifier.class);
   private static final int MAX_BATCH_BYTES = 128 << 10;
+
+  /** A hand-off to a worker would cost more than verifying this much on the event loop. */
+  private static final int MAX_INLINE_BYTES = 24 << 10;
 
   private record Job(Bytes payload, PublicKey key, Consumer<@Nullable DecodedBlock> callback) {}
 
@@ -61,9 +65,14 @@ final class BlockVerifier {
   private void startBatches() {
     while (runningCount < loop.getWorkerCount() && !queue.isEmpty()) {
       List<Job> batch = new ArrayList<>();
-      for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
+      long byteCount = 0;
+      while (byteCount < MAX_BATCH_BYTES && !queue.isEmpty()) {
         batch.add(queue.removeFirst());
         byteCount += batch.getLast().payload.size();
+      }
+      if (byteCount <= MAX_INLINE_BYTES) {
+        runCallbacks(batch, verifyBatch(batch));
+        return;
       }
       runningCount++;
       loop.compute(
@@ -71,10 +80,14 @@ final class BlockVerifier {
           blocks -> {
             runningCount--;
             startBatches();
-            for (int i = 0; i < batch.size(); i++) {
-              batch.get(i).callback.accept(blocks.get(i));
-            }
+            runCallbacks(batch, blocks);
           });
+    }
+  }
+
+  private static void runCallbacks(List<Job> batch, List<@Nullable DecodedBlock> blocks) {
+    for (int i = 0; i < batch.size(); i++) {
+      batch.get(i).callback.accept(blocks.get(i));
     }
   }
 

@@ -19,7 +19,10 @@ import java.util.Set;
 /** The inputs of one batch, while their signatures and proofs are verified on the workers. */
 final class Round {
   /** Below this, the fixed cost of a signature batch outweighs the gain of another worker. */
-  private static final int MIN_SIGNATURES_PER_TASK = 64;
+  private static final int MIN_SIGNATURES_PER_TASK = 192;
+
+  /** These take about 0.2 ms, which is less than two thread wake-ups add on a quiet machine. */
+  private static final int MAX_INLINE_SIGNATURES = 16;
 
   /** One input. A worker writes {@code valid}, and the event loop reads it after the callback. */
   private abstract static class Input {
@@ -152,8 +155,9 @@ final class Round {
    * onDone}.
    */
   void verify(EventLoop loop, Runnable onDone) {
-    if (inputs.isEmpty()) {
-      onDone.run();
+    if (signatureCount <= MAX_INLINE_SIGNATURES) {
+      runningTasks++;
+      finishTask(inputs, SignatureBatch.verifyGroups(inputs, Input::collect), onDone);
       return;
     }
     int taskCount = Math.clamp(signatureCount / MIN_SIGNATURES_PER_TASK, 1, loop.getWorkerCount());
@@ -174,15 +178,17 @@ final class Round {
     runningTasks++;
     loop.compute(
         () -> SignatureBatch.verifyGroups(taskInputs, Input::collect),
-        valid -> {
-          for (int i = 0; i < valid.length; i++) {
-            taskInputs.get(i).valid = valid[i];
-          }
-          if (--runningTasks == 0) {
-            inputs.forEach(Input::finish);
-            onDone.run();
-          }
-        });
+        valid -> finishTask(taskInputs, valid, onDone));
+  }
+
+  private void finishTask(List<Input> taskInputs, boolean[] valid, Runnable onDone) {
+    for (int i = 0; i < valid.length; i++) {
+      taskInputs.get(i).valid = valid[i];
+    }
+    if (--runningTasks == 0) {
+      inputs.forEach(Input::finish);
+      onDone.run();
+    }
   }
 
   private void add(Input input) {
