@@ -46,6 +46,10 @@ public final class ZoneState {
   final ChannelTable channels;
   final RefusalTable refusals = new RefusalTable();
   final TitleTree titles = new TitleTree();
+
+  /** The last channel read or stored. A payment reads each channel to decide, then to apply. */
+  private @Nullable Channel lastChannel;
+
   private ChainHead head;
   private long entryCount;
   private long debitCount;
@@ -133,8 +137,11 @@ public final class ZoneState {
   }
 
   public @Nullable Channel findChannel(PublicKey key) {
-    int row = channels.findRow(key);
-    return row < 0 ? null : channels.get(row);
+    if (lastChannel == null || !lastChannel.key().value().equals(key.value())) {
+      int row = channels.findRow(key);
+      lastChannel = row < 0 ? null : channels.get(row);
+    }
+    return lastChannel;
   }
 
   /** Returns the channel of {@code address}, which is empty if it has not opened. */
@@ -234,6 +241,7 @@ public final class ZoneState {
   }
 
   private void storeChannel(Channel channel) {
+    lastChannel = channel;
     int row = channels.put(channel);
     titles.markChanged(row, row + 1);
   }

@@ -28,7 +28,7 @@ public final class ZoneStateMachine {
   /** A checkpoint block if the epoch changed, then a block if the batch yielded any entry. */
   public record Result(List<Block> blocks, List<Decision> decisions) {}
 
-  private static final int LEAVES_PER_SLICE = 128;
+  private static final int MIN_SLICE_LEAVES = 128;
 
   private final ZoneState state;
   private final int generation;
@@ -38,7 +38,11 @@ public final class ZoneStateMachine {
   /** Every replica keeps these, because the next leader may have to store them. */
   private final Deque<Block> unreleasedBlocks;
 
-  private long preparationTime = Long.MAX_VALUE;
+  private long expectedCheckpointTime = Long.MAX_VALUE;
+
+  /** Zero until the preparation of the next checkpoint starts. */
+  private int sliceLeafCount;
+
   private Hash titleSeed;
   private Int128 netDebitCap;
   private @Nullable SignedLedgerHeader epochHeader;
@@ -132,14 +136,22 @@ public final class ZoneStateMachine {
    * stall payments (journal/title-tree.md). Calling it or not changes no block.
    */
   public void prepareCheckpoint() {
+    long remainingMillis = expectedCheckpointTime - state.getHead().time();
     int changedCount =
-        state.getHead().time() >= preparationTime ? state.titles.countChangedLeaves() : 0;
-    // If most leaves change in every epoch, most prepared ones would be stale again at its end.
-    if (changedCount >= LEAVES_PER_SLICE && changedCount <= state.channels.size() / 2) {
-      lastCheckpoint = null;
-      state.titles.prepare(
-          state.channels.size(), this::computeTitleLeaf, LEAVES_PER_SLICE + changedCount / 32);
+        remainingMillis <= blockIntervalMillis / 4 ? state.titles.countChangedLeaves() : 0;
+    if (changedCount < MIN_SLICE_LEAVES) {
+      return;
     }
+    if (sliceLeafCount == 0) {
+      // If most leaves change in every epoch, early work would be stale again at its end.
+      boolean isDense = changedCount > state.channels.size() / 2;
+      if (isDense && remainingMillis > blockIntervalMillis / 12) {
+        return;
+      }
+      sliceLeafCount = MIN_SLICE_LEAVES + changedCount / (isDense ? 12 : 32);
+    }
+    lastCheckpoint = null;
+    state.titles.prepare(state.channels.size(), this::computeTitleLeaf, sliceLeafCount);
   }
 
   /** Returns null if the tree is between two checkpoints, or the last one predates the channel. */
@@ -180,7 +192,8 @@ public final class ZoneStateMachine {
     Entry checkpoint = new Entry.Checkpoint(nextEpoch.header().height(), root, books);
     MerkleTree tree = MerkleTree.fromLeaves(new Hash[] {state.apply(checkpoint)});
     epochHeader = nextEpoch;
-    preparationTime = time + blockIntervalMillis * 3 / 4;
+    expectedCheckpointTime = time + blockIntervalMillis;
+    sliceLeafCount = 0;
     lastCheckpoint = createBlock(List.of(checkpoint), tree, time);
     return lastCheckpoint;
   }

@@ -189,8 +189,7 @@ class ZoneStateMachineTest {
       for (int slice = 0; slice <= epoch; slice++) {
         home.machine.prepareCheckpoint();
       }
-      assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY) == null)
-          .isEqualTo(epoch > 0);
+      assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY)).isNull();
       assertThat(home.blocks.getLast().getHeader()).isEqualTo(twin.blocks.getLast().getHeader());
     }
     assertThat(twin.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY)).isNotNull();
