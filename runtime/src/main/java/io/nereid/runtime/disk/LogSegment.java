@@ -28,6 +28,8 @@ final class LogSegment {
   private static final int MAX_PADDING_BYTES = 256 << 10;
   private static final int MAX_PADDED_WRITE_BYTES = 64 << 10;
 
+  private static final byte[] ZEROS = new byte[MAX_PADDING_BYTES];
+
   private final Disk directory;
   private final DiskFile file;
   private final long startPosition;
@@ -122,16 +124,20 @@ final class LogSegment {
   }
 
   /** Appends {@code records} with one write and one sync. */
-  void appendAndSync(List<byte[]> records) {
-    int byteCount = records.stream().mapToInt(record -> FRAME_HEADER_BYTES + record.length).sum();
+  void appendAndSync(List<byte[]> records, WriteBuffer writeBuffer) {
+    int byteCount = 0;
+    for (byte[] record : records) {
+      byteCount += FRAME_HEADER_BYTES + record.length;
+    }
     long position = endPosition;
     long offset = toOffset(position);
-    ByteBuffer buffer = ByteBuffer.allocate(byteCount + computePadding(offset, byteCount));
+    int paddingBytes = computePadding(offset, byteCount);
+    ByteBuffer buffer = writeBuffer.borrowBuffer(byteCount + paddingBytes);
     for (byte[] record : records) {
       encodeFrame(buffer, position + buffer.position(), record);
     }
-    file.write(offset, buffer.clear());
-    fileSize = Math.max(fileSize, offset + buffer.capacity());
+    file.write(offset, buffer.put(ZEROS, 0, paddingBytes).flip());
+    fileSize = Math.max(fileSize, offset + byteCount + paddingBytes);
     file.sync();
     endPosition = position + byteCount;
     writeWatermark();

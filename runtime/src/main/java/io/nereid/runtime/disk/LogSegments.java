@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 final class LogSegments {
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
+  private final WriteBuffer writeBuffer = new WriteBuffer();
   private final Disk directory;
   private final int segmentBytes;
 
@@ -70,7 +71,7 @@ final class LogSegments {
       while (to < records.size() && usedBytes < segmentBytes) {
         usedBytes = RecordLog.getNextPosition(usedBytes, records.get(to++));
       }
-      getTail().appendAndSync(records.subList(from, to));
+      getTail().appendAndSync(records.subList(from, to), writeBuffer);
     }
   }
 
