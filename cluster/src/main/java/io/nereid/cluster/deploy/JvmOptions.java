@@ -23,6 +23,15 @@ final class JvmOptions {
           "-XX:MaxNewSize=96m",
           "-XX:ParallelGCThreads=4",
           "-XX:CICompilerCount=3",
+          // Less inlining cuts the compiler's time to a third, so a node leaves the slow profiled
+          // code sooner. The lower thresholds do the same for code that runs once per block
+          // (journal/payment-cost.md).
+          "-XX:FreqInlineSize=50",
+          "-XX:MaxInlineLevel=6",
+          "-XX:InlineSmallCode=1000",
+          "-XX:Tier4InvocationThreshold=1500",
+          "-XX:Tier4MinInvocationThreshold=300",
+          "-XX:Tier4CompileThreshold=4000",
           // Overload runs new code paths, whose compilation would take 40% of a saturated CPU.
           // These set the compiler's nice value to 5 and leave all others at 0, which needs no
           // privilege, despite the JVM's warning (journal/overload.md).
@@ -71,6 +80,9 @@ final class JvmOptions {
         // Without spare CPU every pause is long. G1 would respond by shrinking the young
         // generation, which promotes more, and by expanding the heap, which postpones marking.
         "-XX:NewSize=96m",
+        // Payments in flight must fit the survivor space, or they are promoted and then marked.
+        "-XX:SurvivorRatio=5",
+        "-XX:TargetSurvivorRatio=90",
         "-XX:G1ExpandByPercentOfAvailable=0",
         "-XX:GCTimeRatio=1",
         // G1 applies this after marking, while the garbage still counts as used. With a higher
