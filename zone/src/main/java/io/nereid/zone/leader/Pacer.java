@@ -12,6 +12,9 @@ final class Pacer {
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
   private static final int INTERVAL_PER_LATENESS = 10;
 
+  /** Waking an idle virtual CPU takes up to this long, which is no sign of scarcity. */
+  private static final long IDLE_LATENESS_NANOS = 400_000;
+
   /** Keeps one long pause from slowing the batches that follow it. */
   private static final long MAX_LATENESS_NANOS = MAX_INTERVAL_NANOS / INTERVAL_PER_LATENESS * 2;
 
@@ -29,7 +32,8 @@ final class Pacer {
 
   /** Returns how long the next batch must wait; zero or less means that it may start. */
   long getDelayNanos(long now) {
-    long interval = MIN_INTERVAL_NANOS + INTERVAL_PER_LATENESS * averageLatenessNanos;
+    long interval =
+        MIN_INTERVAL_NANOS + INTERVAL_PER_LATENESS * (averageLatenessNanos - IDLE_LATENESS_NANOS);
     long fillNanos =
         (long) (FULL_BATCH_SIGNATURES * averageIntervalNanos / Math.max(1, averageSignatureCount));
     return lastStartNanos
