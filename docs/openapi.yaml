@@ -38,7 +38,8 @@ paths:
       tags: [zone]
       description: >-
         Submit a transfer and wait up to 2 s for it to become final. Resubmitting is safe and returns the same
-        outcome.
+        outcome. A refusal is a signed outcome with status 200. Its reason is channel_limit if the recipient
+        has no channel and its zone is full; protocol.md lists the others.
       requestBody:
         required: true
         content:

@@ -32,6 +32,8 @@ tests:
       - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="1"}' }
       - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="+Inf"}' }
       - { values: 5+0x30, series: 'nereid_zone_submissions_total{instance="zone-0-0", zone="0", outcome="overloaded"}' }
+      - { values: 260+0x30, series: 'nereid_zone_channels{instance="zone-0-0", zone="0"}' }
+      - { values: 1000+0x30, series: 'nereid_zone_max_channels{instance="zone-0-0", zone="0"}' }
       - { values: 5+0x30, series: 'process_start_time_seconds{job="nereid", instance="zone-0-0", zone="0"}' }
       - { values: 50+0x30, series: 'nereid_disk_available_bytes{instance="zone-0-0", zone="0"}' }
       - { values: 100+0x30, series: 'nereid_disk_size_bytes{instance="zone-0-0", zone="0"}' }
@@ -73,6 +75,8 @@ tests:
       - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="1"}' }
       - { values: 0+600x30, series: 'nereid_zone_payment_seconds_bucket{instance="zone-0-0", zone="0", le="+Inf"}' }
       - { values: 0+600x30, series: 'nereid_zone_submissions_total{instance="zone-0-0", zone="0", outcome="overloaded"}' }
+      - { values: 900+0x30, series: 'nereid_zone_channels{instance="zone-0-0", zone="0"}' }
+      - { values: 1000+0x30, series: 'nereid_zone_max_channels{instance="zone-0-0", zone="0"}' }
       - { values: 0+60x30, series: 'process_start_time_seconds{job="nereid", instance="zone-0-0", zone="0"}' }
       - { values: 5+0x30, series: 'nereid_disk_available_bytes{instance="zone-0-0", zone="0"}' }
       - { values: 100+0x30, series: 'nereid_disk_size_bytes{instance="zone-0-0", zone="0"}' }
@@ -100,6 +104,7 @@ tests:
           - { value: 1, labels: '{alertname="LinksDown"}' }
           - { value: 1, labels: '{alertname="PaymentsSlow"}' }
           - { value: 1, labels: '{alertname="ZoneOverloaded"}' }
+          - { value: 1, labels: '{alertname="ChannelLimitNearlyReached"}' }
           - { value: 1, labels: '{alertname="BlocksRejected"}' }
           - { value: 1, labels: '{alertname="NodeDown"}' }
           - { value: 1, labels: '{alertname="NodeRestarting"}' }

@@ -157,6 +157,13 @@ groups:
           summary: "Zone {{ $labels.zone }} sheds {{ $value | humanize }} submissions a second."
           runbook: docs/runbooks.md#zoneoverloaded
 
+      - alert: ChannelLimitNearlyReached
+        expr: max by (zone) (nereid_zone_channels / nereid_zone_max_channels) > 0.8
+        labels: { severity: warning }
+        annotations:
+          summary: "Zone {{ $labels.zone }} holds {{ $value | humanizePercentage }} of its channel limit."
+          runbook: docs/runbooks.md#channellimitnearlyreached
+
       - alert: BlocksRejected
         expr: increase(nereid_watchtower_rejected_blocks_total[10m]) > 0
         labels: { severity: warning }

@@ -109,6 +109,7 @@ export const RefusalReason = enumeration([
   'link_full',
   'net_debit_cap',
   'below_minimum_withdrawal',
+  'channel_limit',
 ]);
 export type RefusalReason = ValueOf<typeof RefusalReason>;
 

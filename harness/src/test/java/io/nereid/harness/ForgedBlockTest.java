@@ -94,7 +94,9 @@ class ForgedBlockTest extends ZoneFixture {
         .getEnvironment()
         .network()
         .send(
-            cluster.waitForLeader(0), LinkUpdate.TOPIC, new LinkUpdate(null, 0, 0, segment, null));
+            cluster.waitForLeader(0),
+            LinkUpdate.TOPIC,
+            new LinkUpdate(null, 0, 0, segment, null, 1, List.of(), List.of()));
     ledger.runForBlocks(2);
 
     pay(alice, carol, 10);

@@ -10,6 +10,7 @@ public enum AbandonReason {
   LINK_FULL("too many transfers to the recipient's zone are pending"),
   NET_DEBIT_CAP("the sender's zone has reached its net debit cap"),
   BELOW_MINIMUM_WITHDRAWAL("the amount is below the minimum withdrawal"),
+  CHANNEL_LIMIT("the recipient has no channel, and its zone has reached its channel limit"),
   INVALID_TOTALS("the zone rejected the state's totals"),
   EXPIRED("the transfer expired before the zone signed it"),
   CONFLICT("another copy of the wallet signed the same sequence"),
@@ -34,6 +35,7 @@ public enum AbandonReason {
       case LINK_FULL -> LINK_FULL;
       case NET_DEBIT_CAP -> NET_DEBIT_CAP;
       case BELOW_MINIMUM_WITHDRAWAL -> BELOW_MINIMUM_WITHDRAWAL;
+      case CHANNEL_LIMIT -> CHANNEL_LIMIT;
     };
   }
 

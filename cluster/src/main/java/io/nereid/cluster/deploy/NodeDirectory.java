@@ -32,19 +32,27 @@ public record NodeDirectory(Path path) {
    *
    * @param bindAddress by default the node's host if that is loopback, else every interface
    * @param workerCount threads for signature checks; by default one per core, at most 8
-   * @param zone replaces a replica's default snapshot thresholds
-   * @param store replaces a watchtower's default buffer and file sizes
+   * @param zone replaces defaults of a replica
+   * @param store replaces defaults of a watchtower
    */
   public record Settings(
       int version,
       NodeId name,
       @Nullable String bindAddress,
       @Nullable Integer workerCount,
-      @Nullable ZoneOptions zone,
-      @Nullable StoreOptions store) {
+      @Nullable ZoneSettings zone,
+      @Nullable StoreSettings store) {
     public Settings {
       Ranges.require("version", version, VERSION, VERSION);
       Ranges.require("worker_count", Objects.requireNonNullElse(workerCount, 1), 1, 1024);
+    }
+
+    public ZoneOptions resolveZoneOptions() {
+      return zone == null ? ZoneOptions.DEFAULT : zone.toOptions();
+    }
+
+    public StoreOptions resolveStoreOptions() {
+      return store == null ? StoreOptions.DEFAULT : store.toOptions();
     }
   }
 

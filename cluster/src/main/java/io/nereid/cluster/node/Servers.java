@@ -1,5 +1,6 @@
 package io.nereid.cluster.node;
 
+import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.protocol.core.Genesis;
@@ -8,10 +9,8 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.WatchtowerNode;
-import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.ZoneNode;
 import io.nereid.zone.leader.ZoneOptions;
-import java.util.Objects;
 
 /** Starts the server of a node's role. */
 final class Servers {
@@ -35,11 +34,7 @@ final class Servers {
         yield Runnable::run;
       }
       case WATCHTOWER -> {
-        WatchtowerNode.start(
-            environment,
-            genesis,
-            topology,
-            Objects.requireNonNullElse(settings.store(), StoreOptions.DEFAULT));
+        WatchtowerNode.start(environment, genesis, topology, settings.resolveStoreOptions());
         yield Runnable::run;
       }
       case ZONE ->
@@ -47,9 +42,21 @@ final class Servers {
                   environment,
                   genesis,
                   topology,
-                  Objects.requireNonNullElse(settings.zone(), ZoneOptions.DEFAULT),
+                  requireHeap(settings.resolveZoneOptions()),
                   config::findSigningKey)
               ::prepareShutdown;
     };
+  }
+
+  /** A replica whose heap fills up before its zone does could not even restart. */
+  private static ZoneOptions requireHeap(ZoneOptions options) {
+    long requiredMib = Math.ceilDiv(options.computeRequiredHeapBytes(), 1 << 20);
+    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    if (heapMib < requiredMib) {
+      throw new ClusterException(
+          "max_channels is %d, which needs -Xmx%dm in jvm.options, but the heap limit is %d MiB"
+              .formatted(options.maxChannels(), requiredMib, heapMib));
+    }
+    return options;
   }
 }

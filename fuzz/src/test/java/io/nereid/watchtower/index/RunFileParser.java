@@ -12,11 +12,14 @@ public final class RunFileParser {
   public static void writeFile(Disk disk) {
     RecordArray records = new RecordArray(1);
     records.add(KEY, 3, 4, 5);
-    RunWriter.writeRun(disk, 1, 0, writer -> writer.addRecord(records, 0));
+    RunWriter.writeRun(
+        new IndexStorage(disk, disk, 0),
+        new SortedRun.Descriptor(1, 0, 1, false),
+        writer -> writer.addRecord(records, 0));
   }
 
   public static void readFile(Disk disk) {
-    new SortedRun(disk, new SortedRun.Descriptor(1, 0, 1))
+    new SortedRun(disk, new SortedRun.Descriptor(1, 0, 1, false))
         .collectEntries(KEY, 1, 10, new ArrayList<>());
   }
 }

@@ -14,5 +14,7 @@ public enum RefusalReason {
   /** Too many transfers to the recipient's zone are pending. */
   LINK_FULL,
   NET_DEBIT_CAP,
-  BELOW_MINIMUM_WITHDRAWAL
+  BELOW_MINIMUM_WITHDRAWAL,
+  /** The recipient has no channel, and its zone has reached its channel limit. */
+  CHANNEL_LIMIT
 }

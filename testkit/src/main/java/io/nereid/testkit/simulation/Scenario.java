@@ -97,17 +97,22 @@ public record Scenario(
   }
 
   private static ZoneOptions drawZoneOptions(RandomGenerator random) {
-    return new ZoneOptions(
-        new SnapshotPolicy(random.nextInt(8, 80), random.nextInt(8 << 10, 64 << 10)),
-        random.nextInt(20, 150));
+    SnapshotPolicy snapshots =
+        new SnapshotPolicy(random.nextInt(8, 80), random.nextInt(8 << 10, 64 << 10));
+    int entriesPerUpload = random.nextInt(20, 150);
+    // Deposits open the wallets' channels, so a full zone must still receive all their payments.
+    int maxChannels = entriesPerUpload % 3 == 0 ? 1 : ZoneOptions.DEFAULT.maxChannels();
+    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels);
   }
 
   private static StoreOptions drawStoreOptions(RandomGenerator random) {
+    int flushRecords = random.nextInt(64, 512);
     return new StoreOptions(
-        random.nextInt(64, 512),
+        flushRecords,
         random.nextInt(16 << 10, 128 << 10),
         random.nextBoolean() ? 16 << 10 : 4 << 20,
         random.nextInt(16 << 10, 128 << 10),
-        random.nextInt(1, 4));
+        random.nextInt(1, 4),
+        flushRecords % 3 * (128L << 10));
   }
 }

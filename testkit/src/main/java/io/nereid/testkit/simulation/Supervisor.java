@@ -79,10 +79,15 @@ final class Supervisor {
         coverage.add(
             "raft.snapshots_installed", metrics.getValue("nereid_raft_installed_snapshots_total"));
         coverage.add("zone.link_pulls", metrics.getValue("nereid_zone_link_pulls_total"));
+        coverage.add(
+            "zone.recipient_queries", metrics.getValue("nereid_zone_recipient_queries_total"));
       } else if (process.node.role() == NodeId.Role.WATCHTOWER) {
         listZoneValues(process.node, metrics, "nereid_watchtower_repaired_blocks_total")
             .forEach(count -> coverage.add("watchtower.blocks_repaired", count));
         coverage.add("watchtower.index_runs", metrics.getValue("nereid_watchtower_index_runs"));
+        coverage.add(
+            "watchtower.index_bytes_archived",
+            metrics.getValue("nereid_watchtower_index_bytes", "tier", "archive"));
       }
     }
     for (Host host : context.getSimulation().listHosts()) {

@@ -2,11 +2,19 @@ package io.nereid.testkit.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.client.Wallet;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.exit.Wallets;
 import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.Workload;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -16,6 +24,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +106,139 @@ class MaintenanceIT {
           }
           run.waitUntilHealthy();
         });
+  }
+
+  @Test
+  void refusesDustAtTheChannelLimitUntilTheOperatorRaisesIt() {
+    runUnderLoad(
+        2,
+        run -> {
+          LocalCluster cluster = run.getCluster();
+          try (Wallet remotePayer = openFundedWallet(run, 0);
+              Wallet localPayer = openFundedWallet(run, 1)) {
+            long maxChannels = countChannels(cluster, 1) + 5;
+            setChannelLimit(run, 1, maxChannels);
+
+            List<PaymentResult> results =
+                IntStream.range(0, 15)
+                    .mapToObj(i -> payDust(run, i % 2 == 0 ? remotePayer : localPayer))
+                    .toList();
+
+            assertThat(results.subList(0, 5)).allMatch(it -> it.status() == Status.FINAL);
+            assertThat(results.subList(5, 15))
+                .allMatch(it -> it.reason() == AbandonReason.CHANNEL_LIMIT);
+            run.waitUntilHealthy();
+            assertThat(countChannels(cluster, 1)).isEqualTo(maxChannels);
+
+            setChannelLimit(run, 1, maxChannels + 1);
+
+            assertThat(payDust(run, remotePayer).status()).isEqualTo(Status.FINAL);
+            assertThat(payDust(run, remotePayer).reason()).isEqualTo(AbandonReason.CHANNEL_LIMIT);
+          }
+          NodeId replica = NodeId.ofReplica(1, 0);
+          try (var _ = run.beginFault("restart", replica)) {
+            cluster.stop(replica);
+            writeSettings(cluster, replica, "zone", Map.of("max_channels", 2_000_000));
+            cluster.start(replica);
+            Waits.waitUntil("the replica refuses to start", () -> !cluster.isRunning(replica));
+            assertThat(readLog(cluster, replica))
+                .contains("max_channels is 2000000, which needs -Xmx2930m");
+            writeSettings(cluster, replica, "zone", Map.of());
+            cluster.start(replica);
+          }
+          run.waitUntilHealthy();
+        });
+  }
+
+  @Test
+  void boundsTheLocalDiskUseOfWatchtowersAndServesTheArchivedHistory() {
+    int segmentBytes = 128 << 10;
+    long localIndexBytes = 128 << 10;
+    Map<String, Number> store =
+        Map.of(
+            "flush_records",
+            32,
+            "segment_bytes",
+            segmentBytes,
+            "local_segments",
+            2,
+            "local_index_bytes",
+            localIndexBytes);
+    runUnderLoad(
+        1,
+        run -> {
+          LocalCluster cluster = run.getCluster();
+          List<NodeId> watchtowers = cluster.getClientConfig().topology().getWatchtowers(0);
+          watchtowers.forEach(node -> restartWithSettings(run, node, "store", store));
+          run.getClients().setSpeed(10);
+          for (NodeId node : watchtowers) {
+            Path state = cluster.getDataDirectory(node).resolve("state");
+            Waits.waitUntil(
+                "the archived index of " + node + " is twice the local limit",
+                () -> {
+                  assertThat(measureFiles(state.resolve("index"), ".run"))
+                      .isLessThanOrEqualTo(localIndexBytes);
+                  return measureFiles(state.resolve("archive/index"), ".run") > 2 * localIndexBytes;
+                });
+          }
+          run.getClients().setSpeed(1);
+          // The final reads of every channel's history then come from the reopened archives.
+          for (NodeId node : watchtowers) {
+            restartWithSettings(run, node, "store", store);
+            Path blocks = cluster.getDataDirectory(node).resolve("state/blocks");
+            Waits.waitUntil(
+                node + " has archived its old segments",
+                () -> measureFiles(blocks, ".log") <= 3L * segmentBytes);
+            assertThat(readLog(cluster, node)).doesNotContain("corrupt", "Rebuilding");
+          }
+        });
+  }
+
+  private Wallet openFundedWallet(ChaosRun run, int zone) {
+    SigningKey key = SigningKey.generate(run.getRandom());
+    Wallet wallet = Wallets.openWallet(Wallets.createWallet(run, zone, key));
+    assertThat(wallet.deposit(run.getCluster().getTreasuryKey(), 1_000, "funds").status())
+        .isEqualTo(Status.FINAL);
+    return wallet;
+  }
+
+  private static PaymentResult payDust(ChaosRun run, Wallet payer) {
+    return payer.pay(
+        run.getClients().addChannel(1, SigningKey.generate(run.getRandom())), 1, "dust");
+  }
+
+  private static long countChannels(LocalCluster cluster, int zone) {
+    return findValue(fetchMetrics(cluster, cluster.waitForLeader(zone)), "nereid_zone_channels");
+  }
+
+  private static void setChannelLimit(ChaosRun run, int zone, long maxChannels) {
+    for (NodeId replica : NodeId.listReplicas(zone)) {
+      restartWithSettings(run, replica, "zone", Map.of("max_channels", maxChannels));
+    }
+  }
+
+  private static void restartWithSettings(
+      ChaosRun run, NodeId node, String section, Map<String, Number> values) {
+    writeSettings(run.getCluster(), node, section, values);
+    try (var _ = run.beginFault("restart", node)) {
+      run.getCluster().stop(node);
+      run.getCluster().start(node);
+    }
+    run.waitUntilHealthy();
+  }
+
+  private static void writeSettings(
+      LocalCluster cluster, NodeId node, String section, Map<String, Number> values) {
+    JsonFiles.write(
+        cluster.getDeployment().getNodeDirectory(node).path().resolve("node.json"),
+        Map.of("version", 1, "name", node.toString(), section, values));
+  }
+
+  /** A file that is deleted meanwhile counts as empty. */
+  private static long measureFiles(Path directory, String suffix) {
+    return Stream.of(directory.toFile().listFiles((_, name) -> name.endsWith(suffix)))
+        .mapToLong(File::length)
+        .sum();
   }
 
   private void runUnderLoad(int zoneCount, Scenario procedure) {

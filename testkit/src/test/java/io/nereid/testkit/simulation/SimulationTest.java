@@ -40,7 +40,9 @@ class SimulationTest {
             "payment.final",
             "raft.snapshots_installed",
             "watchtower.blocks_repaired",
+            "watchtower.index_bytes_archived",
             "zone.link_pulls",
+            "zone.recipient_queries",
             "zone.rebuilds");
   }
 

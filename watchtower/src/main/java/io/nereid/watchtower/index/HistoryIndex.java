@@ -34,10 +34,16 @@ public final class HistoryIndex {
   /** Runs of this level, about 32 GiB each, are not merged, which bounds a merge's disk space. */
   private static final int MAX_LEVEL = 4;
 
+  /**
+   * A local run takes at most this fraction of the local space. The runs of its level then fill
+   * half of that space at most, which leaves room for the newer ones.
+   */
+  private static final int LOCAL_RUN_DIVISOR = 2 * MERGE_WIDTH;
+
   private record Manifest(Hash salt, List<SortedRun.Descriptor> runs, Bytes checkpoint) {}
 
   private final EventLoop loop;
-  private final Disk directory;
+  private final IndexStorage storage;
   private final AtomicFile manifestFile;
   private final Hash salt;
 
@@ -50,40 +56,55 @@ public final class HistoryIndex {
   private MemoryTable activeTable = new MemoryTable(0);
   private @Nullable MemoryTable frozenTable;
   private long nextRunId;
+
+  /** Counts a local run from before it is written until it is deleted. */
+  private long localBytes;
+
   private boolean manifestChanged;
   private boolean writingManifest;
 
-  /** Opens the index in {@code directory}. A corrupt one opens empty, without a checkpoint. */
-  public HistoryIndex(EventLoop loop, Disk directory) {
+  /** Opens the index in {@code storage}. A corrupt one opens empty, without a checkpoint. */
+  public HistoryIndex(EventLoop loop, IndexStorage storage) {
     this.loop = loop;
-    this.directory = directory;
-    this.manifestFile = new AtomicFile(directory, MANIFEST_NAME);
+    this.storage = storage;
+    this.manifestFile = new AtomicFile(storage.local(), MANIFEST_NAME);
     Manifest manifest = new Manifest(Hash.generate(loop.getRandom()), List.of(), Bytes.EMPTY);
     try {
       Manifest stored = manifestFile.read().map(MANIFEST_CODEC::decode).orElse(manifest);
-      stored.runs().forEach(descriptor -> runs.add(new SortedRun(directory, descriptor)));
+      for (SortedRun.Descriptor descriptor : stored.runs()) {
+        runs.add(new SortedRun(storage.getDirectory(descriptor.isArchived()), descriptor));
+      }
       manifest = stored;
     } catch (CorruptDataException e) {
       LOG.warn("Rebuilding the history index: {}", e.getMessage());
       close();
-      invalidate(directory);
+      invalidate(storage);
     }
     this.salt = manifest.salt();
     this.checkpoint = manifest.checkpoint();
-    Set<String> liveNames = new HashSet<>(List.of(MANIFEST_NAME));
     for (SortedRun.Descriptor descriptor : manifest.runs()) {
-      liveNames.add(descriptor.getFileName());
+      localBytes += descriptor.countLocalBytes();
       nextRunId = Math.max(nextRunId, descriptor.id() + 1);
     }
+    deleteUnusedFiles(manifest, false);
+    deleteUnusedFiles(manifest, true);
+  }
+
+  private void deleteUnusedFiles(Manifest manifest, boolean isArchived) {
+    Set<String> liveNames = new HashSet<>(List.of(MANIFEST_NAME));
+    manifest.runs().stream()
+        .filter(descriptor -> descriptor.isArchived() == isArchived)
+        .forEach(descriptor -> liveNames.add(descriptor.getFileName()));
+    Disk directory = storage.getDirectory(isArchived);
     directory.listFiles().stream()
         .filter(name -> !liveNames.contains(name))
         .forEach(directory::delete);
   }
 
-  /** Makes the next start rebuild the index in {@code directory}. Blocks; any thread may call. */
-  public static void invalidate(Disk directory) {
-    directory.delete(MANIFEST_NAME);
-    directory.syncDirectory();
+  /** Makes the next start rebuild the index in {@code storage}. Blocks; any thread may call. */
+  public static void invalidate(IndexStorage storage) {
+    storage.local().delete(MANIFEST_NAME);
+    storage.local().syncDirectory();
   }
 
   /** Returns the secret to hash into every key, so that nobody can choose colliding keys. */
@@ -108,6 +129,17 @@ public final class HistoryIndex {
     return runs.size();
   }
 
+  public long getLocalBytes() {
+    return localBytes;
+  }
+
+  public long countArchivedBytes() {
+    return runs.stream()
+        .filter(run -> run.getDescriptor().isArchived())
+        .mapToLong(run -> run.getPageCount() * SortedRun.PAGE_BYTES)
+        .sum();
+  }
+
   public boolean isFlushing() {
     return frozenTable != null;
   }
@@ -128,7 +160,7 @@ public final class HistoryIndex {
     barrier.accept(
         () ->
             startRun(
-                0,
+                allocateRun(0, table.size()),
                 table::writeSorted,
                 run -> {
                   runs.add(run);
@@ -139,7 +171,8 @@ public final class HistoryIndex {
 
   /** Like {@link #startFlush}, but blocks. Only for a start, before any background work. */
   public void flushBlocking(Bytes newCheckpoint) {
-    runs.add(RunWriter.writeRun(directory, nextRunId++, 0, activeTable::writeSorted));
+    runs.add(
+        RunWriter.writeRun(storage, allocateRun(0, activeTable.size()), activeTable::writeSorted));
     activeTable = new MemoryTable(activeTable.size());
     checkpoint = newCheckpoint;
     manifestFile.write(encodeManifest());
@@ -162,8 +195,9 @@ public final class HistoryIndex {
       return;
     }
     mergingLevels.set(level);
+    long recordCount = inputs.stream().mapToLong(run -> run.getDescriptor().recordCount()).sum();
     startRun(
-        level + 1,
+        allocateRun(level + 1, recordCount),
         writer -> writer.mergeRuns(inputs),
         run -> {
           runs.add(runs.indexOf(inputs.getFirst()), run);
@@ -173,15 +207,33 @@ public final class HistoryIndex {
         });
   }
 
-  private void startRun(int level, Consumer<RunWriter> producer, Consumer<SortedRun> installer) {
-    long id = nextRunId++;
+  /**
+   * Names a new run, and reserves its local space or assigns it to the archive. No run ever moves:
+   * merges replace the local ones, so only those that are never merged must be archived.
+   */
+  private SortedRun.Descriptor allocateRun(int level, long recordCount) {
+    long byteCount = SortedRun.computeBytes(recordCount);
+    boolean isArchived =
+        level == MAX_LEVEL
+            || byteCount > storage.maxLocalBytes() / LOCAL_RUN_DIVISOR
+            || byteCount > storage.maxLocalBytes() - localBytes;
+    SortedRun.Descriptor descriptor =
+        new SortedRun.Descriptor(nextRunId++, level, recordCount, isArchived);
+    localBytes += descriptor.countLocalBytes();
+    return descriptor;
+  }
+
+  private void startRun(
+      SortedRun.Descriptor descriptor,
+      Consumer<RunWriter> producer,
+      Consumer<SortedRun> installer) {
     List<SortedRun> result = new ArrayList<>(1);
     loop.runBlocking(
         () -> {
           try {
-            result.add(RunWriter.writeRun(directory, id, level, producer));
+            result.add(RunWriter.writeRun(storage, descriptor, producer));
           } catch (CorruptDataException e) {
-            invalidate(directory);
+            invalidate(storage);
             throw e;
           }
         },
@@ -205,10 +257,16 @@ public final class HistoryIndex {
     loop.runBlocking(
         () -> {
           manifestFile.write(manifest);
-          deletions.forEach(run -> directory.delete(run.getDescriptor().getFileName()));
+          for (SortedRun run : deletions) {
+            SortedRun.Descriptor descriptor = run.getDescriptor();
+            storage.getDirectory(descriptor.isArchived()).delete(descriptor.getFileName());
+          }
         },
         () -> {
-          deletions.forEach(SortedRun::release);
+          for (SortedRun run : deletions) {
+            run.release();
+            localBytes -= run.getDescriptor().countLocalBytes();
+          }
           writingManifest = false;
           writeManifest();
         });

@@ -19,7 +19,6 @@ final class RunWriter {
   private final RecordArray page = new RecordArray(SortedRun.PAGE_RECORDS);
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_PAGES * SortedRun.PAGE_BYTES);
   private long pageCount;
-  private long recordCount;
 
   private RunWriter(long id, DiskFile file) {
     this.id = id;
@@ -27,25 +26,24 @@ final class RunWriter {
   }
 
   /** Durably writes the records that {@code producer} adds, in order, and opens the result. */
-  static SortedRun writeRun(Disk directory, long id, int level, Consumer<RunWriter> producer) {
-    long recordCount;
-    try (DiskFile file = directory.open(new SortedRun.Descriptor(id, level, 0).getFileName())) {
-      RunWriter writer = new RunWriter(id, file);
+  static SortedRun writeRun(
+      IndexStorage storage, SortedRun.Descriptor descriptor, Consumer<RunWriter> producer) {
+    Disk directory = storage.getDirectory(descriptor.isArchived());
+    try (DiskFile file = directory.open(descriptor.getFileName())) {
+      RunWriter writer = new RunWriter(descriptor.id(), file);
       producer.accept(writer);
       if (writer.page.size() > 0) {
         writer.finishPage();
       }
       writer.writeBuffer();
       file.sync();
-      recordCount = writer.recordCount;
     }
     directory.syncDirectory();
-    return new SortedRun(directory, new SortedRun.Descriptor(id, level, recordCount));
+    return new SortedRun(directory, descriptor);
   }
 
   void addRecord(RecordArray source, int index) {
     page.addFrom(source, index);
-    recordCount++;
     if (page.size() == SortedRun.PAGE_RECORDS) {
       finishPage();
     }

@@ -22,9 +22,13 @@ final class SortedRun implements EntrySource {
   private static final int MAX_CACHED_PROBES = 4_096;
 
   /** {@code level} counts the merges behind the run. */
-  record Descriptor(long id, int level, long recordCount) {
+  record Descriptor(long id, int level, long recordCount, boolean isArchived) {
     String getFileName() {
       return HexFormat.of().toHexDigits(id) + ".run";
+    }
+
+    long countLocalBytes() {
+      return isArchived ? 0 : computeBytes(recordCount);
     }
   }
 
@@ -49,6 +53,10 @@ final class SortedRun implements EntrySource {
       throw new CorruptDataException(
           descriptor.getFileName() + " has " + size + " bytes, expected " + pageCount * PAGE_BYTES);
     }
+  }
+
+  static long computeBytes(long recordCount) {
+    return Math.ceilDiv(recordCount, PAGE_RECORDS) * PAGE_BYTES;
   }
 
   Descriptor getDescriptor() {

@@ -14,6 +14,7 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.index.HistoryIndex;
 import io.nereid.watchtower.index.IndexKey;
+import io.nereid.watchtower.index.IndexStorage;
 import io.nereid.watchtower.index.RecordArray;
 import io.nereid.watchtower.store.IndexKeys.Kind;
 import io.nereid.watchtower.store.ZoneChain.StoredBlock;
@@ -54,7 +55,7 @@ final class BlockStore {
   private final int zoneCount;
   private final StoreOptions options;
   private final RecordLog log;
-  private final Disk indexDirectory;
+  private final IndexStorage indexStorage;
   private final HistoryIndex index;
   private final IndexKeys keys;
   private final Map<Integer, ZoneChain> chains = new TreeMap<>();
@@ -65,13 +66,17 @@ final class BlockStore {
   private long checkpointPosition;
 
   private BlockStore(
-      EventLoop loop, Genesis genesis, StoreOptions options, RecordLog log, Disk indexDirectory) {
+      EventLoop loop,
+      Genesis genesis,
+      StoreOptions options,
+      RecordLog log,
+      IndexStorage indexStorage) {
     this.networkId = genesis.computeNetworkId();
     this.zoneCount = genesis.zones().size();
     this.options = options;
     this.log = log;
-    this.indexDirectory = indexDirectory;
-    this.index = new HistoryIndex(loop, indexDirectory);
+    this.indexStorage = indexStorage;
+    this.index = new HistoryIndex(loop, indexStorage);
     this.keys = new IndexKeys(index.getSalt());
   }
 
@@ -79,14 +84,14 @@ final class BlockStore {
   static BlockStore open(
       EventLoop loop,
       Disk logDirectory,
-      Disk indexDirectory,
+      IndexStorage indexStorage,
       Genesis genesis,
       StoreOptions options) {
     try {
-      return recover(loop, logDirectory, indexDirectory, genesis, options);
+      return recover(loop, logDirectory, indexStorage, genesis, options);
     } catch (CorruptDataException e) {
       LOG.error("The block log is corrupt; copying all blocks from peers: {}", e.getMessage());
-      HistoryIndex.invalidate(indexDirectory);
+      HistoryIndex.invalidate(indexStorage);
       // Renamed, not deleted: if the peers fail too, these files hold the last copy.
       String suffix = "." + loop.currentTimeMillis() + QUARANTINE_SUFFIX;
       for (String name : logDirectory.listFiles()) {
@@ -94,23 +99,23 @@ final class BlockStore {
           logDirectory.rename(name, name + suffix);
         }
       }
-      return recover(loop, logDirectory, indexDirectory, genesis, options);
+      return recover(loop, logDirectory, indexStorage, genesis, options);
     }
   }
 
   private static BlockStore recover(
       EventLoop loop,
       Disk logDirectory,
-      Disk indexDirectory,
+      IndexStorage indexStorage,
       Genesis genesis,
       StoreOptions options) {
     RecordLog log = RecordLog.open(loop, logDirectory, options.segmentBytes());
-    BlockStore store = new BlockStore(loop, genesis, options, log, indexDirectory);
+    BlockStore store = new BlockStore(loop, genesis, options, log, indexStorage);
     if (!store.restoreCheckpoint()) {
       LOG.warn("Rebuilding the history index: it is ahead of the block log");
       store.index.close();
-      HistoryIndex.invalidate(indexDirectory);
-      store = new BlockStore(loop, genesis, options, log, indexDirectory);
+      HistoryIndex.invalidate(indexStorage);
+      store = new BlockStore(loop, genesis, options, log, indexStorage);
     }
     try {
       store.replayLog();
@@ -204,7 +209,7 @@ final class BlockStore {
 
   /** Makes the next start rebuild the index. Blocks; any thread may call. */
   void invalidateIndex() {
-    HistoryIndex.invalidate(indexDirectory);
+    HistoryIndex.invalidate(indexStorage);
   }
 
   /** Returns false while the disk is too far behind to take another block. */

@@ -19,6 +19,7 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.index.IndexStorage;
 import io.nereid.watchtower.store.PeerTopics.ChainReport;
 import io.nereid.watchtower.store.PeerTopics.Heartbeat;
 import java.time.Duration;
@@ -63,10 +64,12 @@ public final class WatchtowerStore {
     EventLoop loop = environment.loop();
     this.network = environment.network();
     Disk disk = environment.disk();
-    TieredDirectory logDirectory =
-        new TieredDirectory(disk.openDirectory("blocks"), disk.openDirectory("archive"));
-    BlockStore store =
-        BlockStore.open(loop, logDirectory, disk.openDirectory("index"), genesis, options);
+    Disk archive = disk.openDirectory("archive");
+    TieredDirectory logDirectory = new TieredDirectory(disk.openDirectory("blocks"), archive);
+    IndexStorage indexStorage =
+        new IndexStorage(
+            disk.openDirectory("index"), archive.openDirectory("index"), options.localIndexBytes());
+    BlockStore store = BlockStore.open(loop, logDirectory, indexStorage, genesis, options);
     scheduleArchiving(loop, logDirectory, options.localSegments());
     this.challengeWindow = genesis.challengeWindow();
     this.context =
@@ -237,6 +240,11 @@ public final class WatchtowerStore {
         "nereid_watchtower_index_runs",
         "Files of the history index.",
         store.getIndex()::getRunCount);
+    String indexBytes = "nereid_watchtower_index_bytes";
+    String indexHelp = "Size of the history index, by tier.";
+    metrics.registerGauge(indexBytes, indexHelp, store.getIndex()::getLocalBytes, "tier", "local");
+    metrics.registerGauge(
+        indexBytes, indexHelp, store.getIndex()::countArchivedBytes, "tier", "archive");
     metrics.registerGauge(
         "nereid_watchtower_queued_reads",
         "Reads that wait for a thread.",

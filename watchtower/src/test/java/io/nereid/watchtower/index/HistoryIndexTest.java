@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.DiskFile;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
@@ -14,8 +16,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The index against a sorted map, through flushes, merges and power losses. */
 class HistoryIndexTest {
@@ -24,14 +28,13 @@ class HistoryIndexTest {
   private record Insertion(IndexKey key, IndexEntry entry) {}
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void agreesWithSortedMap(long seed) {
+  @CsvSource({"1, 1000000000", "2, 0", "3, 200000", "4, 400000", "5, 3000000"})
+  void agreesWithSortedMapWithinItsLocalSpace(long seed, long maxLocalBytes) {
     Simulation simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
     List<HistoryIndex> opened = new ArrayList<>();
     Host host =
-        simulation.addClient(
-            "index", started -> opened.add(new HistoryIndex(started.getLoop(), started.getDisk())));
+        simulation.addClient("index", started -> opened.add(openIndex(started, maxLocalBytes)));
     // Keys share prefixes and hash slots, and the first one is far busier than the rest.
     List<IndexKey> keys =
         IntStream.range(0, 300)
@@ -62,6 +65,7 @@ class HistoryIndexTest {
                 insertions.size())
             .clear();
       }
+      assertThat(measureRuns(host.getDisk())).isLessThanOrEqualTo(maxLocalBytes);
       try (IndexView view = opened.getLast().openView()) {
         assertKey(view, keys.getFirst(), insertions, random);
         assertKey(view, keys.get(random.nextInt(keys.size())), insertions, random);
@@ -69,7 +73,58 @@ class HistoryIndexTest {
     }
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(opened.getLast().getRunCount()).isLessThan(24);
-    assertThat(host.getDisk().listFiles()).hasSize(opened.getLast().getRunCount() + 1);
+    HistoryIndex index = opened.getLast();
+    Disk archive = host.getDisk().openDirectory("archive");
+    assertThat(host.getDisk().listFiles().size() + archive.listFiles().size())
+        .isEqualTo(index.getRunCount() + 1);
+    assertThat(index.getLocalBytes()).isEqualTo(measureRuns(host.getDisk()));
+    assertThat(index.countArchivedBytes()).isEqualTo(measureRuns(archive));
+    assertThat(index.countArchivedBytes() > 0).isEqualTo(maxLocalBytes < 1_000_000_000);
+  }
+
+  /** A rebuild writes all its runs before the first merge. */
+  @Test
+  void rebuildStaysWithinTheLocalSpaceAndMergesFreeIt() {
+    long maxLocalBytes = 20 * SortedRun.PAGE_BYTES;
+    Simulation simulation = new Simulation(1);
+    Host host = simulation.addClient("index", _ -> {});
+    HistoryIndex index = openIndex(host, maxLocalBytes);
+    IndexKey key = new IndexKey(1, 1);
+    for (int sequence = 1; sequence <= 6_400; sequence++) {
+      RecordArray batch = new RecordArray(1);
+      batch.add(key, sequence, sequence, 0);
+      index.addAll(batch);
+      if (sequence % 100 == 0) {
+        index.flushBlocking(Bytes.EMPTY);
+      }
+    }
+    assertThat(measureRuns(host.getDisk())).isEqualTo(maxLocalBytes);
+
+    index.startMerges();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(measureRuns(host.getDisk())).isZero();
+    try (IndexView view = index.openView()) {
+      assertThat(view.listEntries(key, 1, 10_000))
+          .extracting(IndexEntry::location)
+          .isEqualTo(LongStream.rangeClosed(1, 6_400).boxed().toList());
+    }
+  }
+
+  private static HistoryIndex openIndex(Host host, long maxLocalBytes) {
+    Disk disk = host.getDisk();
+    return new HistoryIndex(
+        host.getLoop(), new IndexStorage(disk, disk.openDirectory("archive"), maxLocalBytes));
+  }
+
+  private static long measureRuns(Disk directory) {
+    long byteCount = 0;
+    for (String name : directory.listFiles()) {
+      try (DiskFile file = directory.open(name)) {
+        byteCount += name.endsWith(".run") ? file.size() : 0;
+      }
+    }
+    return byteCount;
   }
 
   private static void assertKey(

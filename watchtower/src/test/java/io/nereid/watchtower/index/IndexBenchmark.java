@@ -25,8 +25,11 @@ final class IndexBenchmark {
     RandomGenerator random = new SplittableRandom(1);
     try (NettyEventLoop loop =
         NettyEventLoop.start("index", 1, _ -> Runtime.getRuntime().halt(1))) {
-      HistoryIndex index =
-          loop.call(() -> new HistoryIndex(loop, new LocalDisk(Path.of(arguments[0]))));
+      LocalDisk disk = new LocalDisk(Path.of(arguments[0]));
+      IndexStorage storage =
+          new IndexStorage(
+              disk, disk.openDirectory("archive"), StoreOptions.DEFAULT.localIndexBytes());
+      HistoryIndex index = loop.call(() -> new HistoryIndex(loop, storage));
       Duration startCpu = measureCpu();
       for (int first = 0; first < RECORD_COUNT; first += 100 * BATCH_RECORDS) {
         int firstSequence = first;

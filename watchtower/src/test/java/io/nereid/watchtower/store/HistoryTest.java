@@ -276,7 +276,7 @@ class HistoryTest {
     List<SignedBlock> expected = zone.blocks.stream().map(ProvenBlock::getBlock).toList();
 
     assertThat(host.getDrive().listPaths()).filteredOn(path -> path.contains("blocks/")).hasSize(2);
-    assertThat(host.getDrive().listPaths()).anyMatch(path -> path.contains("archive/"));
+    assertThat(host.getDrive().listPaths()).anyMatch(path -> path.matches(".*archive/[^/]*\\.log"));
     assertThat(queryBlocks()).contains(expected);
     host.losePower();
     host.start();

@@ -36,7 +36,8 @@ final class StoreFixture {
   static final Duration CHALLENGE_WINDOW = Duration.ofSeconds(15);
   static final int CHANNEL_COUNT = 6;
 
-  private static final StoreOptions OPTIONS = new StoreOptions(48, 64 << 10, 96 << 10, 32 << 10, 2);
+  private static final StoreOptions OPTIONS =
+      new StoreOptions(48, 64 << 10, 96 << 10, 32 << 10, 2, 64 << 10);
 
   /** One leadership. */
   final class Leader {

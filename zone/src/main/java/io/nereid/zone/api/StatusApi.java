@@ -74,6 +74,10 @@ final class StatusApi {
         ReplicaStatus::generation);
     Metrics metrics = context.env().metrics();
     metrics.registerGauge(
+        "nereid_zone_max_channels",
+        "The channel count from which payments to new addresses are refused.",
+        context.options()::maxChannels);
+    metrics.registerGauge(
         "nereid_zone_links_down",
         "Peer zones that this leader cannot reach, or that are sealed.",
         this::countDownLinks);

@@ -6,10 +6,12 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
@@ -47,6 +49,7 @@ final class Admission {
   private final Consumer<Request> onSequenceTaken;
   private final OverloadControl overload = new OverloadControl();
   private final DelayedRejections rejections;
+  private final ChannelLimit channelLimit;
   private final Deque<Request> queue = new ArrayDeque<>();
 
   /** The next states of the transfers that are proposed but not applied. */
@@ -62,12 +65,14 @@ final class Admission {
       EventLoop loop,
       ZoneState state,
       OpenReplies replies,
+      Links links,
       Consumer<Request> onSequenceTaken) {
     this.context = context;
     this.loop = loop;
     this.state = state;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
+    this.channelLimit = new ChannelLimit(context, state, links, queue::add);
     this.rejections = new DelayedRejections(loop, () -> overload.isHalfEmpty(queue.size()));
     loop.scheduleRepeating(OverloadControl.INTERVAL, overload::startInterval);
     loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
@@ -96,9 +101,14 @@ final class Admission {
     ApiError error = findError(submission);
     if (error != null) {
       reply.fail(error);
-    } else {
+      return;
+    }
+    Request request = new Request(replies, reply, submission, loop.nanoTime());
+    if (channelLimit.tryEnqueue(request)) {
       overload.onQueued(submission.terms().nextStateHash());
-      queue.add(new Request(replies, reply, submission, loop.nanoTime()));
+    } else {
+      context.metrics().shedCount++;
+      rejections.reject(request);
     }
   }
 
@@ -133,7 +143,20 @@ final class Admission {
     return admitted;
   }
 
+  /** Returns the refusals that {@link #admit} has decided for one of its results. */
+  static List<Batch.Refusal> listRefusals(List<Request> admitted) {
+    List<Batch.Refusal> refusals = new ArrayList<>();
+    for (int index = 0; index < admitted.size(); index++) {
+      RefusalReason reason = admitted.get(index).refusal;
+      if (reason != null) {
+        refusals.add(new Batch.Refusal(index, reason));
+      }
+    }
+    return refusals;
+  }
+
   void onApplied(Request request) {
+    channelLimit.onApplied(request);
     proposedStates.remove(request.terms().nextStateHash());
   }
 
@@ -170,7 +193,10 @@ final class Admission {
     } else if (terms.priorStateHash().equals(channel.stateHash())
         || proposedStates.contains(terms.priorStateHash())
         || batchTime > terms.expiresAt()) {
-      return true;
+      if (channelLimit.tryPropose(request)) {
+        return true;
+      }
+      request.fail(OVERLOADED);
     } else if (held.size() >= MAX_HELD_REQUESTS
         || held.putIfAbsent(
                 terms.priorStateHash(), new Held(request, loop.nanoTime() + HOLD_TIME.toNanos()))

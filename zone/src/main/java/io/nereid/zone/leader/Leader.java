@@ -74,7 +74,7 @@ public final class Leader {
             this::confirmLeadership);
     outcomes = new OutcomeSender(context, loop, releases, this::resolveTakenSequence);
     links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes::onCredits);
-    admission = new Admission(context, loop, state, replies, this::resolveTakenSequence);
+    admission = new Admission(context, loop, state, replies, links, this::resolveTakenSequence);
     sequencer = new Sequencer(context, loop, clock, ledger, links, admission, releases, log);
     reads = new ZoneReads(context, loop, machine, key, clock, sequencer, releases, links, replies);
 

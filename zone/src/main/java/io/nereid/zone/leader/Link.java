@@ -1,6 +1,7 @@
 package io.nereid.zone.leader;
 
 import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
@@ -46,6 +47,7 @@ final class Link {
   private final CreditListener creditListener;
   private final SegmentInbox<DebitSegment> debits;
   private final SegmentInbox<CreditSegment> credits;
+  private final PeerChannels channels;
 
   /** Countersignatures that are not in the log yet; at most the link's pending transfers. */
   private final Deque<CreditSegment> confirmations = new ArrayDeque<>();
@@ -94,12 +96,18 @@ final class Link {
             CreditSegment::firstLinkSequence,
             CreditSegment::getLastLinkSequence,
             this::drainCredits);
+    channels =
+        new PeerChannels(loop, state, peer, keys -> sendRecipients(keys, List.of()), onArrival);
     lastHeardNanos = loop.nanoTime();
     lastPollNanos = lastHeardNanos;
   }
 
   int getPeer() {
     return peer;
+  }
+
+  PeerChannels getChannels() {
+    return channels;
   }
 
   boolean isDown() {
@@ -114,6 +122,10 @@ final class Link {
     }
     debits.receive(update.debits(), update.sentCount());
     credits.receive(update.credits(), update.receivedCount());
+    channels.onUpdate(update);
+    if (!update.queries().isEmpty()) {
+      sendRecipients(List.of(), update.queries().stream().map(this::answerQuery).toList());
+    }
   }
 
   /** Pushes a released block's segments; {@code totals} are the link's after that block. */
@@ -133,6 +145,7 @@ final class Link {
     if (silent) {
       peerLeader = null;
     }
+    channels.tick(isDown());
     if (now - lastSentNanos >= HEARTBEAT_NANOS) {
       send(null, null, true);
     }
@@ -153,7 +166,7 @@ final class Link {
   /** Tells all the peer's replicas who leads this zone. */
   void announce() {
     lastBroadcastNanos = loop.nanoTime();
-    sendTo(NodeId.listReplicas(peer), createUpdate(null, null, true));
+    sendTo(NodeId.listReplicas(peer), createUpdate(null, null, true, List.of(), List.of()));
   }
 
   /** Returns the next debits, unless they belong to an epoch that this zone cannot enter yet. */
@@ -218,20 +231,39 @@ final class Link {
       @Nullable DebitSegment debitSegment,
       @Nullable CreditSegment creditSegment,
       boolean heartbeat) {
-    sendTo(
-        peerLeader == null ? NodeId.listReplicas(peer) : List.of(peerLeader),
-        createUpdate(debitSegment, creditSegment, heartbeat));
+    sendToLeader(createUpdate(debitSegment, creditSegment, heartbeat, List.of(), List.of()));
+  }
+
+  private LinkUpdate.Answer answerQuery(PublicKey recipient) {
+    return new LinkUpdate.Answer(recipient, state.findChannel(recipient) != null);
+  }
+
+  private void sendRecipients(List<PublicKey> queries, List<LinkUpdate.Answer> answers) {
+    sendToLeader(createUpdate(null, null, false, queries, answers));
+  }
+
+  private void sendToLeader(LinkUpdate update) {
+    sendTo(peerLeader == null ? NodeId.listReplicas(peer) : List.of(peerLeader), update);
   }
 
   private LinkUpdate createUpdate(
       @Nullable DebitSegment debitSegment,
       @Nullable CreditSegment creditSegment,
-      boolean heartbeat) {
+      boolean heartbeat,
+      List<PublicKey> queries,
+      List<LinkUpdate.Answer> answers) {
     SignedLedgerHeader header =
         heartbeat || ledger.getNewestEpoch() > sentEpoch ? ledger.getNewestHeader() : null;
     sentEpoch = ledger.getNewestEpoch();
     return new LinkUpdate(
-        header, released.sentCount(), released.receivedCount(), debitSegment, creditSegment);
+        header,
+        released.sentCount(),
+        released.receivedCount(),
+        debitSegment,
+        creditSegment,
+        context.options().computeAllowance(state, context.getZoneCount() - 1),
+        queries,
+        answers);
   }
 
   private void sendTo(List<NodeId> replicas, LinkUpdate update) {

@@ -5,12 +5,18 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
+import org.jspecify.annotations.Nullable;
 
 /** A submission from its arrival until its outcome is sent. */
 final class Request extends OpenReplies.Tracked<Outcome> {
   final Submission submission;
   final long arrivalNanos;
+  PeerChannels.RecipientStatus recipientStatus = PeerChannels.RecipientStatus.UNKNOWN;
+
+  /** Set by {@link ChannelLimit} if the state machine must not accept the transfer. */
+  @Nullable RefusalReason refusal;
 
   Request(OpenReplies owner, Reply<Outcome> target, Submission submission, long arrivalNanos) {
     super(owner, target);

@@ -88,6 +88,7 @@ final class Sequencer {
               List.of(),
               List.of(),
               List.of(),
+              List.of(),
               List.of()),
           List.of(),
           List.of(callback));
@@ -164,7 +165,8 @@ final class Sequencer {
               links.listDownLinks(),
               round.arrivals,
               round.confirmations,
-              requests.stream().map(request -> request.submission).toList());
+              requests.stream().map(request -> request.submission).toList(),
+              Admission.listRefusals(requests));
       append(batch, requests, roundBarriers);
     }
     verifying = false;

@@ -18,6 +18,7 @@ public final class ZoneMetrics {
   long shedCount;
   long batchCount;
   long pullCount;
+  long recipientQueryCount;
 
   public ZoneMetrics(Metrics metrics) {
     String stage = "nereid_zone_stage_seconds";
@@ -49,5 +50,9 @@ public final class ZoneMetrics {
     metrics.registerCounter("nereid_zone_batches_total", "Batches proposed.", () -> batchCount);
     metrics.registerCounter(
         "nereid_zone_link_pulls_total", "Segment queries to peers' watchtowers.", () -> pullCount);
+    metrics.registerCounter(
+        "nereid_zone_recipient_queries_total",
+        "Transfers that waited for a peer zone to say whether their recipient has a channel.",
+        () -> recipientQueryCount);
   }
 }

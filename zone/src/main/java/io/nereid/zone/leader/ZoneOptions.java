@@ -2,18 +2,44 @@ package io.nereid.zone.leader;
 
 import io.nereid.protocol.core.Ranges;
 import io.nereid.replication.SnapshotPolicy;
+import io.nereid.zone.state.ZoneState;
 
 /**
- * How often a replica saves its state.
+ * How often a replica saves its state, and how large that state may grow.
  *
  * @param snapshots when it writes a snapshot and truncates its log
  * @param entriesPerUpload a leader uploads a snapshot to its watchtowers after this many block
  *     entries, which bounds the replay of a rebuild
+ * @param maxChannels from this channel count on, a payment that would open another is refused
  */
-public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload) {
-  public static final ZoneOptions DEFAULT = new ZoneOptions(SnapshotPolicy.DEFAULT, 2_000_000);
+public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels) {
+  public static final ZoneOptions DEFAULT =
+      new ZoneOptions(SnapshotPolicy.DEFAULT, 2_000_000, 1_000_000);
+
+  /** A channel takes 333 bytes, and up to 750 while snapshots share or replace its row. */
+  private static final long HEAP_BYTES_PER_CHANNEL = 1_024;
 
   public ZoneOptions {
     Ranges.requirePositive("entries_per_upload", entriesPerUpload);
+    Ranges.require("max_channels", maxChannels, 1, 100_000_000);
+  }
+
+  /** Returns the smallest heap limit that is safe with {@code maxChannels}. */
+  public long computeRequiredHeapBytes() {
+    return (maxChannels + getMaxOvershoot()) * HEAP_BYTES_PER_CHANNEL;
+  }
+
+  boolean isFull(ZoneState state) {
+    return state.getChannelCount() >= maxChannels;
+  }
+
+  /** Returns how many transfers that may open a channel each peer may have in flight. */
+  int computeAllowance(ZoneState state, int peerCount) {
+    return isFull(state) ? 0 : Math.max(1, getMaxOvershoot() / peerCount);
+  }
+
+  /** Bounds the channels that the transfers in flight from all peers open beyond the limit. */
+  private int getMaxOvershoot() {
+    return maxChannels / 2;
   }
 }

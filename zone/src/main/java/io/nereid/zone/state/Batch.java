@@ -1,6 +1,7 @@
 package io.nereid.zone.state;
 
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.CreditSegment;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param releasedHeight a height up to which two watchtowers hold every block
  * @param epochHeader a ledger header that starts a new epoch
  * @param downLinks the zones to which new transfers are refused
+ * @param refusals the submissions that the leader refuses, in ascending order
  */
 public record Batch(
     long time,
@@ -29,7 +31,11 @@ public record Batch(
     List<Integer> downLinks,
     List<DebitSegment> arrivals,
     List<CreditSegment> confirmations,
-    List<Submission> submissions) {
+    List<Submission> submissions,
+    List<Refusal> refusals) {
+  /** Refuses the submission at {@code index}, unless a rule of the state machine decides first. */
+  public record Refusal(int index, RefusalReason reason) {}
+
   /** This zone's events in the ledger blocks {@code fromHeight} to {@code toHeight} inclusive. */
   public record LedgerUpdate(long fromHeight, long toHeight, List<LedgerEvent> events) {}
 }

@@ -15,6 +15,7 @@ import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.merkle.MerkleTree;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one batch's inputs into entries, and applies each before it decides the next. */
 final class BatchExecution {
@@ -48,8 +49,10 @@ final class BatchExecution {
     batch.confirmations().forEach(this::consumeConfirmation);
     batch.arrivals().forEach(this::consumeArrival);
     List<Decision> decisions = new ArrayList<>(batch.submissions().size());
+    @Nullable RefusalReason[] leaderRefusals = new RefusalReason[batch.submissions().size()];
+    batch.refusals().forEach(refusal -> leaderRefusals[refusal.index()] = refusal.reason());
     for (Submission submission : batch.submissions()) {
-      decisions.add(decide(submission));
+      decisions.add(decide(submission, leaderRefusals[decisions.size()]));
     }
     return decisions;
   }
@@ -103,7 +106,7 @@ final class BatchExecution {
     }
   }
 
-  private Decision decide(Submission submission) {
+  private Decision decide(Submission submission, @Nullable RefusalReason leaderRefusal) {
     Transfer terms = submission.terms();
     Channel channel = state.findChannel(terms.sender().key());
     if (channel == null) {
@@ -122,6 +125,7 @@ final class BatchExecution {
     }
     RefusalReason reason =
         TransferRules.findRefusal(state, channel, submission, batch, minimumWithdrawal);
+    reason = reason != null ? reason : leaderRefusal;
     if (reason == null) {
       return accept(submission);
     }

@@ -145,7 +145,8 @@ final class ZoneFixture {
                 downLinks,
                 arrivals,
                 List.of(),
-                submissions));
+                submissions,
+                List.of()));
     result.blocks().forEach(block -> blocks.add(block.sign(ZONE_KEY)));
     return result;
   }

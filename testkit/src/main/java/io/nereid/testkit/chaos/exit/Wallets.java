@@ -14,11 +14,11 @@ import io.nereid.testkit.chaos.Waits;
 import java.nio.file.Path;
 
 /** Wallets on disk, beside the cluster's files. */
-final class Wallets {
+public final class Wallets {
   private Wallets() {}
 
   /** Creates a wallet for {@code key}, and returns its directory. */
-  static Path createWallet(ChaosRun run, int zone, SigningKey key) {
+  public static Path createWallet(ChaosRun run, int zone, SigningKey key) {
     Address channel = run.getClients().addChannel(zone, key);
     ClientConfig config = run.getCluster().getClientConfig();
     Path directory = run.getCluster().getDeployment().path().resolve("wallets/" + channel);
@@ -28,7 +28,7 @@ final class Wallets {
     return directory;
   }
 
-  static Wallet openWallet(Path directory) {
+  public static Wallet openWallet(Path directory) {
     Wallet wallet = Wallet.open(directory, () -> new char[0]);
     wallet.setTimeout(Waits.RECOVERY_TIMEOUT);
     return wallet;
