@@ -74,10 +74,13 @@ public final class ChaosRun {
       Function<ClusterOptions, LocalCluster> launcher,
       Consumer<String> log) {
     try (PeerProxies proxies = new PeerProxies()) {
-      ClusterOptions clusterOptions = ClusterOptions.ofZones(options.zoneCount());
-      if (scenario.needsProxies()) {
-        clusterOptions = clusterOptions.withPeerRouter(proxies);
-      }
+      ClusterOptions clusterOptions =
+          ClusterOptions.ofZones(options.zoneCount())
+              .withPeerRouter(
+                  (source, destination) ->
+                      scenario.needsProxy(source, destination.name())
+                          ? proxies.getPeerPort(source, destination)
+                          : destination.peerPort());
       log.accept("Starting a cluster in " + directory);
       try (LocalCluster cluster =
           launcher.apply(scenario.configureCluster(clusterOptions, directory))) {

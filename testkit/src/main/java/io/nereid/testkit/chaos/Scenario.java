@@ -2,6 +2,7 @@ package io.nereid.testkit.chaos;
 
 import io.nereid.client.gateway.GatewayOptions;
 import io.nereid.cluster.ClusterOptions;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.load.Workload;
 import java.nio.file.Path;
 
@@ -16,8 +17,8 @@ public interface Scenario {
     return GatewayOptions.DEFAULT;
   }
 
-  /** Returns true to route the nodes' connections through {@link ChaosRun#getProxies}. */
-  default boolean needsProxies() {
+  /** Returns true to route the connection between two nodes through {@link ChaosRun#getProxies}. */
+  default boolean needsProxy(NodeId source, NodeId destination) {
     return false;
   }
 

@@ -57,8 +57,9 @@ final class Drain implements Scenario {
   }
 
   @Override
-  public boolean needsProxies() {
-    return true;
+  public boolean needsProxy(NodeId source, NodeId destination) {
+    // Proxies between all the nodes of 48 zones would need 22,000 ports.
+    return source.equals(NodeId.LEDGER) || destination.equals(NodeId.LEDGER);
   }
 
   @Override

@@ -38,7 +38,7 @@ final class ExitFlood extends CrowdScenario {
   }
 
   @Override
-  public boolean needsProxies() {
+  public boolean needsProxy(NodeId source, NodeId destination) {
     return true;
   }
 

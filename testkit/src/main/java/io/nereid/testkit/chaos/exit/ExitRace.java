@@ -38,7 +38,7 @@ final class ExitRace extends CrowdScenario {
   }
 
   @Override
-  public boolean needsProxies() {
+  public boolean needsProxy(NodeId source, NodeId destination) {
     return true;
   }
 

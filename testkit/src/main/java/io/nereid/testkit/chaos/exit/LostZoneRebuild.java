@@ -37,7 +37,7 @@ final class LostZoneRebuild extends CrowdScenario {
   }
 
   @Override
-  public boolean needsProxies() {
+  public boolean needsProxy(NodeId source, NodeId destination) {
     return true;
   }
 

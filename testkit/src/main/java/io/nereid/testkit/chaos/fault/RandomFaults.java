@@ -1,6 +1,7 @@
 package io.nereid.testkit.chaos.fault;
 
 import io.nereid.cluster.ClusterOptions;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Scenario;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ public final class RandomFaults implements Scenario {
       List.of(NetworkFaults::partitionNodes, NetworkFaults::partitionOneWay);
 
   @Override
-  public boolean needsProxies() {
+  public boolean needsProxy(NodeId source, NodeId destination) {
     return true;
   }
 

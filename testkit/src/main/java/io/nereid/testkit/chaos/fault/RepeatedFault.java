@@ -1,6 +1,7 @@
 package io.nereid.testkit.chaos.fault;
 
 import io.nereid.cluster.ClusterOptions;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Waits;
@@ -25,7 +26,7 @@ public class RepeatedFault implements Scenario {
   public static Scenario ofPartitions(Fault fault, int variantCount) {
     return new RepeatedFault(fault, variantCount) {
       @Override
-      public boolean needsProxies() {
+      public boolean needsProxy(NodeId source, NodeId destination) {
         return true;
       }
 
