@@ -19,7 +19,15 @@ final class Pacer {
   private static final long MAX_LATENESS_NANOS = MAX_INTERVAL_NANOS / INTERVAL_PER_LATENESS * 2;
 
   /** A batch of this size has amortized its fixed cost, and a larger one only adds latency. */
-  private static final int FULL_BATCH_SIGNATURES = 400;
+  private static final int FULL_BATCH_SIGNATURES = 700;
+
+  /**
+   * The interval grows by this for each signature a second. A busy zone thus trades up to 13 ms for
+   * fewer batches even when CPU is plentiful (journal/payment-cost.md).
+   */
+  private static final double INTERVAL_NANOS_PER_RATE = 280;
+
+  private static final double MAX_RATE_INTERVAL_NANOS = 13e6;
 
   private double averageIntervalNanos = MAX_INTERVAL_NANOS;
   private double averageSignatureCount;
@@ -32,8 +40,14 @@ final class Pacer {
 
   /** Returns how long the next batch must wait; zero or less means that it may start. */
   long getDelayNanos(long now) {
+
+    double signaturesPerSecond = averageSignatureCount * 1e9 / averageIntervalNanos;
+    long rateNanos =
+        (long) Math.min(INTERVAL_NANOS_PER_RATE * signaturesPerSecond, MAX_RATE_INTERVAL_NANOS);
     long interval =
-        MIN_INTERVAL_NANOS + INTERVAL_PER_LATENESS * (averageLatenessNanos - IDLE_LATENESS_NANOS);
+        MIN_INTERVAL_NANOS
+            + Math.max(
+                rateNanos, INTERVAL_PER_LATENESS * (averageLatenessNanos - IDLE_LATENESS_NANOS));
     long fillNanos =
         (long) (FULL_BATCH_SIGNATURES * averageIntervalNanos / Math.max(1, averageSignatureCount));
     return lastStartNanos
