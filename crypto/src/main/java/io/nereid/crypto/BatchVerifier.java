@@ -136,7 +136,8 @@ final class BatchVerifier {
       keyDecoder.setEncoding(lane, rowItems.get(lane).publicKey);
       commitmentDecoder.setEncoding(lane, rowItems.get(lane).signature);
     }
-    PointDecoder.decode(keyDecoder, commitmentDecoder);
+    keyDecoder.decode();
+    commitmentDecoder.decode();
     for (int lane = 0; lane < rowItems.size(); lane++) {
       rowItems.get(lane).isOnCurve =
           keyDecoder.isOnCurve(lane) && commitmentDecoder.isOnCurve(lane);

@@ -58,7 +58,7 @@ final class BucketVerifier {
 
   BucketVerifier() {
     keyDecoder.setEncoding(0, PointDecoder.NEGATED_BASE_POINT);
-    PointDecoder.decode(keyDecoder);
+    keyDecoder.decode();
     storePoints(keyDecoder, 0, 1);
   }
 
@@ -97,7 +97,8 @@ final class BucketVerifier {
       keyDecoder.setEncoding(lane, publicKeys[start + lane]);
       commitmentDecoder.setEncoding(lane, signatures[start + lane]);
     }
-    PointDecoder.decode(keyDecoder, commitmentDecoder);
+    keyDecoder.decode();
+    commitmentDecoder.decode();
     return storePoints(keyDecoder, 1 + start, laneCount)
         && storePoints(commitmentDecoder, 1 + publicKeys.length + start, laneCount);
   }

@@ -37,7 +37,7 @@ final class CachedKeyVerifier {
     computePartialSums(keyTable);
     sumLanes();
     decoder.setEncoding(0, signature);
-    PointDecoder.decode(decoder);
+    decoder.decode();
     decoder.copyTo(otherPoint);
     addOtherPoint();
     point.doubleRepeatedly(3);

@@ -153,105 +153,118 @@ final class FieldKernels {
     low5.sub(high5).add(high4).intoArray(result, 5 * LANES);
   }
 
-  /** Computes {@code result = a * a}, with 21 limb products instead of 36. */
+  /** Computes {@code result = a * a}. */
   static void square(double[] result, double[] a) {
+    squareRepeatedly(result, a, 1);
+  }
+
+  /** Squares {@code count} times in registers, each time with 21 limb products instead of 36. */
+  static void squareRepeatedly(double[] result, double[] a, int count) {
     DoubleVector a0 = DoubleVector.fromArray(SPECIES, a, 0);
     DoubleVector a1 = DoubleVector.fromArray(SPECIES, a, LANES);
     DoubleVector a2 = DoubleVector.fromArray(SPECIES, a, 2 * LANES);
     DoubleVector a3 = DoubleVector.fromArray(SPECIES, a, 3 * LANES);
     DoubleVector a4 = DoubleVector.fromArray(SPECIES, a, 4 * LANES);
     DoubleVector a5 = DoubleVector.fromArray(SPECIES, a, 5 * LANES);
-    DoubleVector twice0 = a0.mul(TWO);
-    DoubleVector twice1 = a1.mul(TWO);
-    DoubleVector twice2 = a2.mul(TWO);
-    DoubleVector twice3 = a3.mul(TWO);
-    DoubleVector twice4 = a4.mul(TWO);
-    DoubleVector wrapped3 = a3.mul(WRAP);
-    DoubleVector wrapped4 = a4.mul(WRAP);
-    DoubleVector wrapped5 = a5.mul(WRAP);
-    DoubleVector next;
+    for (int i = 0; i < count; i++) {
+      DoubleVector twice0 = a0.mul(TWO);
+      DoubleVector twice1 = a1.mul(TWO);
+      DoubleVector twice2 = a2.mul(TWO);
+      DoubleVector twice3 = a3.mul(TWO);
+      DoubleVector twice4 = a4.mul(TWO);
+      DoubleVector wrapped3 = a3.mul(WRAP);
+      DoubleVector wrapped4 = a4.mul(WRAP);
+      DoubleVector wrapped5 = a5.mul(WRAP);
+      DoubleVector next;
 
-    DoubleVector high0 = a0.fma(a0, ROUND0);
-    DoubleVector low0 = a0.fma(a0, ROUND0.sub(high0));
-    next = twice1.fma(wrapped5, high0);
-    low0 = low0.add(twice1.fma(wrapped5, high0.sub(next)));
-    high0 = next;
-    next = twice2.fma(wrapped4, high0);
-    low0 = low0.add(twice2.fma(wrapped4, high0.sub(next)));
-    high0 = next;
-    next = a3.fma(wrapped3, high0);
-    low0 = low0.add(a3.fma(wrapped3, high0.sub(next)));
-    high0 = next;
+      DoubleVector high0 = a0.fma(a0, ROUND0);
+      DoubleVector low0 = a0.fma(a0, ROUND0.sub(high0));
+      next = twice1.fma(wrapped5, high0);
+      low0 = low0.add(twice1.fma(wrapped5, high0.sub(next)));
+      high0 = next;
+      next = twice2.fma(wrapped4, high0);
+      low0 = low0.add(twice2.fma(wrapped4, high0.sub(next)));
+      high0 = next;
+      next = a3.fma(wrapped3, high0);
+      low0 = low0.add(a3.fma(wrapped3, high0.sub(next)));
+      high0 = next;
 
-    DoubleVector high1 = twice0.fma(a1, ROUND1);
-    DoubleVector low1 = twice0.fma(a1, ROUND1.sub(high1));
-    next = twice2.fma(wrapped5, high1);
-    low1 = low1.add(twice2.fma(wrapped5, high1.sub(next)));
-    high1 = next;
-    next = twice3.fma(wrapped4, high1);
-    low1 = low1.add(twice3.fma(wrapped4, high1.sub(next)));
-    high1 = next;
+      DoubleVector high1 = twice0.fma(a1, ROUND1);
+      DoubleVector low1 = twice0.fma(a1, ROUND1.sub(high1));
+      next = twice2.fma(wrapped5, high1);
+      low1 = low1.add(twice2.fma(wrapped5, high1.sub(next)));
+      high1 = next;
+      next = twice3.fma(wrapped4, high1);
+      low1 = low1.add(twice3.fma(wrapped4, high1.sub(next)));
+      high1 = next;
 
-    DoubleVector high2 = twice0.fma(a2, ROUND2);
-    DoubleVector low2 = twice0.fma(a2, ROUND2.sub(high2));
-    next = a1.fma(a1, high2);
-    low2 = low2.add(a1.fma(a1, high2.sub(next)));
-    high2 = next;
-    next = twice3.fma(wrapped5, high2);
-    low2 = low2.add(twice3.fma(wrapped5, high2.sub(next)));
-    high2 = next;
-    next = a4.fma(wrapped4, high2);
-    low2 = low2.add(a4.fma(wrapped4, high2.sub(next)));
-    high2 = next;
+      DoubleVector high2 = twice0.fma(a2, ROUND2);
+      DoubleVector low2 = twice0.fma(a2, ROUND2.sub(high2));
+      next = a1.fma(a1, high2);
+      low2 = low2.add(a1.fma(a1, high2.sub(next)));
+      high2 = next;
+      next = twice3.fma(wrapped5, high2);
+      low2 = low2.add(twice3.fma(wrapped5, high2.sub(next)));
+      high2 = next;
+      next = a4.fma(wrapped4, high2);
+      low2 = low2.add(a4.fma(wrapped4, high2.sub(next)));
+      high2 = next;
 
-    DoubleVector high3 = twice0.fma(a3, ROUND3);
-    DoubleVector low3 = twice0.fma(a3, ROUND3.sub(high3));
-    next = twice1.fma(a2, high3);
-    low3 = low3.add(twice1.fma(a2, high3.sub(next)));
-    high3 = next;
-    next = twice4.fma(wrapped5, high3);
-    low3 = low3.add(twice4.fma(wrapped5, high3.sub(next)));
-    high3 = next;
+      DoubleVector high3 = twice0.fma(a3, ROUND3);
+      DoubleVector low3 = twice0.fma(a3, ROUND3.sub(high3));
+      next = twice1.fma(a2, high3);
+      low3 = low3.add(twice1.fma(a2, high3.sub(next)));
+      high3 = next;
+      next = twice4.fma(wrapped5, high3);
+      low3 = low3.add(twice4.fma(wrapped5, high3.sub(next)));
+      high3 = next;
 
-    DoubleVector high4 = twice0.fma(a4, ROUND4);
-    DoubleVector low4 = twice0.fma(a4, ROUND4.sub(high4));
-    next = twice1.fma(a3, high4);
-    low4 = low4.add(twice1.fma(a3, high4.sub(next)));
-    high4 = next;
-    next = a2.fma(a2, high4);
-    low4 = low4.add(a2.fma(a2, high4.sub(next)));
-    high4 = next;
-    next = a5.fma(wrapped5, high4);
-    low4 = low4.add(a5.fma(wrapped5, high4.sub(next)));
-    high4 = next;
+      DoubleVector high4 = twice0.fma(a4, ROUND4);
+      DoubleVector low4 = twice0.fma(a4, ROUND4.sub(high4));
+      next = twice1.fma(a3, high4);
+      low4 = low4.add(twice1.fma(a3, high4.sub(next)));
+      high4 = next;
+      next = a2.fma(a2, high4);
+      low4 = low4.add(a2.fma(a2, high4.sub(next)));
+      high4 = next;
+      next = a5.fma(wrapped5, high4);
+      low4 = low4.add(a5.fma(wrapped5, high4.sub(next)));
+      high4 = next;
 
-    DoubleVector high5 = twice0.fma(a5, ROUND5);
-    DoubleVector low5 = twice0.fma(a5, ROUND5.sub(high5));
-    next = twice1.fma(a4, high5);
-    low5 = low5.add(twice1.fma(a4, high5.sub(next)));
-    high5 = next;
-    next = twice2.fma(a3, high5);
-    low5 = low5.add(twice2.fma(a3, high5.sub(next)));
-    high5 = next;
+      DoubleVector high5 = twice0.fma(a5, ROUND5);
+      DoubleVector low5 = twice0.fma(a5, ROUND5.sub(high5));
+      next = twice1.fma(a4, high5);
+      low5 = low5.add(twice1.fma(a4, high5.sub(next)));
+      high5 = next;
+      next = twice2.fma(a3, high5);
+      low5 = low5.add(twice2.fma(a3, high5.sub(next)));
+      high5 = next;
 
-    // Move each column's high part to the next limb, then carry once more.
-    low0 = high5.sub(ROUND5).fma(WRAP, low0);
-    low1 = high0.sub(ROUND0).add(low1);
-    low2 = high1.sub(ROUND1).add(low2);
-    low3 = high2.sub(ROUND2).add(low3);
-    low4 = high3.sub(ROUND3).add(low4);
-    low5 = high4.sub(ROUND4).add(low5);
-    high0 = low0.add(ROUND0).sub(ROUND0);
-    high1 = low1.add(ROUND1).sub(ROUND1);
-    high2 = low2.add(ROUND2).sub(ROUND2);
-    high3 = low3.add(ROUND3).sub(ROUND3);
-    high4 = low4.add(ROUND4).sub(ROUND4);
-    high5 = low5.add(ROUND5).sub(ROUND5);
-    high5.fma(WRAP, low0.sub(high0)).intoArray(result, 0);
-    low1.sub(high1).add(high0).intoArray(result, LANES);
-    low2.sub(high2).add(high1).intoArray(result, 2 * LANES);
-    low3.sub(high3).add(high2).intoArray(result, 3 * LANES);
-    low4.sub(high4).add(high3).intoArray(result, 4 * LANES);
-    low5.sub(high5).add(high4).intoArray(result, 5 * LANES);
+      // Move each column's high part to the next limb, then carry once more.
+      low0 = high5.sub(ROUND5).fma(WRAP, low0);
+      low1 = high0.sub(ROUND0).add(low1);
+      low2 = high1.sub(ROUND1).add(low2);
+      low3 = high2.sub(ROUND2).add(low3);
+      low4 = high3.sub(ROUND3).add(low4);
+      low5 = high4.sub(ROUND4).add(low5);
+      high0 = low0.add(ROUND0).sub(ROUND0);
+      high1 = low1.add(ROUND1).sub(ROUND1);
+      high2 = low2.add(ROUND2).sub(ROUND2);
+      high3 = low3.add(ROUND3).sub(ROUND3);
+      high4 = low4.add(ROUND4).sub(ROUND4);
+      high5 = low5.add(ROUND5).sub(ROUND5);
+      a0 = high5.fma(WRAP, low0.sub(high0));
+      a1 = low1.sub(high1).add(high0);
+      a2 = low2.sub(high2).add(high1);
+      a3 = low3.sub(high3).add(high2);
+      a4 = low4.sub(high4).add(high3);
+      a5 = low5.sub(high5).add(high4);
+    }
+    a0.intoArray(result, 0);
+    a1.intoArray(result, LANES);
+    a2.intoArray(result, 2 * LANES);
+    a3.intoArray(result, 3 * LANES);
+    a4.intoArray(result, 4 * LANES);
+    a5.intoArray(result, 5 * LANES);
   }
 }

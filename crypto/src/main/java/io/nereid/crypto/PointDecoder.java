@@ -4,6 +4,7 @@ import static io.nereid.crypto.FieldKernels.LANES;
 import static io.nereid.crypto.FieldKernels.addAndSubtract;
 import static io.nereid.crypto.FieldKernels.multiply;
 import static io.nereid.crypto.FieldKernels.square;
+import static io.nereid.crypto.FieldKernels.squareRepeatedly;
 
 import java.math.BigInteger;
 
@@ -50,29 +51,16 @@ final class PointDecoder {
     isXOdd[lane] = encoding[Encodings.ELEMENT_LENGTH - 1] < 0;
   }
 
-  /**
-   * Solves x^2 = u / v, where u = y^2 - 1 and v = d y^2 + 1, in all lanes of all {@code decoders}.
-   * Each squaring waits for the previous one, so interleaving decoders hides latency.
-   */
-  static void decode(PointDecoder... decoders) {
-    for (PointDecoder decoder : decoders) {
-      decoder.computeRatio();
-    }
+  /** Solves x^2 = u / v, where u = y^2 - 1 and v = d y^2 + 1, in all lanes. */
+  void decode() {
+    computeRatio();
     for (int step = 0; step < STEP_COUNT; step++) {
       int[] countAndFactor = SQUARING_COUNTS_AND_FACTORS[step];
-      for (int i = 0; i < countAndFactor[0]; i++) {
-        for (PointDecoder decoder : decoders) {
-          square(decoder.powers[step + 1], decoder.powers[i == 0 ? step : step + 1]);
-        }
-      }
-      for (PointDecoder decoder : decoders) {
-        double[] power = decoder.powers[step + 1];
-        multiply(power, power, decoder.powers[countAndFactor[1]]);
-      }
+      double[] power = powers[step + 1];
+      squareRepeatedly(power, powers[step], countAndFactor[0]);
+      multiply(power, power, powers[countAndFactor[1]]);
     }
-    for (PointDecoder decoder : decoders) {
-      decoder.selectRoot();
-    }
+    selectRoot();
   }
 
   boolean isOnCurve(int lane) {

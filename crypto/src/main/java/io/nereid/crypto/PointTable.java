@@ -38,7 +38,7 @@ final class PointTable {
   static @Nullable PointTable precompute(byte[] encodedPoint, int maxDigit, int partCount) {
     PointDecoder decoder = new PointDecoder();
     decoder.setEncoding(0, encodedPoint);
-    PointDecoder.decode(decoder);
+    decoder.decode();
     if (!decoder.isOnCurve(0)) {
       return null;
     }

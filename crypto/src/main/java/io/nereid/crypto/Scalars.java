@@ -82,19 +82,21 @@ final class Scalars {
    * equation only depends on scalars modulo L.
    */
   static long[] reduce(long[] value) {
-    long[] result = value;
+    int length = value.length;
     int highLimbCount;
     do {
-      // Substitute 2^252 = -c, which shortens the value by four limbs.
-      propagateCarries(result);
-      highLimbCount = result.length - LOW_LIMB_COUNT;
-      long[] folded = new long[Math.max(LOW_LIMB_COUNT + 1, highLimbCount + ORDER_OFFSET.length)];
-      System.arraycopy(result, 0, folded, 0, LOW_LIMB_COUNT);
+      // Substitute 2^252 = -c, which shortens the value by four limbs. Each step writes below the
+      // limb that it reads.
+      propagateCarries(value, length);
+      highLimbCount = length - LOW_LIMB_COUNT;
       for (int i = 0; i < highLimbCount; i++) {
-        subtractOrderOffset(folded, i, result[LOW_LIMB_COUNT + i]);
+        long factor = value[LOW_LIMB_COUNT + i];
+        value[LOW_LIMB_COUNT + i] = 0;
+        subtractOrderOffset(value, i, factor);
       }
-      result = folded;
+      length = Math.max(LOW_LIMB_COUNT + 1, highLimbCount + ORDER_OFFSET.length);
     } while (highLimbCount > 4);
+    long[] result = Arrays.copyOf(value, LOW_LIMB_COUNT + 1);
     // The last substitution changed the low limbs by less than 2^238, so adding L gives a
     // positive value.
     subtractOrderOffset(result, 0, -1);
@@ -123,14 +125,22 @@ final class Scalars {
     digits[index] = (byte) (limbs[LOW_LIMB_COUNT] + carry);
   }
 
-  /** Like {@link #recodeRadix16}, but only the even indexes count, with digits in [-128, 127]. */
+  /**
+   * Writes 32 radix-256 digits in [-128, 127] at the even indexes from {@code offset}, for a {@code
+   * value} in [0, 2^254) whose carries are propagated.
+   */
   static void recodeRadix256(long[] value, byte[] digits, int offset) {
-    recodeRadix16(value, digits, offset);
-    int carry = 0;
-    for (int i = offset; i < offset + DIGIT_COUNT; i += 2) {
-      int digit = digits[i] + 16 * digits[i + 1] + carry;
-      digits[i] = (byte) digit;
-      carry = (digit - digits[i]) >> 8;
+    long carry = 0;
+    for (int start = 0; start < DIGIT_COUNT; start += 14) {
+      // Two limbs are seven digits. Adding 128 to each and subtracting it again makes them signed.
+      int limb = start / 7;
+      long low = limb < value.length ? value[limb] : 0;
+      long high = limb + 1 < value.length ? value[limb + 1] : 0;
+      long biased = low + (high << LIMB_BITS) + 0x80808080808080L + carry;
+      for (int i = 0; i < Math.min(14, DIGIT_COUNT - start); i += 2) {
+        digits[offset + start + i] = (byte) ((biased >> (4 * i)) - 128);
+      }
+      carry = biased >> (2 * LIMB_BITS);
     }
   }
 
@@ -144,12 +154,16 @@ final class Scalars {
 
   /** Leaves every limb in [0, 2^28), except the last, which holds the sign. */
   static void propagateCarries(long[] limbs) {
+    propagateCarries(limbs, limbs.length);
+  }
+
+  private static void propagateCarries(long[] limbs, int length) {
     long carry = 0;
-    for (int i = 0; i < limbs.length - 1; i++) {
+    for (int i = 0; i < length - 1; i++) {
       long value = limbs[i] + carry;
       limbs[i] = value & LIMB_MASK;
       carry = value >> LIMB_BITS;
     }
-    limbs[limbs.length - 1] += carry;
+    limbs[length - 1] += carry;
   }
 }

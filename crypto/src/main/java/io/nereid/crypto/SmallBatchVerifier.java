@@ -71,7 +71,7 @@ final class SmallBatchVerifier {
 
   /** Leaves the left side of each equation in an even lane of {@link #point}. */
   private void computeSums() {
-    PointDecoder.decode(decoder);
+    decoder.decode();
     decoder.copyTo(point);
     table.fill(point, addend, nextAddend);
     point.setIdentity();

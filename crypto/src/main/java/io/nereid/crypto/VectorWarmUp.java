@@ -64,7 +64,7 @@ final class VectorWarmUp {
     double[] b = new double[FieldKernels.LENGTH];
     Runnable[] kernels = {
       () -> FieldKernels.addAndSubtract(a, b, a, b),
-      () -> FieldKernels.square(a, b),
+      () -> FieldKernels.squareRepeatedly(a, b, 2),
       () -> FieldKernels.multiply(a, a, b)
     };
     List<Runnable> uncompiled = new ArrayList<>(List.of(kernels));

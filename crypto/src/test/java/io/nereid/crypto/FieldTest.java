@@ -43,6 +43,18 @@ class FieldTest {
   }
 
   @Test
+  void squaresRepeatedlyLikeSingleSquarings() {
+    double[] a = drawElement(3);
+    double[] expected = a.clone();
+    double[] actual = Field.create();
+    for (int count = 1; count <= 125; count++) {
+      FieldKernels.square(expected, expected);
+      FieldKernels.squareRepeatedly(actual, a, count);
+      assertThat(actual).as("count %d", count).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void reducesValuesNearMultiplesOfThePrime() {
     for (int multiple = -3; multiple <= 3; multiple++) {
       for (int offset = -40; offset <= 40; offset++) {
