@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a leader's blocks on its watchtowers, and reports a height as released once two of them
@@ -85,6 +86,9 @@ public final class BlockReleaser {
   /** A probe's nonce is this plus its round, so no answer to another leadership matches. */
   private final long nonceBase;
 
+  /** A notice that waits for the next block, query or tick, so that it shares their system call. */
+  private @Nullable Released pendingNotice;
+
   private long releasedHeight;
   private long appendedHeight;
   private long appendedBytes;
@@ -133,6 +137,7 @@ public final class BlockReleaser {
     unreleased.put(
         appendedHeight, new PendingBlock(BlockId.of(header), encodedBlock, appendedBytes));
     appendedBytes += encodedBlock.length;
+    sendPendingNotice();
     targets.forEach(this::sendBlocks);
   }
 
@@ -154,6 +159,7 @@ public final class BlockReleaser {
 
   /** Drops the unreleased blocks. No callback runs afterwards. */
   public void stop() {
+    sendPendingNotice();
     stopped = true;
     ticker.cancel();
     unreleased.clear();
@@ -243,11 +249,11 @@ public final class BlockReleaser {
     if (quorumHeight == releasedHeight) {
       return;
     }
-    BlockId releasedBlock = getBlock(quorumHeight).id;
+    pendingNotice = new Released(getBlock(quorumHeight).id);
     while (releasedHeight < quorumHeight) {
       unreleased.remove(++releasedHeight);
     }
-    broadcastNotice(new Released(releasedBlock));
+
     targets.forEach(this::sendBlocks);
     onReleased.accept(releasedHeight);
   }
@@ -291,7 +297,16 @@ public final class BlockReleaser {
     }
   }
 
+  /** Tells the watchtowers the released height, if it has risen. */
+  void sendPendingNotice() {
+    if (pendingNotice != null) {
+      broadcastNotice(pendingNotice);
+      pendingNotice = null;
+    }
+  }
+
   private void sendProbe() {
+    sendPendingNotice();
     broadcastNotice(new Probe(nonceBase + startedRound, appendedHeight));
   }
 

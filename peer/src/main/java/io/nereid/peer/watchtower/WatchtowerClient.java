@@ -179,6 +179,10 @@ public final class WatchtowerClient {
 
   private <T> void sendQuery(
       int zone, Query query, Codec<T> codec, Consumer<@Nullable T> callback) {
+    BlockReleaser releaser = releasers.get(zone);
+    if (releaser != null) {
+      releaser.sendPendingNotice(); // The query may name a height that was just released.
+    }
     dispatcher.send(
         topology.getWatchtowers(zone), zone, query, codec::decode, QUERY_TIMEOUT, callback);
   }
