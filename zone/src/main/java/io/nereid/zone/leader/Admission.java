@@ -125,6 +125,8 @@ final class Admission {
 
   /** Returns those of {@code verified}, and of the held requests, that the next batch may hold. */
   List<Request> admit(List<Request> verified, long batchTime, int maxCount) {
+    state.prefetchChannels(
+        verified.stream().map(request -> request.terms().sender().key()).toList());
     List<Request> admitted = new ArrayList<>(verified.size());
     for (Request first : verified) {
       Request request = first;

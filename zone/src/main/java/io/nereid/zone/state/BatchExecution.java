@@ -9,6 +9,7 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.ledger.LedgerEvent;
@@ -46,6 +47,7 @@ final class BatchExecution {
     if (batch.ledgerUpdate() != null) {
       consumeLedgerUpdate(batch.ledgerUpdate());
     }
+    prefetchChannels();
     batch.confirmations().forEach(this::consumeConfirmation);
     batch.arrivals().forEach(this::consumeArrival);
     List<Decision> decisions = new ArrayList<>(batch.submissions().size());
@@ -55,6 +57,20 @@ final class BatchExecution {
       decisions.add(decide(submission, leaderRefusals[decisions.size()]));
     }
     return decisions;
+  }
+
+  private void prefetchChannels() {
+    List<PublicKey> keys = new ArrayList<>();
+    for (DebitSegment segment : batch.arrivals()) {
+      segment.transfers().forEach(transfer -> keys.add(transfer.terms().recipient().key()));
+    }
+    for (Submission submission : batch.submissions()) {
+      keys.add(submission.terms().sender().key());
+      if (submission.terms().isSameZone()) {
+        keys.add(submission.terms().recipient().key());
+      }
+    }
+    state.prefetchChannels(keys);
   }
 
   private void consumeLedgerUpdate(Batch.LedgerUpdate update) {

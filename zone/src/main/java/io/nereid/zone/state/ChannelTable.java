@@ -13,6 +13,7 @@ import java.util.List;
  */
 final class ChannelTable {
   static final int ROWS_PER_PAGE = 1_024;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final List<byte[]> pages = new ArrayList<>();
   private final List<PageSnapshot> openSnapshots = new ArrayList<>();
@@ -25,6 +26,10 @@ final class ChannelTable {
   private int[] slots = new int[ROWS_PER_PAGE];
 
   private int rowCount;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   /** Adopts {@code initialPages}, which hold {@code rowCount} rows. */
   ChannelTable(long slotSeed, List<byte[]> initialPages, int rowCount) {
@@ -41,6 +46,34 @@ final class ChannelTable {
   /** Returns the row of {@code key}, or -1. */
   int findRow(PublicKey key) {
     return slots[findSlot(key.value())] - 1;
+  }
+
+  /**
+   * Loads the likely rows of {@code keys} into the CPU's cache. These cache misses overlap, while
+   * those of lookups between hashes would be paid one by one.
+   */
+  void prefetchRows(List<PublicKey> keys) {
+    int[] rows = new int[keys.size()];
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = computeFirstSlot(keys.get(i).value());
+    }
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = slots[rows[i]] - 1;
+    }
+    int sum = 0;
+    for (int row : rows) {
+      if (row >= 0) {
+        byte[] page = pages.get(row / ROWS_PER_PAGE);
+        int offset = getOffset(row);
+        sum +=
+            page[offset]
+                + page[offset + CACHE_LINE_BYTES]
+                + page[offset + 2 * CACHE_LINE_BYTES]
+                + page[offset + 3 * CACHE_LINE_BYTES]
+                + page[offset + Channel.ROW_BYTES - 1];
+      }
+    }
+    prefetchedSum = sum;
   }
 
   Channel get(int row) {
@@ -91,13 +124,17 @@ final class ChannelTable {
 
   private int findSlot(Hash key) {
     int mask = slots.length - 1;
-    int slot =
-        (int) mix(mix(mix(mix(slotSeed ^ key.word0()) ^ key.word1()) ^ key.word2()) ^ key.word3())
-            & mask;
+    int slot = computeFirstSlot(key);
     while (slots[slot] != 0 && !Hash.read(openRow(slots[slot] - 1)).equals(key)) {
       slot = (slot + 1) & mask;
     }
     return slot;
+  }
+
+  private int computeFirstSlot(Hash key) {
+    return (int)
+            mix(mix(mix(mix(slotSeed ^ key.word0()) ^ key.word1()) ^ key.word2()) ^ key.word3())
+        & (slots.length - 1);
   }
 
   private void rebuildSlots() {

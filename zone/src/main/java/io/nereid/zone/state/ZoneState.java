@@ -136,6 +136,11 @@ public final class ZoneState {
     return books.getNetOutflow().subtract(outflowWindow.getLowest());
   }
 
+  /** Speeds up the next lookups of {@code keys}, and changes nothing. */
+  public void prefetchChannels(List<PublicKey> keys) {
+    channels.prefetchRows(keys);
+  }
+
   public @Nullable Channel findChannel(PublicKey key) {
     if (lastChannel == null || !lastChannel.key().value().equals(key.value())) {
       int row = channels.findRow(key);
