@@ -12,7 +12,7 @@ import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
-import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Variant;
@@ -68,7 +68,7 @@ class FormatListingTest {
     Stream.of(
             Genesis.class,
             Transfer.class,
-            SignedBlock.class,
+            Entry.class,
             Submission.class,
             BatchFormat.IndexedOutcome.class,
             ChannelView.class,

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.codec.Writable;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Signature;
@@ -16,12 +18,10 @@ import org.jspecify.annotations.Nullable;
  * A transfer with its sender's signature. It keeps the signed bytes and the id, which every stage
  * of a payment needs. Its encoding is the signed bytes, then the signature.
  */
-public final class SignedTransfer {
+public final class SignedTransfer implements Writable {
   private static final Codec<Transfer> TRANSFER_CODEC = Codec.of(Transfer.class);
   public static final Codec<SignedTransfer> CUSTOM_CODEC =
-      Codec.from(
-          (out, value) -> out.writeRaw(value.message).writeRaw(value.signature.toBytes()),
-          SignedTransfer::read);
+      Codec.from((out, value) -> value.writeTo(out), SignedTransfer::read);
 
   private final Transfer terms;
   private final Signature signature;
@@ -44,11 +44,16 @@ public final class SignedTransfer {
     return new SignedTransfer(terms, key.sign(Domain.TRANSFER, terms));
   }
 
-  private static SignedTransfer read(Decoder in) {
+  public static SignedTransfer read(Decoder in) {
     int start = in.position();
     Domain.TRANSFER.readPrefix(in);
     Transfer terms = TRANSFER_CODEC.read(in);
-    return new SignedTransfer(terms, in.copyFrom(start), Signature.CUSTOM_CODEC.read(in));
+    return new SignedTransfer(terms, in.copyFrom(start), Signature.read(in));
+  }
+
+  @Override
+  public Encoder writeTo(Encoder out) {
+    return signature.writeTo(out.writeRaw(message));
   }
 
   @JsonProperty

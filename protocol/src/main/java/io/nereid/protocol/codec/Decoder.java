@@ -21,7 +21,14 @@ public final class Decoder {
   }
 
   public int readByte() {
-    return buffer[advance(1)] & 0xff;
+    return buffer[skip(1)] & 0xff;
+  }
+
+  /** Returns the next byte without consuming it. */
+  public int peekByte() {
+    int value = readByte();
+    position--;
+    return value;
   }
 
   public int readShort() {
@@ -29,11 +36,16 @@ public final class Decoder {
   }
 
   public int readInt() {
-    return (int) Encoder.INT.get(buffer, advance(Integer.BYTES));
+    return (int) Encoder.INT.get(buffer, skip(Integer.BYTES));
   }
 
   public long readLong() {
-    return (long) Encoder.LONG.get(buffer, advance(Long.BYTES));
+    return (long) Encoder.LONG.get(buffer, skip(Long.BYTES));
+  }
+
+  /** Returns the value at {@code offset}, which {@link #skip} has consumed. */
+  public long getLong(int offset) {
+    return (long) Encoder.LONG.get(buffer, offset);
   }
 
   public boolean readBoolean() {
@@ -53,7 +65,7 @@ public final class Decoder {
   }
 
   public byte[] readRaw(int length) {
-    int start = advance(length);
+    int start = skip(length);
     return Arrays.copyOfRange(buffer, start, start + length);
   }
 
@@ -97,7 +109,8 @@ public final class Decoder {
     return value;
   }
 
-  private int advance(int length) {
+  /** Consumes {@code length} bytes, and returns the position of the first. */
+  public int skip(int length) {
     int start = position;
     if (length < 0 || length > limit - start) {
       throw describeTruncation(length);
@@ -106,7 +119,7 @@ public final class Decoder {
     return start;
   }
 
-  /** Separate, so that {@link #advance} stays small enough to inline everywhere. */
+  /** Separate, so that {@link #skip} stays small enough to inline everywhere. */
   private MalformedException describeTruncation(int length) {
     return new MalformedException(
         "input is truncated: "

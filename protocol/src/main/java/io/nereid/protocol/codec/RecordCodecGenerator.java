@@ -21,6 +21,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the codec of a record: the straight-line class that one would write for it. Reflection
@@ -83,6 +84,15 @@ final class RecordCodecGenerator {
   private void emitWrite(CodeBuilder code) {
     for (int index = 0; index < components.length; index++) {
       ClassDesc type = describe(components[index].getType());
+      if (hasOwnMethods(components[index])) {
+        code.aload(VALUE_SLOT)
+            .checkcast(record)
+            .invokevirtual(record, components[index].getName(), MethodTypeDesc.of(type))
+            .aload(BUFFER_SLOT)
+            .invokevirtual(type, "writeTo", MethodTypeDesc.of(ENCODER, ENCODER))
+            .pop();
+        continue;
+      }
       if (!type.isPrimitive()) {
         loadCodec(code, index);
       }
@@ -113,6 +123,8 @@ final class RecordCodecGenerator {
       if (type.isPrimitive()) {
         code.aload(BUFFER_SLOT)
             .invokevirtual(DECODER, "read" + getPrimitiveName(type), MethodTypeDesc.of(type));
+      } else if (hasOwnMethods(components[index])) {
+        code.aload(BUFFER_SLOT).invokestatic(type, "read", MethodTypeDesc.of(type, DECODER));
       } else {
         loadCodec(code, index)
             .aload(BUFFER_SLOT)
@@ -126,6 +138,11 @@ final class RecordCodecGenerator {
         .aload(nameSlot)
         .invokevirtual(MALFORMED, "withField", MethodTypeDesc.of(MALFORMED, CD_String))
         .athrow();
+  }
+
+  private static boolean hasOwnMethods(RecordComponent component) {
+    return Writable.class.isAssignableFrom(component.getType())
+        && !component.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
   private static CodeBuilder loadCodec(CodeBuilder code, int index) {

@@ -6,6 +6,7 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.codec.Writable;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.bouncycastle.util.encoders.Base32;
@@ -14,12 +15,10 @@ import org.bouncycastle.util.encoders.Base32;
  * A channel, or a ledger account if {@code zone} is {@link #LEDGER_ZONE}. Its text is {@code nrd1}
  * and the unpadded Base32 of the zone, the key and a 6-byte checksum, in either letter case.
  */
-public record Address(int zone, PublicKey key) implements Comparable<Address> {
+public record Address(int zone, PublicKey key) implements Comparable<Address>, Writable {
   public static final int LEDGER_ZONE = 0xffff;
   public static final Codec<Address> CUSTOM_CODEC =
-      Codec.from(
-          (out, address) -> address.key.value().writeTo(out.writeShort(address.zone)),
-          in -> new Address(in.readShort(), new PublicKey(Hash.read(in))));
+      Codec.from((out, address) -> address.writeTo(out), Address::read);
 
   private static final String PREFIX = "nrd1";
   private static final Pattern TEXT = Pattern.compile(PREFIX + "[a-z2-7]{64}");
@@ -29,6 +28,10 @@ public record Address(int zone, PublicKey key) implements Comparable<Address> {
     if (zone < 0 || zone > LEDGER_ZONE) {
       throw new MalformedException("zone is " + zone + ", expected 0 to " + LEDGER_ZONE);
     }
+  }
+
+  public static Address read(Decoder in) {
+    return new Address(in.readShort(), new PublicKey(Hash.read(in)));
   }
 
   public static Address ofLedgerAccount(PublicKey key) {
@@ -48,6 +51,11 @@ public record Address(int zone, PublicKey key) implements Comparable<Address> {
       throw new MalformedException("address '" + text + "' has a wrong checksum");
     }
     return address;
+  }
+
+  @Override
+  public Encoder writeTo(Encoder out) {
+    return key.value().writeTo(out.writeShort(zone));
   }
 
   public boolean isLedgerAccount() {

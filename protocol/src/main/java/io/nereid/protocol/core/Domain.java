@@ -75,6 +75,13 @@ public enum Domain {
     return HASHER.get().digest(message, message.length);
   }
 
+  /** Returns the hash of what {@code writer} appends, without a tag: for local keys only. */
+  public static Hash hashUntagged(Consumer<Encoder> writer) {
+    Hasher hasher = HASHER.get();
+    writer.accept(hasher.input.reset());
+    return hasher.digest(hasher.input);
+  }
+
   /** Consumes this domain's tag and version from {@code in}. */
   public void readPrefix(Decoder in) {
     int actualTag = in.readByte();

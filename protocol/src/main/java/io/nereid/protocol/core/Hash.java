@@ -6,19 +6,26 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.codec.Writable;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 digest or a 32-byte salt, held as four big-endian words. */
-public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
+public record Hash(long word0, long word1, long word2, long word3)
+    implements Comparable<Hash>, Writable {
   public static final int BYTES = 32;
   public static final Hash ZERO = new Hash(0, 0, 0, 0);
   public static final Codec<Hash> CUSTOM_CODEC =
       Codec.from((out, hash) -> hash.writeTo(out), Hash::read);
 
   public static Hash read(Decoder in) {
-    return new Hash(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    int offset = in.skip(BYTES);
+    return new Hash(
+        in.getLong(offset),
+        in.getLong(offset + 8),
+        in.getLong(offset + 16),
+        in.getLong(offset + 24));
   }
 
   public static Hash fromBytes(byte[] bytes) {
@@ -34,6 +41,7 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
     return new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
   }
 
+  @Override
   public Encoder writeTo(Encoder out) {
     return out.writeLongs(word0, word1, word2, word3);
   }

@@ -6,10 +6,11 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.codec.Writable;
 import java.math.BigInteger;
 
 /** A signed 128-bit integer, for cumulative totals. Arithmetic throws on overflow. */
-public record Int128(long high, long low) implements Comparable<Int128> {
+public record Int128(long high, long low) implements Comparable<Int128>, Writable {
   public static final Int128 ZERO = new Int128(0, 0);
   public static final Codec<Int128> CUSTOM_CODEC =
       Codec.from((out, value) -> value.writeTo(out), Int128::read);
@@ -18,7 +19,8 @@ public record Int128(long high, long low) implements Comparable<Int128> {
   private static final int TOTAL_HIGH_BITS = 48;
 
   public static Int128 read(Decoder in) {
-    return new Int128(in.readLong(), in.readLong());
+    int offset = in.skip(2 * Long.BYTES);
+    return new Int128(in.getLong(offset), in.getLong(offset + Long.BYTES));
   }
 
   public static Int128 of(long value) {
@@ -88,6 +90,7 @@ public record Int128(long high, long low) implements Comparable<Int128> {
     return new BigInteger(CUSTOM_CODEC.encode(this));
   }
 
+  @Override
   public Encoder writeTo(Encoder out) {
     return out.writeLong(high).writeLong(low);
   }

@@ -19,7 +19,7 @@ public record SumNode(Hash hash, Int128 sum) {
     return new SumNode(
         Domain.TITLE_LEAF.hashWith(
             out -> {
-              Address.CUSTOM_CODEC.write(out, channel);
+              channel.writeTo(out);
               salt.writeTo(title.writeTo(out));
             }),
         title);

@@ -1,9 +1,9 @@
 package io.nereid.watchtower.store;
 
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.EntryListCodec;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
-import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.ProvenBlock;
@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * neither the other entries decoded nor anything hashed. Immutable.
  */
 final class BlockOutline {
-  private static final Codec<Entry> ENTRY_CODEC = Codec.of(Entry.class);
 
   /** Two tree nodes with their references and indices, and an offset. */
   private static final int HEAP_BYTES_PER_ENTRY = 112;
@@ -34,9 +33,11 @@ final class BlockOutline {
     this.header = DecodedBlock.HEADER_CODEC.read(in);
     this.offsets = new int[in.readLength()];
     Hash[] leaves = new Hash[offsets.length];
+    Entry entry = null;
     for (int i = 0; i < leaves.length; i++) {
       offsets[i] = in.position();
-      leaves[i] = ENTRY_CODEC.read(in).computeLeaf();
+      entry = EntryListCodec.readEntry(in, entry);
+      leaves[i] = entry.computeLeaf();
     }
     this.tree = MerkleTree.fromLeaves(leaves);
   }
@@ -55,7 +56,10 @@ final class BlockOutline {
             Entry entry = decoded.get(index);
             if (entry == null) {
               int offset = offsets[index];
-              entry = ENTRY_CODEC.read(new Decoder(payload, offset, payload.length - offset));
+              Decoder in = new Decoder(payload, offset, payload.length - offset);
+              entry =
+                  EntryListCodec.readEntry(
+                      in, EntryListCodec.isShortCredit(in) ? get(index - 1) : null);
               decoded.set(index, entry);
             }
             return entry;

@@ -50,28 +50,29 @@ final class IndexKeys {
 
   /** Returns the key of a channel's chain, or of its elements that have {@code reference}. */
   IndexKey getChannelKey(Kind kind, Address channel, @Nullable String reference) {
-    Encoder out = startKey(kind, channel.zone());
-    channel.key().value().writeTo(out);
-    if (reference != null) {
-      out.writeByte(1).writeRaw(reference.getBytes(StandardCharsets.UTF_8));
-    }
-    return finishKey(out);
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out -> {
+              channel.key().value().writeTo(writePrefix(out, kind, channel.zone()));
+              if (reference != null) {
+                out.writeByte(1).writeRaw(reference.getBytes(StandardCharsets.UTF_8));
+              }
+            }));
   }
 
   IndexKey getZoneKey(Kind kind, int zone, long... qualifiers) {
-    Encoder out = startKey(kind, zone);
-    for (long qualifier : qualifiers) {
-      out.writeLong(qualifier);
-    }
-    return finishKey(out);
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out -> {
+              writePrefix(out, kind, zone);
+              for (long qualifier : qualifiers) {
+                out.writeLong(qualifier);
+              }
+            }));
   }
 
   /** A key without a reference has at most 55 bytes, which is one SHA-256 block. */
-  private Encoder startKey(Kind kind, int zone) {
-    return new Encoder(96).writeLong(salt0).writeLong(salt1).writeByte(kind.tag).writeShort(zone);
-  }
-
-  private static IndexKey finishKey(Encoder out) {
-    return IndexKey.of(Domain.hashEncoded(out.toByteArray()));
+  private Encoder writePrefix(Encoder out, Kind kind, int zone) {
+    return out.writeLong(salt0).writeLong(salt1).writeByte(kind.tag).writeShort(zone);
   }
 }
