@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -32,6 +33,7 @@ public final class PayoutFile {
 
   private static final long MAX_FILE_BYTES = 512L << 20;
   private static final int MAX_REPORTED_ERRORS = 20;
+  private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
   /**
    * How to read a file.
@@ -183,7 +185,7 @@ public final class PayoutFile {
   }
 
   private String chooseReference(String cell, Address recipient) {
-    if (cell.matches("\\d([.,]\\d+)?E\\+\\d+")) {
+    if (SCIENTIFIC_NOTATION.matcher(cell).matches()) {
       throw new MalformedException(
           "reference '" + cell + "' was rounded by a spreadsheet; format the column as text");
     }

@@ -13,25 +13,48 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A durable map in one append-only log, with atomic commits. Owned by the event loop.
  *
- * <p>The log is its own index, a binary trie over the keys' hashes. For each bit of its hash, an
- * entry points to the newest earlier entry whose hash first differs at that bit. A lookup starts at
- * the newest entry and follows about log2(n) / 2 pointers. So opening reads only the records after
- * the last checkpoint, and no second file can disagree with the log (journal/wallet-store.md).
+ * <p>The log is its own index, a binary trie over the keys' bits. For each bit of its key, an entry
+ * points to the newest earlier entry whose key first differs at that bit. A lookup starts at the
+ * newest entry and follows about log2(n) / 2 pointers. So opening reads only the records after the
+ * last checkpoint, and no second file can disagree with the log (journal/wallet-store.md).
  */
 public final class KeyValueLog implements AutoCloseable {
   private static final int CHECKPOINT_INTERVAL_BYTES = 256 << 10;
 
-  /** About 60 MB: the entries of 85,000 payments, and the upper levels of any larger trie. */
-  private static final int MAX_CACHED_NODES = 1 << 18;
+  /** About 60 MB: the references of as many payments, and the upper levels of a larger trie. */
+  private static final int MAX_CACHED_NAMED_NODES = 1 << 18;
+
+  /** Sequences are used in order, so only the neighbors of the last ones are needed again. */
+  private static final int MAX_CACHED_SEQUENCE_NODES = 1 << 13;
 
   private static final int KEY_BITS = Hash.BYTES * Byte.SIZE;
-  private static final Codec<LogRecord> RECORD_CODEC = Codec.of(LogRecord.class).withVersion(1);
+  private static final Codec<LogRecord> RECORD_CODEC = Codec.of(LogRecord.class).withVersion(2);
   private static final Codec<Long> CHECKPOINT_CODEC = Codec.of(Long.class).withVersion(1);
+
+  /** A position in the trie. The first bit tells names from sequences. */
+  public record TrieKey(Hash bits) {
+    /**
+     * Returns the key of any text. It is hashed, so that no choice of names unbalances the trie.
+     */
+    public static TrieKey ofName(String name) {
+      Hash hash = Domain.hashEncoded(name.getBytes(StandardCharsets.UTF_8));
+      return new TrieKey(
+          new Hash(hash.word0() | Long.MIN_VALUE, hash.word1(), hash.word2(), hash.word3()));
+    }
+
+    /**
+     * Returns a key that shares its path with its neighbors, so that appending takes O(1) steps.
+     */
+    public static TrieKey ofSequence(int table, long sequence) {
+      return new TrieKey(new Hash(Integer.toUnsignedLong(table), sequence, 0, 0));
+    }
+  }
 
   sealed interface LogRecord {}
 
@@ -43,17 +66,17 @@ public final class KeyValueLog implements AutoCloseable {
   record Commit(@Nullable Long rootPosition) implements LogRecord {}
 
   /** {@code branches} are sorted by bit index. */
-  record Node(Hash keyHash, List<Branch> branches) {}
+  record Node(Hash keyBits, List<Branch> branches) {}
 
   record Branch(int bitIndex, long position) {}
 
   /** A {@link Node} in memory, with each branch in one word: the position, then the bit index. */
   private static final class CachedNode {
-    final Hash keyHash;
+    final Hash keyBits;
     final long[] branches;
 
     CachedNode(Node node) {
-      keyHash = node.keyHash;
+      keyBits = node.keyBits;
       branches = new long[node.branches.size()];
       for (int i = 0; i < branches.length; i++) {
         Branch branch = node.branches.get(i);
@@ -82,10 +105,13 @@ public final class KeyValueLog implements AutoCloseable {
   private final EventLoop loop;
   private final RecordLog log;
   private final AtomicFile checkpointFile;
-  private final LinkedHashMap<Long, CachedNode> nodeCache = new LinkedHashMap<>(1_024, 0.75f, true);
+  private final SequencedMap<Long, CachedNode> namedNodes = new LinkedHashMap<>(1_024, 0.75f, true);
+  private final SequencedMap<Long, CachedNode> sequenceNodes =
+      new LinkedHashMap<>(1_024, 0.75f, true);
   private @Nullable Long rootPosition;
   private boolean dirty;
   private long checkpointPosition;
+  private boolean checkpointInProgress;
 
   /** Opens or creates the map in {@code directory}, as of its last durable commit. */
   public KeyValueLog(EventLoop loop, Disk directory) {
@@ -102,11 +128,11 @@ public final class KeyValueLog implements AutoCloseable {
         });
   }
 
-  public <T> @Nullable T get(String key, Class<T> type) {
-    Hash keyHash = hashKey(key);
+  public <T> @Nullable T get(TrieKey key, Class<T> type) {
+    Hash keyBits = key.bits;
     for (Long position = rootPosition; position != null; ) {
       CachedNode node = getNode(position);
-      int bitIndex = findFirstDifference(keyHash, node.keyHash);
+      int bitIndex = findFirstDifference(keyBits, node.keyBits);
       if (bitIndex == KEY_BITS) {
         return Codec.of(type).decode(readEntry(position).value.array());
       }
@@ -116,13 +142,13 @@ public final class KeyValueLog implements AutoCloseable {
   }
 
   /** Sets {@code key} at once for readers, and on disk with the next {@link #commit}. */
-  public <T> void put(String key, Class<T> type, T value) {
-    Hash keyHash = hashKey(key);
+  public <T> void put(TrieKey key, Class<T> type, T value) {
+    Hash keyBits = key.bits;
     List<Branch> branches = new ArrayList<>();
     int firstUnvisitedBit = 0;
     for (Long position = rootPosition; position != null; ) {
       CachedNode node = getNode(position);
-      int bitIndex = findFirstDifference(keyHash, node.keyHash);
+      int bitIndex = findFirstDifference(keyBits, node.keyBits);
       for (int i = 0; i < node.branches.length && node.getBitIndex(i) < bitIndex; i++) {
         if (node.getBitIndex(i) >= firstUnvisitedBit) {
           branches.add(new Branch(node.getBitIndex(i), node.getPosition(i)));
@@ -134,7 +160,7 @@ public final class KeyValueLog implements AutoCloseable {
       firstUnvisitedBit = bitIndex + 1;
       position = node.findBranch(bitIndex);
     }
-    Node node = new Node(keyHash, branches);
+    Node node = new Node(keyBits, branches);
     long position =
         log.append(RECORD_CODEC.encode(new Put(node, new Bytes(Codec.of(type).encode(value)))));
     cacheNode(position, node);
@@ -147,13 +173,8 @@ public final class KeyValueLog implements AutoCloseable {
     if (dirty) {
       dirty = false;
       long position = log.append(RECORD_CODEC.encode(new Commit(rootPosition)));
-      if (position - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
-        checkpointPosition = position;
-        // Checkpoints may finish out of order: any durable commit is a valid start for the replay.
-        log.flush(
-            () ->
-                loop.runBlocking(
-                    () -> checkpointFile.write(CHECKPOINT_CODEC.encode(position)), () -> {}));
+      if (!checkpointInProgress && position - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
+        startCheckpoint(position);
       }
     }
     log.flush(callback);
@@ -164,26 +185,38 @@ public final class KeyValueLog implements AutoCloseable {
     log.close();
   }
 
+  /** One runs at a time, since its two syncs compete with those of the log. */
+  private void startCheckpoint(long commitPosition) {
+    checkpointInProgress = true;
+    checkpointPosition = commitPosition;
+    log.flush(
+        () ->
+            loop.runBlocking(
+                () -> checkpointFile.write(CHECKPOINT_CODEC.encode(commitPosition)),
+                () -> checkpointInProgress = false));
+  }
+
   private CachedNode getNode(long position) {
-    CachedNode node = nodeCache.get(position);
+    CachedNode node = namedNodes.get(position);
+    if (node == null) {
+      node = sequenceNodes.get(position);
+    }
     return node != null ? node : cacheNode(position, readEntry(position).node);
   }
 
   private CachedNode cacheNode(long position, Node node) {
     CachedNode cached = new CachedNode(node);
-    nodeCache.put(position, cached);
-    if (nodeCache.size() > MAX_CACHED_NODES) {
-      nodeCache.pollFirstEntry();
+    boolean isNamed = node.keyBits.word0() < 0;
+    SequencedMap<Long, CachedNode> cache = isNamed ? namedNodes : sequenceNodes;
+    cache.put(position, cached);
+    if (cache.size() > (isNamed ? MAX_CACHED_NAMED_NODES : MAX_CACHED_SEQUENCE_NODES)) {
+      cache.pollFirstEntry();
     }
     return cached;
   }
 
   private Put readEntry(long position) {
     return (Put) RECORD_CODEC.decode(log.read(position));
-  }
-
-  private static Hash hashKey(String key) {
-    return Domain.hashEncoded(key.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the index of the first bit that differs, or {@link #KEY_BITS} if none does. */

@@ -1,6 +1,7 @@
 package io.nereid.client.store;
 
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.Submission;
@@ -34,6 +35,12 @@ public final class WalletStore implements AutoCloseable {
 
   record Identity(Hash networkId, Address address) {}
 
+  private static final TrieKey IDENTITY = TrieKey.ofName("identity");
+  private static final TrieKey HEAD = TrieKey.ofName("head");
+  private static final TrieKey CREDIT = TrieKey.ofName("credit");
+  private static final int STATE_TABLE = 1;
+  private static final int SIGNED_TABLE = 2;
+
   private final EventLoop loop;
   private final KeyValueLog log;
   private final Hash initialStateHash;
@@ -51,20 +58,20 @@ public final class WalletStore implements AutoCloseable {
     this.log = new KeyValueLog(loop, directory);
     this.initialStateHash = Transfer.computeInitialStateHash(networkId, address);
     Identity expected = new Identity(networkId, address);
-    Identity stored = log.get("identity", Identity.class);
+    Identity stored = log.get(IDENTITY, Identity.class);
     if (stored == null) {
-      log.put("identity", Identity.class, expected);
+      log.put(IDENTITY, Identity.class, expected);
     } else if (!stored.equals(expected)) {
       log.close();
       throw new IllegalArgumentException(
           "the wallet store is for " + stored + ", expected " + expected);
     }
-    committedHead = Objects.requireNonNullElse(log.get("head", Head.class), new Head(0, 0, 0));
+    committedHead = Objects.requireNonNullElse(log.get(HEAD, Head.class), new Head(0, 0, 0));
     confirmedSequence = committedHead.confirmedSequence;
     signedSequence = committedHead.signedSequence;
     latestSequence = committedHead.latestSequence;
     confirmedState = confirmedSequence == 0 ? null : getState(confirmedSequence).state();
-    latestCredit = log.get("credit", CreditRecord.class);
+    latestCredit = log.get(CREDIT, CreditRecord.class);
   }
 
   public long getConfirmedSequence() {
@@ -111,18 +118,19 @@ public final class WalletStore implements AutoCloseable {
     CreditRecord credit = evidence.credit();
     if (credit != null && credit.getCreditSequence() > getCreditSequence()) {
       latestCredit = credit;
-      log.put("credit", CreditRecord.class, credit);
+      log.put(CREDIT, CreditRecord.class, credit);
     }
   }
 
   /** Returns the state {@code sequence}, which must be confirmed or the latest. */
   public StateRecord getState(long sequence) {
-    return Objects.requireNonNull(log.get("state/" + sequence, StateRecord.class));
+    return Objects.requireNonNull(
+        log.get(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class));
   }
 
   public void putState(StateRecord record) {
     long sequence = record.terms().sequence();
-    log.put("state/" + sequence, StateRecord.class, record);
+    log.put(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class, record);
     latestSequence = Math.max(latestSequence, sequence);
   }
 
@@ -163,13 +171,14 @@ public final class WalletStore implements AutoCloseable {
   }
 
   public Submission getSignedTransfer(long sequence) {
-    return Objects.requireNonNull(log.get("signed/" + sequence, Submission.class));
+    return Objects.requireNonNull(
+        log.get(TrieKey.ofSequence(SIGNED_TABLE, sequence), Submission.class));
   }
 
   public void appendSignedTransfer(Submission submission) {
     Ranges.require(
         "sequence", submission.terms().sequence(), signedSequence + 1, signedSequence + 1);
-    log.put("signed/" + ++signedSequence, Submission.class, submission);
+    log.put(TrieKey.ofSequence(SIGNED_TABLE, ++signedSequence), Submission.class, submission);
   }
 
   /** Forgets every transfer in flight, once none of them can be signed by the zone. */
@@ -197,14 +206,14 @@ public final class WalletStore implements AutoCloseable {
     Head head = new Head(confirmedSequence, signedSequence, latestSequence);
     if (!head.equals(committedHead)) {
       committedHead = head;
-      log.put("head", Head.class, head);
+      log.put(HEAD, Head.class, head);
     }
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();
     log.commit(() -> callbacks.forEach(Runnable::run));
   }
 
-  private static String createKey(String table, Address address, Object suffix) {
-    return table + "/" + address.zone() + "/" + address.key() + "/" + suffix;
+  private static TrieKey createKey(String table, Address address, Object suffix) {
+    return TrieKey.ofName(table + "/" + address.zone() + "/" + address.key() + "/" + suffix);
   }
 }

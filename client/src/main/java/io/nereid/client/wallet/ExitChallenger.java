@@ -7,6 +7,7 @@ import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.KeyValueLog;
+import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ErrorCode;
@@ -36,6 +37,7 @@ import java.util.function.Consumer;
  * by the event loop.
  */
 public final class ExitChallenger implements AutoCloseable {
+  private static final TrieKey PROGRESS_KEY = TrieKey.ofName("progress");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final int EXIT_PAGE_SIZE = 1_000;
 
@@ -70,7 +72,7 @@ public final class ExitChallenger implements AutoCloseable {
     this.store = new KeyValueLog(loop, directory);
     Progress progress =
         Objects.requireNonNullElse(
-            store.get("progress", Progress.class),
+            store.get(PROGRESS_KEY, Progress.class),
             new Progress(
                 0, Collections.nCopies(network.getGenesis().zones().size(), 0L), List.of()));
     this.creditSequence = progress.creditSequence;
@@ -134,7 +136,7 @@ public final class ExitChallenger implements AutoCloseable {
       DebitEvidence debit = record.debit();
       if (debit != null) {
         // A link delivers in order, so a payer's later credit has the higher sequence.
-        store.put("receipt/" + debit.terms().sender(), DebitEvidence.class, debit);
+        store.put(TrieKey.ofName("receipt/" + debit.terms().sender()), DebitEvidence.class, debit);
         checkPayer(debit.terms().sender());
       }
       creditSequence = record.getCreditSequence();
@@ -161,7 +163,7 @@ public final class ExitChallenger implements AutoCloseable {
   private void storeExits(int zone, ExitPage page) {
     for (ExitView exit : page.exits()) {
       if (exit.phase() != ExitView.Phase.PAID) {
-        store.put("exit/" + exit.channel(), Long.class, exit.provenSequence());
+        store.put(TrieKey.ofName("exit/" + exit.channel()), Long.class, exit.provenSequence());
         checkPayer(exit.channel());
       }
       changed = true;
@@ -171,9 +173,11 @@ public final class ExitChallenger implements AutoCloseable {
   }
 
   private void checkPayer(Address payer) {
-    Long provenSequence = store.get("exit/" + payer, Long.class);
+    Long provenSequence = store.get(TrieKey.ofName("exit/" + payer), Long.class);
     DebitEvidence debit =
-        provenSequence == null ? null : store.get("receipt/" + payer, DebitEvidence.class);
+        provenSequence == null
+            ? null
+            : store.get(TrieKey.ofName("receipt/" + payer), DebitEvidence.class);
     if (provenSequence != null && debit != null && debit.terms().sequence() > provenSequence) {
       stalePayers.add(payer);
     }
@@ -184,7 +188,9 @@ public final class ExitChallenger implements AutoCloseable {
         stalePayers.stream()
             .limit(ClaimBatchFormat.MAX_CLAIMS)
             .map(
-                payer -> Objects.requireNonNull(store.get("receipt/" + payer, DebitEvidence.class)))
+                payer ->
+                    Objects.requireNonNull(
+                        store.get(TrieKey.ofName("receipt/" + payer), DebitEvidence.class)))
             .toList();
     if (debits.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -218,7 +224,7 @@ public final class ExitChallenger implements AutoCloseable {
     if (changed) {
       changed = false;
       store.put(
-          "progress",
+          PROGRESS_KEY,
           Progress.class,
           new Progress(creditSequence, exitCounts, List.copyOf(stalePayers)));
     }

@@ -3,15 +3,16 @@ package io.nereid.client.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,12 +29,13 @@ class KeyValueLogTest {
     Host host =
         simulation.addClient(
             "wallet", started -> log = new KeyValueLog(started.getLoop(), started.getDisk()));
-    Map<String, Long> expected = new HashMap<>();
+    Map<TrieKey, Long> expected = new HashMap<>();
+    TrieKey roundKey = TrieKey.ofName("round");
 
     for (long round = 1; round <= 40; round++) {
-      Map<String, Long> changes = new TreeMap<>(Map.of("round", round));
+      Map<TrieKey, Long> changes = new LinkedHashMap<>(Map.of(roundKey, round));
       for (int i = 0; i < 300; i++) {
-        changes.put("key" + random.nextInt(3_000), random.nextLong(1_000));
+        changes.put(createKey(random.nextInt(3_000)), random.nextLong(1_000));
       }
       changes.forEach((key, value) -> log.put(key, Long.class, value));
       boolean[] durable = new boolean[1];
@@ -43,13 +45,13 @@ class KeyValueLogTest {
       host.injectDiskFault(Integer.MAX_VALUE, Host::losePower);
       host.restart();
 
-      boolean committed = Objects.equals(log.get("round", Long.class), round);
+      boolean committed = Objects.equals(log.get(roundKey, Long.class), round);
       assertThat(committed || !durable[0]).as("a reported commit survives").isTrue();
       if (committed) {
         expected.putAll(changes);
       }
       for (int i = 0; i < 3_000; i++) {
-        assertThat(log.get("key" + i, Long.class)).isEqualTo(expected.get("key" + i));
+        assertThat(log.get(createKey(i), Long.class)).isEqualTo(expected.get(createKey(i)));
       }
     }
     assertThat(expected).hasSizeGreaterThan(1_000);
@@ -62,7 +64,7 @@ class KeyValueLogTest {
         simulation.addClient(
             "wallet", started -> log = new KeyValueLog(started.getLoop(), started.getDisk()));
     for (int i = 0; i < 100; i++) {
-      log.put("key" + i, Bytes.class, new Bytes(new byte[20_000]));
+      log.put(createKey(i), Bytes.class, new Bytes(new byte[20_000]));
       log.commit(() -> {});
       simulation.runFor(Duration.ofMillis(100));
     }
@@ -75,7 +77,15 @@ class KeyValueLogTest {
     host.getDrive().corruptByte(segment, 15_000);
     host.start();
 
-    assertThat(log.get("key99", Bytes.class).size()).isEqualTo(20_000);
-    assertThatThrownBy(() -> log.get("key0", Bytes.class)).isInstanceOf(CorruptDataException.class);
+    assertThat(log.get(createKey(99), Bytes.class).size()).isEqualTo(20_000);
+    assertThatThrownBy(() -> log.get(createKey(0), Bytes.class))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  /** Returns a name, or a sequence in one of two tables. */
+  private static TrieKey createKey(int index) {
+    return index % 3 == 0
+        ? TrieKey.ofName("key" + index)
+        : TrieKey.ofSequence(index % 3, index / 3);
   }
 }
