@@ -4,7 +4,6 @@ import io.nereid.client.WalletDirectory;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.deploy.Placement;
-import io.nereid.crypto.Ed25519;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -36,7 +35,6 @@ public final class TrainingRun {
       Path config = deployment.getNodeDirectory(node).path();
       Thread.ofPlatform().start(() -> runCommand("node", "--config", config));
     }
-    Ed25519.startBatchWarmUp();
 
     WalletDirectory payer = WalletDirectory.create(directory.resolve("payer"), network, 0, null);
     WalletDirectory payee = WalletDirectory.create(directory.resolve("payee"), network, 0, null);

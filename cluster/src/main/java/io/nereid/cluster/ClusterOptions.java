@@ -37,6 +37,12 @@ public record ClusterOptions(
 
   private static final String HOST = "127.0.0.1";
 
+  /**
+   * On fewer cores, the optimizing compilers of ten JVMs and the profiling code that feeds them
+   * take more CPU time than they save, for minutes after a start (journal/start-up.md).
+   */
+  private static final int MIN_CORES_FOR_OPTIMIZING_COMPILER = 4;
+
   /** Gives each node its own view of the topology, for example through TCP proxies. */
   public interface PeerRouter {
     /**
@@ -53,8 +59,12 @@ public record ClusterOptions(
     Ranges.require("base port", basePort, 0, 65_536 - countPorts(zoneCount, watchtowerCount));
   }
 
-  /** Returns the production defaults, with three watchtowers. */
+  /** Returns the production defaults, with three watchtowers and the JIT mode for this machine. */
   public static ClusterOptions ofZones(int zoneCount) {
+    List<String> compilerOptions =
+        Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_OPTIMIZING_COMPILER
+            ? List.of("-XX:TieredStopAtLevel=1", "-XX:CompilerThreadPriority=0")
+            : List.of();
     return new ClusterOptions(
         zoneCount,
         3,
@@ -62,7 +72,7 @@ public record ClusterOptions(
         Genesis.DEFAULT_CHALLENGE_WINDOW,
         DEFAULT_BOND,
         0,
-        _ -> List.of(),
+        _ -> compilerOptions,
         (_, destination) -> destination.peerPort());
   }
 
@@ -112,6 +122,7 @@ public record ClusterOptions(
         peerRouter);
   }
 
+  /** Replaces the JIT mode of {@link #ofZones} too, so a benchmark measures the production one. */
   public ClusterOptions withJvmOptions(Function<NodeId, List<String>> options) {
     return new ClusterOptions(
         zoneCount,

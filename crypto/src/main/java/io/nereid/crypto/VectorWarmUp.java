@@ -45,6 +45,10 @@ final class VectorWarmUp {
     if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) {
       return reportUnavailable("the JVM runs without --add-modules=jdk.incubator.vector");
     }
+    // HotSpot describes -XX:TieredStopAtLevel=1 in this way.
+    if (System.getProperty("java.vm.info", "").contains("emulated-client")) {
+      return reportUnavailable("the JVM runs without its optimizing compiler");
+    }
     if (FieldKernels.LANES < MIN_LANES) {
       return reportUnavailable("vectors hold " + FieldKernels.LANES + " doubles");
     }

@@ -8,6 +8,7 @@ import io.nereid.testkit.calls.CallBenchmark;
 import io.nereid.testkit.calls.CallReport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +52,8 @@ final class BenchCallsCommand implements Callable<Integer> {
     try (ScratchDirectory directory = ScratchDirectory.open(null, "nereid-calls-")) {
       output.printProgress("Starting a cluster in " + directory.getPath());
       LocalCluster cluster =
-          directory.startCluster(ClusterOptions.ofZones(CallBenchmark.ZONE_COUNT));
+          directory.startCluster(
+              ClusterOptions.ofZones(CallBenchmark.ZONE_COUNT).withJvmOptions(_ -> List.of()));
       CallReport report =
           benchmark.run(cluster, directory.getPath().resolve("wallets"), output::printProgress);
       output.printResult(report, report.toText());

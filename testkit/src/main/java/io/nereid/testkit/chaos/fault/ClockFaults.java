@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 
 /** Wall clocks that jump, through {@link ClockAgent}. */
 public final class ClockFaults {
@@ -29,7 +30,11 @@ public final class ClockFaults {
       jar.toFile().deleteOnExit();
       new JarOutputStream(Files.newOutputStream(jar), manifest).close();
       return options.withJvmOptions(
-          node -> List.of("-javaagent:" + jar + "=" + getOffsetFile(directory, node)));
+          node ->
+              Stream.concat(
+                      options.jvmOptions().apply(node).stream(),
+                      Stream.of("-javaagent:" + jar + "=" + getOffsetFile(directory, node)))
+                  .toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
