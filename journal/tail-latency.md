@@ -1,0 +1,53 @@
+# Tail latency on separate machines
+
+## Problem
+
+With 48 zones at 30,000 payments a second, p50 was 30 ms and p99 97 ms, and the hot zone stalled for 1.55 s when its leader's machine failed.
+The goals are 50 ms and 1 s. The first explanation was contended hosts and leaders that shared them. It was mostly wrong.
+
+A cheaper copy has the same load on each machine: 12 zones of 260,000 channels on 12 machines of 5 cores, 4 watchtowers, 11,250 payments a
+second with 5,000 to one merchant. Each machine also logged its safepoints, and sampled its timer lateness, sync time, round trip and stolen
+time. The p99 of each second showed a floor near 40 ms with spikes of 130 to 220 ms. The machines' own delays stayed below 40 ms, but a third of
+the replicas had a collector pause of 100 to 150 ms within one window of 40 s.
+
+## Causes
+
+| Cause | Evidence |
+| --- | --- |
+| A snapshot marked every channel page copy-on-write. Payments are spread over all pages, so the whole 54 MB table was cloned into the young generation within a second, and the collector then copied it again | The long pauses were those in which the heap after collection rose from 113 to about 165 MB |
+| The heap shrank after each marking cycle and grew again. A first touch of memory is slow in these virtual machines, and it happened inside pauses | The same pauses raised the committed size from about 190 to 240 MB |
+| The small heap was always above the marking threshold | A remark pause of 7 to 18 ms every 8 s |
+| A pause of 100 ms raises the [leader timeout](overload.md) to 800 ms, and one of 190 ms to 1.5 s | Inferred for the 1.55 s stall, which was not logged. With short pauses the timeout stayed at 400 ms |
+
+## Changes
+
+1. **A snapshot saves single rows.** The table writes in place, after it has given the old row to each open snapshot. A reader copies one page
+   and restores its saved rows. Pages never move, and a snapshot's cost follows the payments made while it is open. The price is that a snapshot
+   must be closed. Weak references would have avoided that, but an old-generation snapshot would have grown until the next marking cycle.
+2. **The heap never shrinks** and starts large enough for 260,000 channels.
+3. **Leaders spread over shared hosts.** The topology gives each zone a preferred replica, and a leader hands over once that replica has kept up
+   for 30 s. A leader that has its host to itself stays, since a handover makes clients resubmit and starts cold code.
+
+| Build | p50, ms | p99, ms | p99.9, ms | Longest pause in 40 s | Payments above 50 ms in a zone | Stall at a leader's failure |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 25, 26 | 58, 72 | 148, 153 | 148 ms | 2.0 to 4.4% | |
+| All three | 23, 26 | 41, 46 | 50, 55 | 13 ms | at most 0.2% | 582 ms |
+
+The two figures in a cell are the two generators of one run. The three changes were measured together. The pauses belong to the first two, and
+the third shows only in the zones' mean latency, which was 3 ms higher for two leaders that shared the most contended host.
+
+## Pacing again
+
+With the spikes gone, small effects became measurable. One run of 200 s changed the rule every 4 s, so that warm-up and other tenants affected
+every rule alike. Median of the per-second p99, in ms, for each generator:
+
+| Interval between batches | Generator 0 | Generator 1 |
+| --- | --- | --- |
+| 3 ms + 10 x timer lateness | 38.0 | 47.1 |
+| 3 ms + 2 x lateness | 34.7 | 41.5 |
+| 2 ms + 3 x lateness | 35.2 | 41.3 |
+| 1 ms + 3 x lateness | 37.9 | 46.8 |
+| 2 ms + 3 x lateness, and a fifth of the gateway's spacing | 34.8 | 43.6 |
+
+The lateness of 0.2 to 0.4 ms on these hosts is the time to wake an idle virtual CPU, not a shortage of CPU. A starved machine still needs the
+factor of 10, so the rule now ignores the first 0.4 ms. Batches closer than 3 ms gain nothing, and neither do more requests.
