@@ -12,6 +12,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.api.ZoneApi;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.LinkUpdate;
@@ -19,6 +20,7 @@ import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneMetrics;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.Replica;
+import java.util.HashMap;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,14 +63,11 @@ public final class ZoneNode {
             options,
             new LedgerClient(env, genesis),
             new WatchtowerClient(env, topology),
-            new ZoneMetrics(env.metrics()));
+            new ZoneMetrics(env.metrics()),
+            new HashMap<>());
     ZoneNode node = new ZoneNode(context, keyOfGeneration);
     new ZoneApi(context, () -> node.replica).addRoutes();
-    env.network()
-        .subscribe(
-            LinkUpdate.TOPIC,
-            (sender, update) ->
-                node.findLeader().ifPresent(leader -> leader.onLinkUpdate(sender, update)));
+    env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     int generation = node.readGeneration();
     node.startGeneration(
         generation, generation == 0 ? genesis.zones().get(context.getZone()).key() : null);
@@ -96,6 +95,13 @@ public final class ZoneNode {
     } catch (CorruptDataException e) {
       LOG.warn("Ignored the corrupt generation file: {}", e.getMessage());
       return 0;
+    }
+  }
+
+  private void onLinkUpdate(NodeId sender, LinkUpdate update) {
+    if (sender.role() == NodeId.Role.ZONE) {
+      context.peerLeaders().put(sender.zone(), sender);
+      findLeader().ifPresent(leader -> leader.onLinkUpdate(sender, update));
     }
   }
 

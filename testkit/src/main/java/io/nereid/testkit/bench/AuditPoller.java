@@ -30,6 +30,7 @@ final class AuditPoller {
   private final Histogram latency = Histograms.create();
   private final List<CompletableFuture<Void>> polls = new ArrayList<>();
   private Cancellable timer = () -> {};
+  private long measurementStartTime;
   private int verifiedCount;
   private long maxAgeBlocks;
   private long maxAgeMillis;
@@ -42,10 +43,11 @@ final class AuditPoller {
     this.verifier = new AuditVerifier(network.getGenesis());
   }
 
-  /** May be called on any thread. */
-  void start() {
+  /** Polls from now on, and times the requests from {@code time}. May be called on any thread. */
+  void start(long time) {
     loop.execute(
         () -> {
+          measurementStartTime = time;
           timer = loop.scheduleRepeating(PERIOD, this::poll);
           poll();
         });
@@ -76,7 +78,9 @@ final class AuditPoller {
         loop,
         network.getWatchtowers(zone).fetch(HttpRequest.ofGet("/v1/audit"), Bytes::new, TIMEOUT),
         body -> {
-          Histograms.recordNanos(latency, loop.nanoTime() - startTime);
+          if (startTime - measurementStartTime >= 0) {
+            Histograms.recordNanos(latency, loop.nanoTime() - startTime);
+          }
           verifyProof(body);
           done.complete(null);
         },

@@ -122,13 +122,14 @@ public final class Benchmark {
     CompletableFuture<ExpectedAccounts> load =
         runtime.start(() -> engine.offerLoad(startTime, LoadEngine.PAYMENT_TIMEOUT));
 
+    runtime.waitUntil(load, startTime - workload.getWarmUp().toNanos());
+    if (auditPoller != null) {
+      auditPoller.start(startTime);
+    }
     runtime.waitUntil(load, startTime);
     Duration initialCpuTime = getOwnCpuTime();
     LocalCluster cluster = options.shard().count() == 1 ? target.cluster() : null;
     ResourceMonitor monitor = cluster == null ? null : new ResourceMonitor(cluster);
-    if (auditPoller != null) {
-      auditPoller.start();
-    }
     if (options.killLeader()) {
       superviseLoad(runtime, load, monitor, startTime + workload.getDuration().toNanos() / 2);
       killLeader(Objects.requireNonNull(target.cluster()), startTime);

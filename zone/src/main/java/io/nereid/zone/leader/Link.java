@@ -31,7 +31,7 @@ final class Link {
   /** Longer than an election, so that a failover delays payments without refusing any. */
   private static final long DOWN_NANOS = Duration.ofMillis(2_500).toNanos();
 
-  /** Keeps connections to the peer's followers open, so that a failover needs no handshake. */
+  /** Tells the peer's followers who leads, and connects them, so that a failover needs no dial. */
   private static final long BROADCAST_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
@@ -100,6 +100,10 @@ final class Link {
         new PeerChannels(loop, state, peer, keys -> sendRecipients(keys, List.of()), onArrival);
     lastHeardNanos = loop.nanoTime();
     lastPollNanos = lastHeardNanos;
+    // A new leader is connected to its peers' leaders only. Dialling all their followers at once
+    // would delay the failover by the handshakes (journal/tail-latency.md).
+    peerLeader = context.peerLeaders().get(peer);
+    lastBroadcastNanos = lastHeardNanos - BROADCAST_NANOS * 3 / 4 * peer / context.getZoneCount();
   }
 
   int getPeer() {
@@ -150,7 +154,8 @@ final class Link {
       send(null, null, true);
     }
     if (now - lastBroadcastNanos >= BROADCAST_NANOS) {
-      announce();
+      lastBroadcastNanos = now;
+      sendTo(NodeId.listReplicas(peer), createUpdate(null, null, true, List.of(), List.of()));
     }
     // A sealed peer may still send heartbeats, but it never announces the last blocks that its
     // watchtowers hold.
@@ -163,10 +168,9 @@ final class Link {
     }
   }
 
-  /** Tells all the peer's replicas who leads this zone. */
+  /** Tells the peer who leads this zone. */
   void announce() {
-    lastBroadcastNanos = loop.nanoTime();
-    sendTo(NodeId.listReplicas(peer), createUpdate(null, null, true, List.of(), List.of()));
+    send(null, null, true);
   }
 
   /** Returns the next debits, unless they belong to an epoch that this zone cannot enter yet. */

@@ -71,9 +71,7 @@ final class Links {
   }
 
   void onUpdate(NodeId sender, LinkUpdate update) {
-    if (sender.role() != NodeId.Role.ZONE
-        || sender.zone() == zone
-        || sender.zone() > links.size()) {
+    if (sender.zone() == zone || sender.zone() > links.size()) {
       return;
     }
     try {

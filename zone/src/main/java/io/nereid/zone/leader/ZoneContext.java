@@ -5,8 +5,14 @@ import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.util.Map;
 
-/** What every part of a replica shares for the life of its process. */
+/**
+ * What every part of a replica shares for the life of its process.
+ *
+ * @param peerLeaders by zone, the replica that last sent a link update. Followers keep it too
+ */
 public record ZoneContext(
     Environment env,
     Genesis genesis,
@@ -14,7 +20,8 @@ public record ZoneContext(
     ZoneOptions options,
     LedgerClient ledger,
     WatchtowerClient watchtowers,
-    ZoneMetrics metrics) {
+    ZoneMetrics metrics,
+    Map<Integer, NodeId> peerLeaders) {
   public int getZone() {
     return env.network().getLocalNode().zone();
   }
