@@ -37,6 +37,9 @@ It passed the recorded proof and the tamper tests on its first run. The document
 | The formulas of the proved and the attested payouts | `exit_payouts_seen` of zones with a checkpoint; the rest |
 | Which total is reported as "titles" | Net of unseen payouts, since the console's four terms add up to the pool |
 
+One guess about the SDK's own API was wrong: the result's `time` is a `Date`, and a `bigint` left two console pages blank until the console's type
+check was run.
+
 After it was committed, a comparison with `AuditVerifier` and `Cut` found no rule that differs. The independence has a limit: `audit.md`'s
 formulas were themselves written from the Java source. So the exercise shows that the page is sufficient and that the code matches it, but an
 error in the design would be in all three.

@@ -30,8 +30,8 @@ export interface ZoneAudit extends Liabilities, ExitPayouts {
 
 export interface AuditResult extends Liabilities, ExitPayouts {
   readonly epoch: bigint;
-  /** The time of ledger block `epoch`, in milliseconds since the Unix epoch. */
-  readonly time: bigint;
+  /** The time of ledger block `epoch`. */
+  readonly time: Date;
   readonly ageBlocks: bigint;
   readonly pool: bigint;
   readonly zones: readonly ZoneAudit[];
@@ -77,7 +77,7 @@ export function checkAuditTerms(proof: AuditProof): AuditResult {
   requireEqual('the sum of the liabilities', sum(Object.values(liabilities)), pool);
   return {
     epoch,
-    time: ledger.signedHeader.header.time,
+    time: new Date(Number(ledger.signedHeader.header.time)),
     ageBlocks,
     pool,
     ...liabilities,
