@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 
 /** Metrics in the Prometheus text format. Owned by the event loop; timers are thread-safe. */
 public final class PrometheusMetrics implements Metrics {
+  /**
+   * Quantiles are interpolated within a bucket, so the range of payment latencies has narrow ones.
+   */
   private static final long[] BUCKET_BOUNDS_MICROS = {
     100,
     250,
@@ -24,11 +27,21 @@ public final class PrometheusMetrics implements Metrics {
     1_000,
     2_500,
     5_000,
+    7_500,
     10_000,
+    15_000,
+    20_000,
     25_000,
+    30_000,
+    40_000,
     50_000,
+    60_000,
+    80_000,
     100_000,
+    130_000,
+    180_000,
     250_000,
+    350_000,
     500_000,
     1_000_000,
     2_500_000,
