@@ -12,6 +12,31 @@ payments, 68,406 reads, 11,554 conflicts and 837 audits. The bugs were all in av
 progress, but a stream's pages did not, so 128,000 records could be in the watchtowers' read queue and on the workers that also verify
 payments. `StreamBudget` now allows 2,048 for all streams, and a stream at the head asks for a small page. The same payment then took 68 ms.
 
+## New connections waited for seconds behind a flood (partly fixed)
+
+`slow-clients` failed with `BindException` where there are 16,384 ephemeral ports, since it opened 17,408 connections from one address. A network
+namespace with that range reproduced it. Each connection now has a loopback address of its own. 256 of them share a port, since Linux gives no
+outgoing connection a port that is bound on any address.
+
+The flood then arrived faster, and found three faults of the server. These runs are in that namespace, with `--zones 2 --rate 300` and ten cold
+JVMs and the clients on 4 CPUs. A leader's event loop got 10 to 30% of a CPU, and its iterations took 25 to 500 ms.
+
+| Build | Time until a payment was final, each run | Result |
+| --- | --- | --- |
+| Before | 0.7 and 0.5 s, on open connections | A new connection had no answer in 2 s. The listen backlog drained at 25 to 200 a second |
+| `maxMessagesPerRead` of 512 | 0.3 and 0.4 s | The same: the option has no effect |
+| `AcceptLimit` | 5.0, 0.5, 0.9, 0.1 s | Peak resident memory of 659 to 790 MiB |
+| Request bodies as a list of parts | 4.7, 7.9, 11.3, 2.5 s | 569 to 649 MiB. Up to 773 connections waited for the input budget |
+| An input budget that follows the iteration's length | 2.9, 3.5, 1.3 s | 452 to 594 MiB. One of the three still misses the 3 s |
+
+1. Netty 4.2's epoll listener accepts one connection per iteration: it records the descriptor as the number of bytes read, and takes any value but
+   1 for a short read. `SocketsTest` counts 1 without `AcceptLimit`, and 64 with it.
+2. A stalled upload of 512 KiB sat in a doubling array that G1 stores in whole regions, so the 64 MiB of bodies took several times that.
+3. The fixed 4 ms of input per iteration was about 15% of such a loop.
+
+A payment still waits one round of all connections with input. Serving the newest first would reorder a gateway's pipelined batches, and was not
+tried. Closing all the connections at once stalled the leader for up to 1.5 s in several runs, which cost an election.
+
 ## One fast clock made every generated payment expire (fixed in the client)
 
 `clock-skew` set a leader 40 s ahead for 5 s, and no payment became final in the next two minutes. Block time never falls, and returns to the

@@ -34,6 +34,24 @@ simulated disk. Sorted runs were chosen.
 Eight runs of a level merge into one of the next, up to level 4. There are no Bloom filters, so a key that has been idle for long
 costs a page read or more in every newer run.
 
+## A bound on the local disk
+
+Old block segments moved to the archive, but the index, 7 to 9% of the log, stayed local for ever.
+
+| Option | Why not |
+| --- | --- |
+| Drop old records | An exit may need a channel's oldest state |
+| Move old runs, as the segments are moved | Copies every byte once more, needs local space for a merge's whole output first, and races with the merge that deletes the run |
+| Archive by level alone | A rebuild writes the whole index as level 0 before its first merge |
+
+A run's size is known before it is written, so it is **written to its final directory**. It is local if it takes at most a sixteenth of
+`local_index_bytes` and fits the space that is left; the space counts from the reservation to the deletion. Merges replace all local runs in time, and
+level 4, which is never merged, is always archived. The manifest names each run's directory: a listing could mistake a deleted file that
+a power loss brought back for the run with the same id. With the defaults, levels 0 to 3 are local and take up to about 37 GiB (computed).
+
+`HistoryIndexTest` checks the bound on the files through merges, power losses and a rebuild. `MaintenanceIT` runs real watchtowers with 128 KiB until
+their archived index is twice that, restarts them, and reads 200 channels' oldest credits from each. Reads from a slow archive were not timed.
+
 ## Reading one entry of a large block
 
 Evidence needs a Merkle path, so the first version decoded and hashed a whole block for each record, and cached decoded blocks.

@@ -19,7 +19,7 @@ connections, no TLS; 62,000-67,000 requests/s) and the client as much, so one lo
 zone in single requests: that is what the batch route is for.
 
 The price is that HTTP competes with Raft for the thread. Each connection's raw input passes a gate
-with a shared budget of 4 ms per loop iteration; the rest waits in arrival order. The gate is before
+with a shared budget of 4 ms per loop iteration ([more under a backlog](bugs-found-by-chaos.md#new-connections-waited-for-seconds-behind-a-flood-partly-fixed)); the rest waits in arrival order. The gate is before
 TLS and the parser, so handshakes count too. Netty's default lets queued tasks run for a whole second
 between polls; it is set to 2 ms.
 

@@ -15,7 +15,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,9 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles the requests of one connection from the decoder's parts, within the size limits. */
 final class HttpRequestReader {
+  /** A shorter part is extended by the next, so that tiny parts do not multiply the memory. */
+  private static final int MIN_PART_BYTES = 4 << 10;
+
   private final NettyHttpServer server;
   private io.netty.handler.codec.http.@Nullable HttpRequest head;
-  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+
+  /** One growing array would hold up to four times its bytes in the heap while an upload stalls. */
+  private final List<byte[]> bodyParts = new ArrayList<>(0);
+
+  private int bodySize;
 
   HttpRequestReader(NettyHttpServer server) {
     this.server = server;
@@ -52,20 +60,43 @@ final class HttpRequestReader {
     }
     if (part instanceof HttpContent content && content.content().isReadable()) {
       int size = content.content().readableBytes();
-      checkBodySize((long) body.size() + size);
-      if (!server.reserveBodyBytes(size, body.size() + size)) {
+      checkBodySize((long) bodySize + size);
+      if (!server.reserveBodyBytes(size, bodySize + size)) {
         throw new ApiException(
             ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many uploads are in progress", 1000));
       }
-      body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      appendPart(ByteBufUtil.getBytes(content.content()));
     }
     return part instanceof LastHttpContent ? finish(Objects.requireNonNull(head)) : null;
   }
 
   /** Drops the request in progress. */
   void discard() {
-    server.releaseBodyBytes(body.size());
-    body = new ByteArrayOutputStream(0);
+    server.releaseBodyBytes(bodySize);
+    clearBody();
+  }
+
+  private void appendPart(byte[] part) {
+    bodySize += part.length;
+    if (bodyParts.isEmpty() || bodyParts.getLast().length >= MIN_PART_BYTES) {
+      bodyParts.add(part);
+    } else {
+      bodyParts.add(joinParts(List.of(bodyParts.removeLast(), part)));
+    }
+  }
+
+  private void clearBody() {
+    bodyParts.clear();
+    bodySize = 0;
+  }
+
+  private static byte[] joinParts(List<byte[]> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    ByteBuffer joined = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+    parts.forEach(joined::put);
+    return joined.array();
   }
 
   private Result finish(io.netty.handler.codec.http.HttpRequest start) {
@@ -79,8 +110,8 @@ final class HttpRequestReader {
     } catch (IllegalArgumentException e) {
       throw new ApiException(ErrorCode.MALFORMED, "invalid request target: " + e.getMessage());
     }
-    Bytes content = body.size() == 0 ? Bytes.EMPTY : new Bytes(body.toByteArray());
-    body = new ByteArrayOutputStream(0);
+    Bytes content = bodySize == 0 ? Bytes.EMPTY : new Bytes(joinParts(bodyParts));
+    clearBody();
     return new Result(
         new HttpRequest(start.method().name(), path, query, toMap(start.headers()), content),
         start.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(start));

@@ -13,12 +13,18 @@ import java.util.Deque;
  * node-to-node messages. Connections over the budget take turns in later iterations.
  */
 final class InputScheduler {
-  private static final long BUDGET_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MIN_BUDGET_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_BUDGET_NANOS = Duration.ofMillis(64).toNanos();
 
   private final NettyEventLoop loop;
   private final Deque<Gate> waitingGates = new ArrayDeque<>();
+  private long budgetNanos = MIN_BUDGET_NANOS;
+  private long lastResetNanos;
   private long spentNanos;
   private boolean isResetScheduled;
+
+  /** Whether connections waited at the last reset, so that the loop has not been idle since. */
+  private boolean wasBacklogged;
 
   InputScheduler(NettyEventLoop loop) {
     this.loop = loop;
@@ -34,16 +40,25 @@ final class InputScheduler {
     spentNanos += loop.nanoTime() - start;
   }
 
+  /**
+   * While connections wait, input gets as much time as the rest of the last iteration took. With a
+   * fixed budget, its share would vanish as the iterations of a busy node grow longer.
+   */
   private void resetBudget() {
+    long now = loop.nanoTime();
+    long otherNanos = wasBacklogged ? now - lastResetNanos - spentNanos : 0;
+    budgetNanos = Math.clamp(otherNanos, MIN_BUDGET_NANOS, MAX_BUDGET_NANOS);
+    lastResetNanos = now;
+    wasBacklogged = !waitingGates.isEmpty();
     isResetScheduled = false;
     spentNanos = 0;
-    if (!waitingGates.isEmpty()) {
+    if (wasBacklogged) {
       loop.execute(this::resumeGates);
     }
   }
 
   private void resumeGates() {
-    while (spentNanos < BUDGET_NANOS && !waitingGates.isEmpty()) {
+    while (spentNanos < budgetNanos && !waitingGates.isEmpty()) {
       runMetered(waitingGates.remove());
     }
   }
@@ -71,7 +86,7 @@ final class InputScheduler {
       input.add(bytes);
       if (input.size() > 1) {
         updateAutoRead();
-      } else if (spentNanos < BUDGET_NANOS && waitingGates.isEmpty()) {
+      } else if (spentNanos < budgetNanos && waitingGates.isEmpty()) {
         runMetered(this);
       } else {
         waitingGates.add(this);

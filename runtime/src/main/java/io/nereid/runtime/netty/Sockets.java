@@ -38,6 +38,7 @@ final class Sockets {
                         ? new EpollServerSocketChannel()
                         : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptLimit())
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {

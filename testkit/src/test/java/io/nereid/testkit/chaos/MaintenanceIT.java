@@ -3,11 +3,14 @@ package io.nereid.testkit.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.Wallet;
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
@@ -135,6 +138,9 @@ class MaintenanceIT {
             assertThat(payDust(run, remotePayer).status()).isEqualTo(Status.FINAL);
             assertThat(payDust(run, remotePayer).reason()).isEqualTo(AbandonReason.CHANNEL_LIMIT);
           }
+          // The checker learns of the recipients from the payers' states, and reads them at the
+          // end.
+          run.getClients().readEverything();
           NodeId replica = NodeId.ofReplica(1, 0);
           try (var _ = run.beginFault("restart", replica)) {
             cluster.stop(replica);
@@ -182,7 +188,6 @@ class MaintenanceIT {
                 });
           }
           run.getClients().setSpeed(1);
-          // The final reads of every channel's history then come from the reopened archives.
           for (NodeId node : watchtowers) {
             restartWithSettings(run, node, "store", store);
             Path blocks = cluster.getDataDirectory(node).resolve("state/blocks");
@@ -190,11 +195,28 @@ class MaintenanceIT {
                 node + " has archived its old segments",
                 () -> measureFiles(blocks, ".log") <= 3L * segmentBytes);
             assertThat(readLog(cluster, node)).doesNotContain("corrupt", "Rebuilding");
+            assertOldestCreditsAreServed(run, node);
           }
         });
   }
 
-  private Wallet openFundedWallet(ChaosRun run, int zone) {
+  /** The credits that funded the accounts are in the oldest blocks. The reader verifies them. */
+  private static void assertOldestCreditsAreServed(ChaosRun run, NodeId watchtower) {
+    Clients clients = run.getClients();
+    for (int account = 0; account < 200; account++) {
+      Address channel = clients.getEngine().getKeys().getAddress(account);
+      ReadCredentials owner = ReadCredentials.ofOwner(channel.zone(), clients.getKey(channel));
+      var page =
+          clients.call(
+              network ->
+                  network
+                      .createReader(owner, network.getServer(watchtower))
+                      .readPage(Chain.CREDITS, 1, 1, Waits.RECOVERY_TIMEOUT));
+      assertThat(page.records()).as("credit 1 of %s", channel).hasSize(1);
+    }
+  }
+
+  private static Wallet openFundedWallet(ChaosRun run, int zone) {
     SigningKey key = SigningKey.generate(run.getRandom());
     Wallet wallet = Wallets.openWallet(Wallets.createWallet(run, zone, key));
     assertThat(wallet.deposit(run.getCluster().getTreasuryKey(), 1_000, "funds").status())
