@@ -16,7 +16,6 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.DebitSegment;
-import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.protocol.merkle.Multiproof;
@@ -124,20 +123,9 @@ class ForgedBlockTest extends ZoneFixture {
 
   private void sendBlock(List<Entry> entries, Hash booksHash) {
     BlockHeader last = sentBlocks.lastEntry().getValue().header();
-    BlockHeader header =
-        new BlockHeader(
-            last.networkId(),
-            last.zone(),
-            last.generation(),
-            last.height() + 1,
-            last.computeHash(),
-            last.epoch(),
-            last.ledgerHeight(),
-            last.time(),
-            entries.size(),
-            ProvenBlock.buildTree(entries).getRoot(),
-            booksHash);
-    SignedBlock block = new SignedBlock(header.sign(cluster.getZoneKey(0, 0)), entries);
+    SignedBlock block =
+        BlockForger.signBlock(
+            last, last.height() + 1, entries, booksHash, cluster.getZoneKey(0, 0));
     Network thief = replicas.getFirst().getEnvironment().network();
     watchtowers.forEach(host -> thief.send(host.getNodeId(), ReleaseTopics.BLOCKS, block));
     ledger.runForBlocks(2);

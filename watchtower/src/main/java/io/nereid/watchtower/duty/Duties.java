@@ -2,7 +2,9 @@ package io.nereid.watchtower.duty;
 
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -41,6 +43,7 @@ public final class Duties {
       zones.put(
           archive.getZone(),
           new ZoneDuties(new DutyContext(env, genesis, ledger, archive, schedule)));
+      archive.addBlockListener(this::checkConflicts);
     }
     env.metrics()
         .registerGauge(
@@ -58,6 +61,21 @@ public final class Duties {
   /** Returns the comparison of {@code zone}'s exit payouts, or null if it is behind the epoch. */
   public @Nullable ExitAttestation findAttestation(int zone, long epoch) {
     return Objects.requireNonNull(zones.get(zone)).findAttestation(epoch);
+  }
+
+  private void checkConflicts(ProvenBlock block) {
+    ZoneDuties signer = Objects.requireNonNull(zones.get(block.getHeader().zone()));
+    for (int index = 0; index < block.getHeader().entryCount(); index++) {
+      Entry entry = block.getEntry(index);
+      if (entry instanceof Entry.Debit debit) {
+        signer.getConflictDetector().checkDebit(debit.transfer().terms());
+      } else if (entry instanceof Entry.Arrival arrival) {
+        ZoneDuties source = zones.get(arrival.source().header().zone());
+        if (source != null) {
+          source.getConflictDetector().checkArrival(block, index);
+        }
+      }
+    }
   }
 
   private void handleHead(LedgerHead head) {

@@ -2,6 +2,10 @@ package io.nereid.watchtower.duty;
 
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ZoneAccount;
 import java.time.Duration;
@@ -13,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Proves on the ledger that the zone's current key signed two headers of one height. */
+/** Proves on the ledger that the zone's key signed two headers or two successors of one state. */
 final class EquivocationDuty {
   private static final Logger LOG = LoggerFactory.getLogger(EquivocationDuty.class);
 
@@ -30,17 +34,52 @@ final class EquivocationDuty {
 
   void addConflict(SignedHeader first, SignedHeader second) {
     BlockHeader header = first.header();
-    int generation = header.generation();
-    if (generation == second.header().generation() && !claimsByGeneration.containsKey(generation)) {
-      LOG.error(
-          "The key of generation {} of zone {} signed two headers of height {}",
-          generation,
-          header.zone(),
-          header.height());
-      claimsByGeneration.put(generation, new Claim.HeaderEquivocation(first, second));
-      // No delay: the other watchtowers may not have seen the second header.
-      queue.add(generation, Duration.ZERO);
+    if (header.generation() == second.header().generation()) {
+      addProof(
+          header.generation(),
+          new Claim.HeaderEquivocation(first, second),
+          verifier -> List.of(first, second).forEach(verifier::verifyHeader),
+          "two headers of height " + header.height());
     }
+  }
+
+  void addConflict(Claim.StateEquivocation proof) {
+    Transfer terms = proof.first().terms();
+    addProof(
+        proof.first().inclusion().header().generation(),
+        proof,
+        verifier -> List.of(proof.first(), proof.second()).forEach(verifier::verifyDebit),
+        "two states " + terms.sequence() + " of channel " + terms.sender());
+  }
+
+  /** Returns whether a proof against {@code generation} could still change the ledger. */
+  boolean isActiveKey(int generation) {
+    if (context.ledger().getHead() == null) {
+      return true;
+    }
+    ZoneAccount account = context.getAccount();
+    return !account.isSealed()
+        && generation >= account.getGeneration()
+        && !account.keys().getLast().retired();
+  }
+
+  /** A key has one claim, so an invalid proof must not take the position of a valid one. */
+  private void addProof(
+      int generation, Claim proof, Consumer<EvidenceVerifier> verification, String description) {
+    if (claimsByGeneration.containsKey(generation)) {
+      return;
+    }
+    try {
+      verification.accept(new EvidenceVerifier(context.getLedgerHead().toRegistry()));
+    } catch (MalformedException | VerificationException e) {
+      LOG.error("Zone {} has {}, but no proof: {}", context.zone(), description, e.getMessage());
+      return;
+    }
+    LOG.error(
+        "The key of generation {} of zone {} signed {}", generation, context.zone(), description);
+    claimsByGeneration.put(generation, proof);
+    // No delay: the other watchtowers may not have seen the second signature.
+    queue.add(generation, Duration.ZERO);
   }
 
   private void buildClaims(
@@ -48,17 +87,7 @@ final class EquivocationDuty {
     Map<Integer, Claim> claims = new HashMap<>(claimsByGeneration);
     claims
         .keySet()
-        .removeIf(generation -> !generations.contains(generation) || isStopped(generation));
+        .removeIf(generation -> !generations.contains(generation) || !isActiveKey(generation));
     callback.accept(claims);
-  }
-
-  private boolean isStopped(int generation) {
-    if (context.ledger().getHead() == null) {
-      return false;
-    }
-    ZoneAccount account = context.getAccount();
-    return account.isSealed()
-        || generation < account.getGeneration()
-        || account.keys().getLast().retired();
   }
 }

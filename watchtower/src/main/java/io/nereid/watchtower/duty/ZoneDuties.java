@@ -20,7 +20,7 @@ final class ZoneDuties {
   private final DebitDuty withdrawals;
   private final DebitDuty reclaims;
   private final CloseDuty closeRequests;
-  private final EquivocationDuty equivocations;
+  private final ConflictDetector conflicts;
 
   ZoneDuties(DutyContext context) {
     this.context = context;
@@ -30,7 +30,8 @@ final class ZoneDuties {
     this.withdrawals = DebitDuty.ofWithdrawals(context);
     this.reclaims = DebitDuty.ofReclaims(context);
     this.closeRequests = new CloseDuty(context);
-    this.equivocations = new EquivocationDuty(context);
+    EquivocationDuty equivocations = new EquivocationDuty(context);
+    this.conflicts = new ConflictDetector(context, equivocations);
     context.archive().addBlockListener(this::handleZoneBlock);
     context.archive().addEquivocationListener(equivocations::addConflict);
   }
@@ -93,6 +94,10 @@ final class ZoneDuties {
 
   @Nullable ExitAttestation findAttestation(long epoch) {
     return payouts.findAttestation(epoch);
+  }
+
+  ConflictDetector getConflictDetector() {
+    return conflicts;
   }
 
   private void handleZoneBlock(ProvenBlock block) {

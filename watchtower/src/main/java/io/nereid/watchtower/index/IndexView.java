@@ -34,6 +34,22 @@ public final class IndexView implements AutoCloseable {
     return entries;
   }
 
+  /**
+   * Returns entries of {@code key} at {@code sequence}: at least two if it was added repeatedly.
+   */
+  public List<IndexEntry> listEntriesAt(IndexKey key, long sequence) {
+    List<IndexEntry> entries = new ArrayList<>();
+    for (EntrySource source : sources) {
+      source.collectEntries(key, sequence, entries.size() + 2, entries);
+      // A memory table keeps a repeated sequence at its end.
+      entries.add(source.findFloor(key, sequence));
+    }
+    return entries.stream()
+        .filter(it -> it != null && it.sequence() == sequence)
+        .distinct()
+        .toList();
+  }
+
   /** Returns the first entry of {@code key} whose sequence is at least {@code sequence}. */
   public @Nullable IndexEntry findCeiling(IndexKey key, long sequence) {
     List<IndexEntry> entries = listEntries(key, sequence, 1);

@@ -109,6 +109,16 @@ final class HistoryReader implements ZoneHistory {
   }
 
   @Override
+  public List<DebitEvidence> listSuccessors(Address channel, long sequence, int minCount) {
+    List<IndexEntry> entries =
+        index.listEntriesAt(keys.getChannelKey(Kind.STATES, channel, null), sequence);
+    return entries.size() < minCount
+        ? List.of()
+        : readPage(
+            entries, it -> blocks.readBlock(it.location()).getStateEvidence(it.offset()).debit());
+  }
+
+  @Override
   public List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit) {
     List<List<DebitEvidence>> debitsByBlock =
         readPage(

@@ -7,10 +7,10 @@ import io.nereid.runtime.net.Topic;
 import java.util.List;
 
 /** The messages between watchtowers that share a zone. */
-final class PeerTopics {
+public final class PeerTopics {
   static final Topic<Heartbeat> HEARTBEATS = Topic.of(40, Heartbeat.class);
   static final Topic<RepairRequest> REPAIR_REQUESTS = Topic.of(41, RepairRequest.class);
-  static final Topic<RepairResponse> REPAIR_RESPONSES = Topic.of(42, RepairResponse.class);
+  public static final Topic<RepairResponse> REPAIR_RESPONSES = Topic.of(42, RepairResponse.class);
 
   /**
    * @param incarnation the random id of the sender's process
@@ -29,10 +29,10 @@ final class PeerTopics {
   record ChainReport(
       int zone, int generation, Standing standing, BlockId synced, BlockId released) {}
 
-  record RepairRequest(int zone, int generation, long fromHeight, long toHeight) {}
+  public record RepairRequest(int zone, int generation, long fromHeight, long toHeight) {}
 
   /** Consecutive encoded blocks from {@code request.fromHeight}, possibly none. */
-  record RepairResponse(RepairRequest request, boolean released, List<Bytes> blocks) {}
+  public record RepairResponse(RepairRequest request, boolean released, List<Bytes> blocks) {}
 
   private PeerTopics() {}
 }

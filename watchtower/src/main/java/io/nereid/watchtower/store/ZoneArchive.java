@@ -1,5 +1,6 @@
 package io.nereid.watchtower.store;
 
+import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.evidence.ProvenBlock;
 import java.util.function.BiConsumer;
@@ -31,6 +32,9 @@ public interface ZoneArchive {
    * is absent or cannot be read now. For a recent block the callback runs inside this call.
    */
   void findHeader(long height, Consumer<@Nullable SignedHeader> callback);
+
+  /** Returns whether {@code header} is that of one of the last few hundred actionable blocks. */
+  boolean hasRecentHeader(BlockHeader header);
 
   /** Passes each block that becomes actionable from now on to {@code listener}, in order. */
   void addBlockListener(Consumer<ProvenBlock> listener);

@@ -50,6 +50,12 @@ public interface ZoneHistory {
   /** Like {@link #findLatestState}, for the credit chain. */
   @Nullable CreditEvidence findLatestCredit(Address channel);
 
+  /**
+   * Returns debits of {@code channel} at {@code sequence}; only a stolen key signs more than one.
+   * It reads no block, and returns none, if there are fewer than {@code minCount}.
+   */
+  List<DebitEvidence> listSuccessors(Address channel, long sequence, int minCount);
+
   /** Returns up to {@code limit} debits to {@code peerZone}, which may be the ledger's. */
   List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit);
 

@@ -441,6 +441,14 @@ final class ZoneStore implements ZoneArchive {
   }
 
   @Override
+  public boolean hasRecentHeader(BlockHeader header) {
+    KnownHeader known = chain.findHeader(header.height());
+    return known != null
+        && header.height() <= chain.getReleasedHeight()
+        && known.signed().header().equals(header);
+  }
+
+  @Override
   public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
     KnownHeader known = chain.findHeader(height);
     if (known != null) {

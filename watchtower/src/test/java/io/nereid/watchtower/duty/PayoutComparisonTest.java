@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
@@ -140,6 +141,11 @@ class PayoutComparisonTest {
     @Override
     public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
       throw new UnsupportedOperationException("findHeader");
+    }
+
+    @Override
+    public boolean hasRecentHeader(BlockHeader header) {
+      throw new UnsupportedOperationException("hasRecentHeader");
     }
 
     @Override

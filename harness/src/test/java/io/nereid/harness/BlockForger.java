@@ -1,0 +1,33 @@
+package io.nereid.harness;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.ProvenBlock;
+import java.util.List;
+
+/** What a thief with a zone's key signs. */
+final class BlockForger {
+  private BlockForger() {}
+
+  /** Returns a block of {@code height} that names {@code prior} as its predecessor. */
+  static SignedBlock signBlock(
+      BlockHeader prior, long height, List<Entry> entries, Hash booksHash, SigningKey key) {
+    BlockHeader header =
+        new BlockHeader(
+            prior.networkId(),
+            prior.zone(),
+            prior.generation(),
+            height,
+            prior.computeHash(),
+            prior.epoch(),
+            prior.ledgerHeight(),
+            prior.time(),
+            entries.size(),
+            ProvenBlock.buildTree(entries).getRoot(),
+            booksHash);
+    return new SignedBlock(header.sign(key), entries);
+  }
+}
