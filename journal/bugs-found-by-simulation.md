@@ -116,6 +116,19 @@ Reading this code showed a second cause of the same report: a payout that arrive
 totals from its start. The cost: while a watchtower holds a block that is neither released nor cut, a real overpayment needs the other two, or else shows as an audit
 that does not complete. A credit that one watchtower of a sealed zone files alone is [covered separately](last-blocks.md). Test: `PayoutComparisonTest`.
 
+## 8. A key rotation sealed a healthy zone
+
+Seed 3000401, by the new check `NoAvoidableSeal`. Every other check accepts a sealed zone whose owners exit, which is why bug 6 showed only as a
+side effect.
+
+One watchtower had lost the ledger 2 s before the operator's command. It answered the command's first check, so the key was retired. It never saw the
+retirement, the cut needs its head, and the countdown ran out. Seed 3000439 had the same missing watchtower. The first check now also requires each
+watchtower to have seen the ledger's newest block. Test: `ZoneOperatorTest.retiresNoKeyWhileAWatchtowerHasLostTheLedger`.
+
+A watchtower that loses the ledger just after that check still blocks the cut, which the fault model excludes for more than `W/2` blocks. These two seeds
+and 3000611 were the check's only failures in its first 1,000 seeds. In each, another zone's `ledger_cutoff` had taken the ledger from this zone's
+watchtowers for longer than `W`, and the check had counted that time as free of faults. It no longer does.
+
 ## Faults of the simulation itself
 
 - **A stale read in a check.** Seed 1070054 failed `WalletVerdicts` for eight final payments. The check read each chain from any one watchtower, 1.3 s after
@@ -129,7 +142,10 @@ that does not complete. A credit that one watchtower of a sealed zone files alon
   Seed 1071224 ran before that change and overpaid 112 in the same way: three zones shared the three watchtowers, which lost the ledger for 14.0 s with a
   window of 10.6 s. The overpaid zone itself still reached the ledger, but only watchtowers file challenges.
 - **Nobody left to exit.** In seed 22767 every owner had exited before the zone was destroyed, so nothing sealed it, and the run waited for a seal. Six
-  of the first 100,000 seeds failed in this way, and seed 1067203 like 22630.
+  of the first 100,000 seeds failed in this way, and seed 1067203 like 22630. The first remedy kept one owner in each zone. A model-labelled review found that this
+  removed the case instead of checking it, and with it every voluntary exit in a zone with one honest wallet. The case is back. Such a zone must now
+  reach a slice of zero without a seal, and only then does the operator retire its key. 21 of 500 selected seeds reach that step, and all pass, so no
+  fault was hidden. `EmptyZoneTest` adds a deposit and a payment that arrive later.
 - **Too gentle at first.** After bug 1, 4,000 seeds passed, yet the coverage had no close request, and faults ended before most challenge windows. Slow owners,
   more rounds, slower links and disks, lost topics and lost watchtowers were added. Bugs 2 and 3 came after that.
 - **Symptoms are rare, causes are not.** Signing before the commit showed as an equivocation in 21 of 80 seeds. Searching the replicas' synced writes for each

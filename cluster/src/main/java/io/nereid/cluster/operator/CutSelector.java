@@ -26,6 +26,8 @@ final class CutSelector {
   private final int zone;
   private final List<NodeId> watchtowers;
   private Map<NodeId, WatchtowerStatus.Zone> reports = Map.of();
+  private List<NodeId> laggingWatchtowers = List.of();
+  private long minLedgerHeight;
 
   CutSelector(NetworkClient network, int zone, @Nullable NodeId lostWatchtower) {
     List<NodeId> assigned = network.getTopology().getWatchtowers(zone);
@@ -38,7 +40,12 @@ final class CutSelector {
     this.watchtowers = assigned.stream().filter(node -> !node.equals(lostWatchtower)).toList();
   }
 
-  CompletableFuture<?> checkReachable(Deadline deadline) {
+  /**
+   * Waits until each watchtower has recovered and has seen block {@code ledgerHeight}. One that has
+   * lost the ledger would never see the retirement, and the zone would be sealed.
+   */
+  CompletableFuture<?> checkReachable(long ledgerHeight, Deadline deadline) {
+    minLedgerHeight = ledgerHeight;
     return waitForReports(
         report -> report.state() != State.RECOVERING,
         Deadline.after(network.getLoop(), deadline.clamp(REACHABILITY_TIMEOUT)));
@@ -137,7 +144,14 @@ final class CutSelector {
                   (node, status) -> reports.compute(node, (_, _) -> status.findZone(zone)));
               List<WatchtowerStatus.Zone> accepted =
                   reports.values().stream().filter(condition).toList();
-              return Optional.of(accepted).filter(_ -> accepted.size() == watchtowers.size());
+              laggingWatchtowers =
+                  statuses.entrySet().stream()
+                      .filter(entry -> entry.getValue().ledgerHeight() < minLedgerHeight)
+                      .map(Map.Entry::getKey)
+                      .toList();
+              return Optional.of(accepted)
+                  .filter(
+                      _ -> accepted.size() == watchtowers.size() && laggingWatchtowers.isEmpty());
             });
   }
 
@@ -149,6 +163,8 @@ final class CutSelector {
         problems.add(node + " does not answer");
       } else if (!condition.test(report)) {
         problems.add(node + " is in state " + report.state());
+      } else if (laggingWatchtowers.contains(node)) {
+        problems.add(node + " has not seen ledger block " + minLedgerHeight);
       }
     }
     if (problems.isEmpty()) {

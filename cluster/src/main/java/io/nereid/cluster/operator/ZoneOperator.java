@@ -80,9 +80,11 @@ public final class ZoneOperator {
       KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
     Deadline deadline = Deadline.after(network.getLoop(), timeout);
     CutSelector selector = new CutSelector(network, zone, lostWatchtower);
-    return readAccount(timeout)
+    return ledger
+        .getHead(timeout)
         .thenCompose(
-            account -> {
+            head -> {
+              ZoneAccount account = head.getZone(zone);
               if (account.isSealed()) {
                 throw new ClusterException(
                     "zone %d was sealed at ledger block %d, so its users must exit"
@@ -92,7 +94,7 @@ public final class ZoneOperator {
               PublicKey key = keys.prepareKey(generation + 1);
               // Retirement starts the seal countdown, so first check that the rest can follow.
               return selector
-                  .checkReachable(deadline)
+                  .checkReachable(head.getHeight(), deadline)
                   .thenCompose(_ -> retireKey(generation, deadline))
                   .thenCompose(_ -> selector.selectCut(generation, deadline))
                   .thenCompose(cut -> registerKey(generation + 1, key, cut, deadline));

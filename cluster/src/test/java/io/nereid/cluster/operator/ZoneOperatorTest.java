@@ -67,6 +67,19 @@ class ZoneOperatorTest {
   }
 
   @Test
+  void retiresNoKeyWhileAWatchtowerHasLostTheLedger() {
+    Host watchtower = cluster.listWatchtowers(0).getLast();
+    simulation
+        .getNetwork()
+        .partition(List.of(watchtower), List.of(simulation.getHost(NodeId.LEDGER)));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThatThrownBy(() -> replaceKey(null))
+        .hasMessageContaining(watchtower.getNodeId() + " has not seen ledger block");
+    assertZoneServes(0);
+  }
+
+  @Test
   void rebuildsAZoneThatLostEveryDisk() {
     Receipt oldReceipt = cluster.await(startPayment()).toReceipt().orElseThrow();
     for (Host replica : cluster.listReplicas(0)) {

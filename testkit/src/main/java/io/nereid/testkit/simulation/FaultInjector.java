@@ -56,9 +56,13 @@ final class FaultInjector {
       hosts.stream().filter(_ -> random.nextInt(4) > 0).forEach(disks::takeBackup);
     }
     context.repeatWhile(
-        () -> getRemainingTime().isPositive(),
+        this::isRoundActive,
         context.scenario().faultGapMillis(),
         () -> injectFault(context.drawElement(faults)));
+  }
+
+  boolean isRoundActive() {
+    return getRemainingTime().isPositive();
   }
 
   private void injectFault(Fault fault) {

@@ -50,6 +50,7 @@ final class HealedPhase {
   private final Wallets wallets;
   private final NetworkClient network;
   private final LedgerProbe ledger;
+  private final List<ZoneIncident> incidents;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Duration healTime;
@@ -58,11 +59,17 @@ final class HealedPhase {
   /** By wallet, the payment that shows that it can still pay. */
   private final Map<HonestWallet, Payment> trialPayments = new HashMap<>();
 
-  HealedPhase(RunContext context, Wallets wallets, NetworkClient network, LedgerProbe ledger) {
+  HealedPhase(
+      RunContext context,
+      Wallets wallets,
+      NetworkClient network,
+      LedgerProbe ledger,
+      List<ZoneIncident> incidents) {
     this.context = context;
     this.wallets = wallets;
     this.network = network;
     this.ledger = ledger;
+    this.incidents = incidents;
     this.cluster = context.cluster();
     this.simulation = context.getSimulation();
     this.healTime = simulation.getElapsedTime();
@@ -217,6 +224,9 @@ final class HealedPhase {
   private Optional<String> findUnsettledZone(LedgerHead head) {
     for (int zone = 0; zone < context.getZoneCount(); zone++) {
       ZoneAccount account = head.getZone(zone);
+      if (wallets.isExiting(zone) && isPaidOutWithoutSeal(account)) {
+        incidents.get(zone).decommissionZone(account.getGeneration());
+      }
       if (account.openExitCount() > 0
           || account.payoutsWaiting().signum() > 0
           || (!account.isSealed()
@@ -228,6 +238,14 @@ final class HealedPhase {
         .mapToObj(zone -> compareSlice(zone, head.getZone(zone)))
         .flatMap(Optional::stream)
         .findFirst();
+  }
+
+  /** Returns whether a zone's owners have all their money, having exited before it was lost. */
+  private static boolean isPaidOutWithoutSeal(ZoneAccount account) {
+    return !account.isSealed()
+        && account.unacknowledgedSince() == 0
+        && account.openExitCount() == 0
+        && account.slice().signum() == 0;
   }
 
   private Optional<String> compareSlice(int zone, ZoneAccount account) {

@@ -51,7 +51,9 @@ public record Scenario(
     /** The zone is destroyed and sealed, and its users exit. */
     DESTRUCTION,
     /** The zone runs without the ledger, in some runs until after its seal. */
-    LEDGER_CUTOFF
+    LEDGER_CUTOFF,
+    /** Like {@link #DESTRUCTION}, with the last blocks on one watchtower, which loses its disk. */
+    LONE_WATCHTOWER
   }
 
   static Scenario draw(RandomGenerator random) {

@@ -137,7 +137,10 @@ public final class SimulationRun {
             streams.start(context.drawElement(channels)));
     context.checker().recordFault();
     wallets.startWorkload(() -> !isHealed, roundLength);
-    incidents.forEach(incident -> incident.start(roundLength));
+    for (int zone = 0; zone < incidents.size(); zone++) {
+      incidents.get(zone).start(roundLength);
+      new SealMonitor(context, zone, this::hasFault).start();
+    }
     if (context.scenario().losesWatchtower()) {
       Host watchtower = context.drawElement(context.cluster().listWatchtowers(0));
       context.schedule(context.drawDuration(roundLength), () -> disks.loseWatchtower(watchtower));
@@ -168,7 +171,7 @@ public final class SimulationRun {
 
   private void runHealedPhase() {
     SimulatedCluster cluster = context.cluster();
-    HealedPhase healed = new HealedPhase(context, wallets, probes.network(), ledger);
+    HealedPhase healed = new HealedPhase(context, wallets, probes.network(), ledger, incidents);
     healed.checkProgress();
     if (hasViolation()) {
       return;
@@ -200,6 +203,10 @@ public final class SimulationRun {
             "P2", "NoEquivocationClaim", "zone " + zone + " has the keys " + account.keys());
       }
     }
+  }
+
+  private boolean hasFault(int zone) {
+    return faults.isRoundActive() || incidents.stream().anyMatch(it -> it.disrupts(zone));
   }
 
   private boolean hasViolation() {

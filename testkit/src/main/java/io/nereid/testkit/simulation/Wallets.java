@@ -73,8 +73,7 @@ final class Wallets {
     if (context.scenario().hasExits()) {
       context.schedule(
           context.drawDuration(exitPeriod), context.drawElement(maliciousWallets)::fileStaleExit);
-      // One owner stays in each zone, since a lost zone without any would never be sealed.
-      if (context.scenario().walletsPerZone() > 1) {
+      if (context.getRandom().nextBoolean()) {
         context.schedule(
             context.drawDuration(exitPeriod), context.drawElement(honestWallets)::startExit);
       }

@@ -6,9 +6,12 @@ import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SentMessage;
+import io.nereid.watchtower.store.PeerTopics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,12 @@ final class ZoneIncident {
   private final List<SigningKey> newKeys = new ArrayList<>();
 
   private int openStepCount;
+
+  /** The parts of the incident that now keep the zone from answering the ledger. */
+  private int outageCount;
+
+  private List<Host> cutOffHosts = List.of();
+  private boolean isDecommissioned;
 
   ZoneIncident(
       RunContext context,
@@ -64,7 +73,25 @@ final class ZoneIncident {
 
   /** Returns how many of the zone's keys the operator may have retired. */
   int getRetirementCount() {
-    return newKeys.size();
+    return newKeys.size() + (isDecommissioned ? 1 : 0);
+  }
+
+  /** Returns whether this incident may now keep {@code anyZone} from answering the ledger. */
+  boolean disrupts(int anyZone) {
+    return (anyZone == zone && outageCount > 0)
+        || context.cluster().listWatchtowers(anyZone).stream().anyMatch(cutOffHosts::contains);
+  }
+
+  /** Retires the key of a lost zone that owes nothing, since no exit would ever seal it. */
+  void decommissionZone(int generation) {
+    if (!isDecommissioned) {
+      isDecommissioned = true;
+      context.coverage().increment("incident.decommissioning");
+      OperatorOrder order =
+          new OperatorOrder(
+              operatorClient.getNetworkId(), zone, new OperatorOrder.RetireKey(generation));
+      context.cluster().submitClaim(order.sign(context.cluster().getOperatorKey()));
+    }
   }
 
   private void beginIncident() {
@@ -76,6 +103,7 @@ final class ZoneIncident {
       case OLD_REPLICAS_RETURN -> replaceUnreachableZone();
       case DESTRUCTION -> destroyZone(this::abandonZone);
       case LEDGER_CUTOFF -> cutOffLedger();
+      case LONE_WATCHTOWER -> destroyZoneWithOneCopy();
     }
   }
 
@@ -86,6 +114,7 @@ final class ZoneIncident {
       return;
     }
     context.traceEvent("zone " + zone + " is destroyed");
+    outageCount++;
     for (Host replica : replicas) {
       supervisor.tryHold(replica);
       replica.losePower();
@@ -93,6 +122,46 @@ final class ZoneIncident {
     }
     disks.recordZoneLoss(zone);
     onDestroyed.run();
+  }
+
+  /** The holder of the last blocks reaches no peer until its disk is lost, after the seal. */
+  private void destroyZoneWithOneCopy() {
+    List<Host> peers = new ArrayList<>(context.cluster().listWatchtowers(zone));
+    Host holder = peers.remove(context.getRandom().nextInt(peers.size()));
+    // Other zones share these watchtowers, so only the copying of this zone's blocks stops.
+    Cancellable partition =
+        partitions.dropMessages(
+            message ->
+                peers.stream().map(Host::getNodeId).anyMatch(message.destination()::equals)
+                    && (message.source().isReplicaOf(zone) || isRepairOfZone(message, holder)));
+    outageCount++;
+    Duration window = context.scenario().getChallengeWindow();
+    Runnable loseHolder =
+        () -> {
+          if (disks.isLossAllowed(holder) && supervisor.tryHold(holder)) {
+            context.traceEvent(holder + " loses its disk");
+            holder.losePower();
+            disks.loseDisk(holder, Fault.EMPTY_DISK);
+            supervisor.release(holder);
+          }
+          partition.cancel();
+        };
+    scheduleStep(
+        context.drawDuration(MAX_REACTION_TIME.dividedBy(2)),
+        () ->
+            destroyZone(
+                () -> {
+                  wallets.exitZone(zone);
+                  scheduleStep(window.plus(context.drawDuration(window.dividedBy(2))), loseHolder);
+                }));
+  }
+
+  private boolean isRepairOfZone(SentMessage message, Host source) {
+    return message.source().equals(source.getNodeId())
+        && message
+            .decode(PeerTopics.REPAIR_RESPONSES)
+            .filter(it -> it.request().zone() == zone)
+            .isPresent();
   }
 
   /** If the owners are slow, a watchtower's close request starts the seal countdown. */
@@ -106,10 +175,11 @@ final class ZoneIncident {
 
   /** The empty replicas may start before the key is retired, and still hold that key. */
   private void rebuildZone() {
+    outageCount--;
     for (Host replica : replicas) {
-      scheduleStep(context.drawDuration(MAX_REACTION_TIME), () -> supervisor.release(replica));
+      scheduleRepair(context.drawDuration(MAX_REACTION_TIME), () -> supervisor.release(replica));
     }
-    scheduleStep(
+    scheduleRepair(
         context.drawDuration(MAX_REACTION_TIME.multipliedBy(3)),
         () -> replaceKey(this::maybeRotateAgain));
   }
@@ -126,8 +196,13 @@ final class ZoneIncident {
     others.removeAll(replicas);
     Cancellable isolation = partitions.block(replicas, others);
     Cancellable ledgerCutoff = partitions.block(replicas, List.of(context.getLedgerHost()));
-    scheduleStep(context.drawDuration(MAX_REACTION_TIME), isolation::cancel);
-    replaceKey(() -> scheduleStep(context.drawDuration(MAX_REACTION_TIME), ledgerCutoff::cancel));
+    scheduleRepair(context.drawDuration(MAX_REACTION_TIME), isolation::cancel);
+    outageCount++;
+    replaceKey(
+        () -> {
+          outageCount--;
+          scheduleRepair(context.drawDuration(MAX_REACTION_TIME), ledgerCutoff::cancel);
+        });
   }
 
   /** An exit that the zone cannot acknowledge seals it one challenge window later. */
@@ -149,7 +224,13 @@ final class ZoneIncident {
             ? context.drawDuration(window)
             : window.plus(context.drawDuration(window.dividedBy(2)));
     context.traceEvent(side + " lose the ledger for " + duration.toMillis() + " ms");
-    scheduleStep(duration, cutoff::cancel);
+    cutOffHosts = side;
+    scheduleRepair(
+        duration,
+        () -> {
+          cutoff.cancel();
+          cutOffHosts = List.of();
+        });
   }
 
   private void replaceKey(Runnable onDone) {
@@ -196,6 +277,17 @@ final class ZoneIncident {
     SigningKey key = newKeys.get(generation - 1);
     context.cluster().installZoneKey(zone, generation, key);
     return key.getPublicKey();
+  }
+
+  /** Schedules a step without which the zone cannot recover. */
+  private void scheduleRepair(Duration delay, Runnable step) {
+    outageCount++;
+    scheduleStep(
+        delay,
+        () -> {
+          outageCount--;
+          step.run();
+        });
   }
 
   private void scheduleStep(Duration delay, Runnable step) {

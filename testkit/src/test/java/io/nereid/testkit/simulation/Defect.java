@@ -20,7 +20,8 @@ enum Defect {
   NO_STARTUP_GUARD,
   LINK_ENTRY_APPLIED_TWICE,
   READ_FROM_DEPOSED_LEADER,
-  NO_CHALLENGE;
+  NO_CHALLENGE,
+  NO_ACKNOWLEDGEMENT;
 
   private static final String REPLICATION = "io.nereid.replication.";
   private static final String ZONE = "io.nereid.zone.";
@@ -85,6 +86,14 @@ enum Defect {
           List.of(
               new CodePatch(
                   ZONE + "leader.ZoneReads", "read", "addBarrier", Defect::runCallbackAtOnce));
+      case NO_ACKNOWLEDGEMENT ->
+          List.of(
+              // The ledger ignores which of its blocks a zone has consumed, so any exit seals it.
+              new CodePatch(
+                  "io.nereid.ledger.contract.ZoneAuthority",
+                  "settleBooks",
+                  "ledgerHeight",
+                  (code, _) -> code.pop().lconst_0()));
       case NO_CHALLENGE ->
           List.of(
               new CodePatch(
@@ -114,7 +123,7 @@ enum Defect {
                   && !scenario.hasExits();
           case READ_FROM_DEPOSED_LEADER ->
               faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
-          case NO_CHALLENGE -> scenario.hasExits();
+          case NO_CHALLENGE, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
           default -> !scenario.hasExits();
         };
   }

@@ -18,7 +18,7 @@ class SimulationTest {
     return LongStream.of(
         415, 542, 841, 1159, 1339, 1367, 1466, 5831, 7583, 22630, 22767, 30667, 30963, 31813,
         1015610, 1017640, 1018075, 1034581, 1035453, 1037428, 1037748, 1050031, 1051404, 1067203,
-        1070054, 1071224, 1086248, 1087976, 2058357, 2095882);
+        1070054, 1071224, 1086248, 1087976, 2058357, 2095882, 3000401, 3000439, 3000611);
   }
 
   @Test
@@ -32,6 +32,7 @@ class SimulationTest {
         .containsKeys(
             "audit.verified",
             "claim.challenge",
+            "claim.lastbooks",
             "claim.withdrawal",
             "ledger.exits_paid",
             "ledger.reclaims",
@@ -50,6 +51,17 @@ class SimulationTest {
   @MethodSource("listFailedSeeds")
   void passesASeedThatOnceFailed(long seed) {
     assertThat(SimulationRun.runSeed(seed, _ -> {}).violations()).isEmpty();
+  }
+
+  @Test
+  void settlesALostZoneThatEveryOwnerHasLeft() {
+    // Each reached that case once. Several are listed, since a change to the servers alters a run.
+    assertThat(
+            LongStream.of(3111962, 3145041, 3152263, 3153307, 3157078, 3173631)
+                .mapToObj(seed -> SimulationRun.runSeed(seed, _ -> {}))
+                .toList())
+        .allMatch(result -> result.violations().isEmpty())
+        .anyMatch(result -> result.coverage().containsKey("incident.decommissioning"));
   }
 
   private static String[] listNames(String prefix, Enum<?>[] values) {
