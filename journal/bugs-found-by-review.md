@@ -40,16 +40,18 @@ queries name a minimum height. So the test was wrong. Its replacement has the sa
 equality check, and adds seed 129. No test covered those two gates through the HTTP API, though.
 `WatchtowerRecoveryTest` now does, and found the sealed case above.
 
+## The changed `drain` scenario
+
+`drain` was changed to tolerate `link_down` on a starved machine. That reason is a timeout, and says nothing about liquidity, so the intent was right.
+The change was wider, though. Without timing checks it accepted every reason but two, and it counted each miss toward the 80% that must move, so a link that
+never came back would have passed. It now tolerates only `link_down`, `expired` and `timeout`, and only the payments that were outstanding when the
+load stopped may be missing from the 80%.
+
 ## Open
 
 - **Channels cost one minor unit to open, and are never removed.** A zone cannot refuse a credit, so
   dust payments to new keys grow its replicas' memory without a bound. At about 330 bytes a channel
   (an estimate), a few million fill the 2 GB heap of all three. A fix needs a minimum amount or a fee.
-- **Watchtowers do not detect two successors of one state.** Within one stored chain that takes an
-  index lookup for each debit, on the payment path's disks, so it was not built. It would add little: a
-  forged block takes a height that a live zone signs too within one ledger block, which they do
-  detect, and a successor that the thief shows only to a payee never reaches them. The ledger accepts
-  the proof from anyone who holds both.
 - The ledger's head gives the height of a zone's books but not the block's hash. A watchtower that
   holds a thief's fork, and is cut off from the zone and its peers, would release that fork.
 - With three rolled-back replicas, the check still passes if the only two watchtowers that answer are

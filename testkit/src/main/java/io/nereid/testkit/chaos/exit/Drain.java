@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class Drain implements Scenario {
 
   private static final int TARGET_ZONES = 48;
   private static final String CAP_REASON = "net_debit_cap";
+
+  /** The misses that a machine which starves a zone can cause. */
+  private static final Set<String> STARVATION_REASONS = Set.of("link_down", "expired", "timeout");
 
   private final ExitOptions options;
   private final Duration interval;
@@ -98,16 +102,19 @@ final class Drain implements Scenario {
     ledger.waitForWholeBonds();
   }
 
-  /** A machine that starves a zone also causes timeouts and {@code link_down}, which are no cap. */
   private static void checkMisses(ChaosRun run, Map<String, Long> whileBlocked) {
     Map<String, Long> misses = run.getPayments().getMissCounts();
     String description = "the misses were " + whileBlocked + " at the heal, and then " + misses;
     run.require(
-        Objects.equals(misses.get(CAP_REASON), whileBlocked.get(CAP_REASON))
-            && !misses.containsKey("insufficient_funds"),
+        Objects.equals(misses.get(CAP_REASON), whileBlocked.get(CAP_REASON)),
         "Liquidity",
         description);
-    run.requireTiming(misses.keySet().equals(Set.of(CAP_REASON)), "CleanRefusal", description);
+    Set<String> otherReasons = new TreeSet<>(misses.keySet());
+    otherReasons.remove(CAP_REASON);
+    if (!run.getOptions().timingChecks()) {
+      otherReasons.removeAll(STARVATION_REASONS);
+    }
+    run.require(otherReasons.isEmpty(), "CleanRefusal", description);
   }
 
   /** Watchtowers post overdue books, so they must lose the ledger too. */
@@ -162,19 +169,20 @@ final class Drain implements Scenario {
     long firstHeight = ledger.update().getHeight();
     long firstBooksCount = ledger.getBooksCount();
     long targetCount = (long) Math.ceil(flow.countFundedPayments() * DrainWorkload.DRAINED_SHARE);
-    long priorMissCount = countMisses(run);
     run.printProgress("Books flow again; draining");
     // Offers are counted, not receipts, so that a backlog cannot overdraw a shopper.
     Waits.tryWaitUntil(
         flow.getDuration().plus(Waits.RECOVERY_TIMEOUT),
         () -> run.getPayments().getOfferedCount() - countMisses(run) >= targetCount);
+    long missCountAtStop = countMisses(run);
     run.getClients().stopLoad();
     long blockCount = Math.max(1, ledger.update().getHeight() - firstHeight);
     long booksCount = ledger.getBooksCount() - firstBooksCount;
     run.getClients().waitForLoad();
     long finalCount = run.getPayments().getFinalCount();
+    // Only the payments that were outstanding when the load stopped cannot be made up for.
     run.require(
-        finalCount + countMisses(run) - priorMissCount >= targetCount,
+        finalCount + countMisses(run) - missCountAtStop >= targetCount,
         "Liquidity",
         finalCount + " payments, expected " + targetCount);
 
