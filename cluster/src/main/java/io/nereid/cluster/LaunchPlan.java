@@ -60,6 +60,23 @@ final class LaunchPlan {
     return entries;
   }
 
+  /** Returns {@code original} with other directories, which are its command's last arguments. */
+  static ClusterManifest.Node createCopy(
+      ClusterManifest.Node original, NodeDirectory config, Path dataDirectory) {
+    List<String> command =
+        new ArrayList<>(original.command().subList(0, original.command().size() - 2));
+    command.addAll(List.of(config.path().toString(), dataDirectory.toString()));
+    return new ClusterManifest.Node(
+        original.name(),
+        original.role(),
+        original.zone(),
+        0,
+        config.readNetwork().topology().getNode(original.name()).url(),
+        dataDirectory.toString(),
+        original.log().replaceFirst("\\.log$", "-copy.log"),
+        command);
+  }
+
   private static Topology createView(
       Topology topology, NodeId source, ClusterOptions.PeerRouter router) {
     return new Topology(

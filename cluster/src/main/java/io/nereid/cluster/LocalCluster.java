@@ -1,6 +1,7 @@
 package io.nereid.cluster;
 
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.cluster.deploy.Placement;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.ClientConfig;
@@ -154,6 +155,11 @@ public final class LocalCluster implements AutoCloseable {
     writeManifest();
   }
 
+  /** Starts a second process of {@code node}, with another configuration and other data. */
+  public Process startCopy(NodeId node, NodeDirectory config, Path dataDirectory) {
+    return launch(new NodeHandle(LaunchPlan.createCopy(getNode(node), config, dataDirectory)));
+  }
+
   /** Sends SIGKILL and waits until the process has ended. */
   public void kill(NodeId node) {
     terminate(List.of(getHandle(node)), Duration.ZERO);
@@ -241,7 +247,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private synchronized void launch(NodeHandle node) {
+  private synchronized Process launch(NodeHandle node) {
     if (isClosed) {
       throw new ClusterException("the cluster in " + deployment.path() + " is closed");
     }
@@ -249,6 +255,7 @@ public final class LocalCluster implements AutoCloseable {
     if (ownership != null) {
       ownership.reaper.track(process);
     }
+    return process;
   }
 
   private static void terminate(Collection<NodeHandle> targets, Duration gracePeriod) {

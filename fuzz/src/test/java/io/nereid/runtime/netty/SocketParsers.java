@@ -74,6 +74,9 @@ public final class SocketParsers {
     public void onHandshake(PeerConnection connection, X509Certificate certificate) {}
 
     @Override
+    public void onGreeting(PeerConnection connection) {}
+
+    @Override
     public void onClose(PeerConnection connection) {}
   }
 }

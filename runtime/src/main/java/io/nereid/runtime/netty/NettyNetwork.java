@@ -12,12 +12,12 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -35,6 +35,7 @@ public final class NettyNetwork implements Network {
 
   private final NettyEventLoop loop;
   private final NodeId localNode;
+  private final long processId = new SecureRandom().nextLong();
   private final SslContext serverContext;
   private final SslContext clientContext;
   private final Map<NodeId, Peer> peers = new HashMap<>();
@@ -109,6 +110,10 @@ public final class NettyNetwork implements Network {
   @Override
   public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
     receivers.put(topicId & 0xff, receiver);
+  }
+
+  long getProcessId() {
+    return processId;
   }
 
   void deliver(NodeId sender, int topicId, byte[] payload) {
@@ -194,13 +199,21 @@ public final class NettyNetwork implements Network {
 
   /** Hands an accepted connection to the peer that its certificate names. */
   private final class InboundListener implements PeerConnection.Listener {
+    private @Nullable NodeId node;
     private @Nullable Peer peer;
 
     @Override
     public void onHandshake(PeerConnection connection, X509Certificate certificate) {
-      inboundHandshakes.remove(connection);
-      NodeId node = authenticate(certificate);
+      node = authenticate(certificate);
       if (node == null) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onGreeting(PeerConnection connection) {
+      inboundHandshakes.remove(connection);
+      if (node == null || connection.hasSerialIn(revokedSerials)) {
         connection.close();
       } else {
         peer = getPeer(node);
@@ -210,8 +223,11 @@ public final class NettyNetwork implements Network {
 
     @Override
     public void onMessage(PeerConnection connection, int topicId, byte[] payload) {
-      Objects.requireNonNull(peer, "message before handshake")
-          .onMessage(connection, topicId, payload);
+      if (peer == null) {
+        connection.close();
+      } else {
+        peer.onMessage(connection, topicId, payload);
+      }
     }
 
     @Override

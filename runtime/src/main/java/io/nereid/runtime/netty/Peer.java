@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An unresponsive connection stays in use until its replacement has completed a handshake. So a
  * paused peer loses no message, and a healed partition does not wait for TCP's backoff.
+ *
+ * <p>Two processes can have the node's name, such as a replaced replica that returns before its
+ * certificate is revoked. The one that answers at the node's address then gets all the traffic.
  */
 final class Peer implements PeerConnection.Listener {
   private record Message(int topicId, Bytes payload, long queueTime) {}
@@ -41,6 +44,15 @@ final class Peer implements PeerConnection.Listener {
   private final List<PeerConnection> handshakes = new ArrayList<>();
   private long waitingBytes;
   private long nextAttemptTime;
+
+  /** A second process that has connected, until a dial shows which one has the address; or 0. */
+  private long candidateId;
+
+  private long candidateTime;
+
+  /** The last process that was found not to have the node's address, or 0. */
+  private long duplicateId;
+
   private @Nullable PeerConnection outbound;
   private @Nullable PeerConnection inbound;
 
@@ -95,13 +107,51 @@ final class Peer implements PeerConnection.Listener {
 
   /** Adopts a connection that the peer opened, which supersedes its earlier one. */
   void acceptInbound(PeerConnection connection) {
+    if (!admitProcess(connection.getProcessId())) {
+      connection.close();
+      return;
+    }
     if (inbound != null) {
       inbound.close();
     }
     inbound = connection;
     // Tells the peer that its certificate was accepted, which TLS 1.3 does not.
-    connection.sendHeartbeat();
+    connection.sendGreeting(network.getProcessId());
     onConnected();
+  }
+
+  /** A working connection yields to another process only if the node's address does not answer. */
+  private boolean admitProcess(long processId) {
+    if (Stream.of(inbound, outbound)
+        .noneMatch(other -> other != null && other.reachesOtherProcess(processId))) {
+      return true;
+    }
+    long now = loop.nanoTime();
+    if (processId == duplicateId) {
+      return !isConnected(now);
+    }
+    if (processId != candidateId) {
+      candidateId = processId;
+      candidateTime = now;
+      nextAttemptTime = now;
+      dialIfNeeded(now);
+    }
+    return !isConnected(now) || now - candidateTime > MESSAGE_LIFETIME_NANOS;
+  }
+
+  /** Takes the greeting of the process that has the node's address. */
+  @Override
+  public void onGreeting(PeerConnection connection) {
+    long otherId = candidateId;
+    candidateId = 0;
+    if (inbound != null && inbound.reachesOtherProcess(connection.getProcessId())) {
+      otherId = inbound.getProcessId();
+      inbound.close();
+    }
+    if (otherId != 0 && otherId != connection.getProcessId()) {
+      LOG.warn("Refusing a second process named {}, which is not at that node's address", node);
+      duplicateId = otherId;
+    }
   }
 
   @Override
@@ -118,6 +168,7 @@ final class Peer implements PeerConnection.Listener {
       outbound.close();
     }
     outbound = connection;
+    connection.sendGreeting(network.getProcessId());
     onConnected();
   }
 
@@ -174,7 +225,7 @@ final class Peer implements PeerConnection.Listener {
     PeerConnection connection = getActiveConnection();
     boolean isNeeded =
         connection == null ? !waitingMessages.isEmpty() : connection.isUnresponsive(now);
-    if (isNeeded && now - nextAttemptTime >= 0) {
+    if ((isNeeded || (candidateId != 0 && connection != null)) && now - nextAttemptTime >= 0) {
       nextAttemptTime = now + ATTEMPT_INTERVAL.toNanos();
       network.dial(
           node,

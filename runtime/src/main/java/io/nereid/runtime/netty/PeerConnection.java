@@ -23,13 +23,15 @@ import org.slf4j.LoggerFactory;
 /**
  * One TLS connection to another node. A frame is a 32-bit length, then a topic byte and the
  * payload. A frame of length 0 is a heartbeat, sent only if received data has had no reply for a
- * while.
+ * while. Each end's first frame is a greeting: the length -1, then the random id of its process.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class PeerConnection extends ByteToMessageDecoder {
   /** The events of a connection. */
   interface Listener {
     void onHandshake(PeerConnection connection, X509Certificate certificate);
+
+    void onGreeting(PeerConnection connection);
 
     void onMessage(PeerConnection connection, int topicId, byte[] payload);
 
@@ -38,6 +40,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   static final int MAX_QUEUED_BYTES = 2 * Network.MAX_MESSAGE_BYTES;
 
+  private static final int GREETING_MARKER = -1;
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final long HEARTBEAT_DELAY_NANOS = Duration.ofMillis(400).toNanos();
   private static final long UNRESPONSIVE_AFTER_NANOS = Duration.ofMillis(1200).toNanos();
@@ -47,6 +50,10 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final SslHandler tls;
   private final Listener listener;
   private @Nullable X509Certificate certificate;
+
+  /** The id of the process at the other end, or 0 before its greeting. */
+  private long processId;
+
   private boolean closed;
   private boolean hasReceived;
   private boolean hasTlsError;
@@ -85,13 +92,23 @@ final class PeerConnection extends ByteToMessageDecoder {
     return true;
   }
 
-  void sendHeartbeat() {
-    write(channel.alloc().directBuffer(Integer.BYTES).writeInt(0));
+  void sendGreeting(long localProcessId) {
+    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + Long.BYTES);
+    write(frame.writeInt(GREETING_MARKER).writeLong(localProcessId));
+  }
+
+  long getProcessId() {
+    return processId;
+  }
+
+  /** Returns true if this connection is open, and is known to end at another process. */
+  boolean reachesOtherProcess(long otherId) {
+    return !closed && processId != 0 && processId != otherId;
   }
 
   void sendHeartbeatIfDue(long now) {
     if (owesReply && now - owesReplySince >= HEARTBEAT_DELAY_NANOS) {
-      sendHeartbeat();
+      write(channel.alloc().directBuffer(Integer.BYTES).writeInt(0));
     }
   }
 
@@ -149,7 +166,14 @@ final class PeerConnection extends ByteToMessageDecoder {
     hasReceived = true;
     while (!closed && input.readableBytes() >= Integer.BYTES) {
       int length = input.getInt(input.readerIndex());
-      if (length < 0 || length > 1 + Network.MAX_MESSAGE_BYTES) {
+      if (length == GREETING_MARKER && processId == 0) {
+        if (input.readableBytes() < Integer.BYTES + Long.BYTES) {
+          return;
+        }
+        processId = input.skipBytes(Integer.BYTES).readLong() | 1;
+        loop.runGuarded(() -> listener.onGreeting(this));
+        continue;
+      } else if (length < 0 || length > 1 + Network.MAX_MESSAGE_BYTES) {
         throw new CorruptedFrameException("frame length " + length + " is out of range");
       } else if (length == 0) {
         input.skipBytes(Integer.BYTES);

@@ -134,6 +134,36 @@ class NettyNetworkTest {
     assertThat(takeNext(restarted.inbox).sender).isEqualTo(FIRST);
   }
 
+  /** The end with the lower name prefers the connection that it opened, so both ends are tried. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesTheTrafficOfADuplicatedNameToTheProcessAtItsAddress(boolean duplicatesFirst)
+      throws Exception {
+    Endpoint original = duplicatesFirst ? first : second;
+    Endpoint observer = duplicatesFirst ? second : first;
+    NodeId name = original.network.getLocalNode();
+    NodeId observerName = observer.network.getLocalNode();
+    connect();
+    Endpoint duplicate = new Endpoint(original.credentials, 0);
+    duplicate.setPeer(observerName, observer.port);
+    original.sendRepeatedly(observerName, PAYLOAD);
+    duplicate.sendRepeatedly(observerName, new byte[0]);
+    waitUntil(() -> duplicate.getMetric("handshakes_total") >= 3);
+
+    long handshakeCount = duplicate.getMetric("handshakes_total");
+    while (duplicate.getMetric("handshakes_total") < handshakeCount + 2) {
+      observer.send(name, PAYLOAD);
+      takeNext(original.inbox);
+      assertThat(takeNext(observer.inbox).payload.size()).isEqualTo(PAYLOAD.length);
+    }
+    assertThat(duplicate.inbox).isEmpty();
+
+    // The refusal ends with the original, so a node can move to a process that was refused.
+    original.loop.close();
+    observer.sendRepeatedly(name, PAYLOAD);
+    takeNext(duplicate.inbox);
+  }
+
   @Test
   void replacesConnectionAfterSilentPartition() throws Exception {
     try (BlackholeProxy proxy = new BlackholeProxy(second.port)) {

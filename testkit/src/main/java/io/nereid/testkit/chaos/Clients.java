@@ -105,6 +105,17 @@ public final class Clients implements AutoCloseable {
     return channel;
   }
 
+  /** Returns a new channel with a deposit on the ledger, which its zone may not have seen yet. */
+  public Address addFundedChannel(int zone, SigningKey key) {
+    Address channel = addChannel(zone, key);
+    call(_ -> submitDeposit(channel));
+    return channel;
+  }
+
+  public ProbeContext getProbeContext() {
+    return context;
+  }
+
   public SigningKey getKey(Address channel) {
     return Objects.requireNonNull(keys.get(channel), () -> "no key for " + channel).get();
   }
@@ -241,7 +252,8 @@ public final class Clients implements AutoCloseable {
         Deadline.after(network.getLoop(), TIMEOUT));
   }
 
-  private void runOnLoop(Runnable task) {
+  /** Runs {@code task} on the probes' event loop. */
+  public void runOnLoop(Runnable task) {
     runtime.await(CompletableFuture.runAsync(task, network.getLoop()));
   }
 }

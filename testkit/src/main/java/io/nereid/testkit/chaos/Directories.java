@@ -5,6 +5,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -19,7 +20,12 @@ public final class Directories {
 
   public static void copyTree(Path source, Path destination) {
     visitPaths(
-        listPaths(source), path -> Files.copy(path, destination.resolve(source.relativize(path))));
+        listPaths(source),
+        path ->
+            Files.copy(
+                path,
+                destination.resolve(source.relativize(path)),
+                StandardCopyOption.COPY_ATTRIBUTES));
   }
 
   /** Returns the files with content, in the order of their names. */

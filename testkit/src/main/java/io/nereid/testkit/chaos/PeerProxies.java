@@ -31,8 +31,15 @@ public final class PeerProxies implements ClusterOptions.PeerRouter, AutoCloseab
 
   @Override
   public int getPeerPort(NodeId source, Topology.Node destination) {
+    return forwardPort(0, source, destination);
+  }
+
+  /**
+   * Forwards {@code port}, or any free one if it is 0, to {@code destination}; returns the port.
+   */
+  int forwardPort(int port, NodeId source, Topology.Node destination) {
     try {
-      ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+      ServerSocket listener = new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
       openSockets.add(listener);
       Thread.startVirtualThread(() -> acceptConnections(listener, source, destination));
       return listener.getLocalPort();

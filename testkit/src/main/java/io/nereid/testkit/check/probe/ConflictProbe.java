@@ -7,24 +7,16 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.channel.StateOpening;
-import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.ReadStart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,7 +28,6 @@ public final class ConflictProbe {
   private static final Duration PERIOD = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final long LIFETIME_MILLIS = 20_000;
 
   private final ProbeContext context;
   private final HistoryChecker checker;
@@ -75,8 +66,9 @@ public final class ConflictProbe {
     List<CompletableFuture<?>> verdicts = new ArrayList<>();
     SigningKey owner = context.keys().apply(head.channel());
     for (NodeId replica : NodeId.listReplicas(head.channel().zone())) {
-      submitOnce(replica, signSuccessor(head, recipient, SigningKey.generate(loop.getRandom())));
-      Submission submission = signSuccessor(head, recipient, owner);
+      submitOnce(
+          replica, context.signSuccessor(head, recipient, SigningKey.generate(loop.getRandom())));
+      Submission submission = context.signSuccessor(head, recipient, owner);
       checker.recordSubmission(submission);
       submitOnce(replica, submission);
       verdicts.add(Futures.repeatUntilPresent(loop, () -> pollVerdict(submission)));
@@ -84,35 +76,10 @@ public final class ConflictProbe {
     return CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new));
   }
 
-  private Submission signSuccessor(ChannelView head, Address recipient, SigningKey key) {
-    long amount = loop.getRandom().nextLong(1, 100);
-    StateOpening opening =
-        new StateOpening(head.totals().addDebit(amount), Hash.generate(loop.getRandom()));
-    Transfer terms =
-        Transfer.create(
-            context.network().getNetworkId(),
-            head.channel(),
-            recipient,
-            amount,
-            head.sequence() + 1,
-            head.stateHash(),
-            head.zoneTime() + LIFETIME_MILLIS,
-            "",
-            opening);
-    return new Submission(SignedTransfer.sign(terms, key), opening);
-  }
-
   private void submitOnce(NodeId replica, Submission submission) {
-    HttpRequest request =
-        new HttpRequest(
-            "POST",
-            "/v1/transfers",
-            Map.of(),
-            Map.of("content-type", "application/json"),
-            new Bytes(Json.encode(submission)));
     Futures.observe(
         loop,
-        context.fetchOnce(replica, request, Outcome.class, TIMEOUT),
+        context.postTransfer(replica, submission, TIMEOUT),
         outcome -> checker.recordOutcome(submission, outcome),
         failure -> recordFailure(submission, failure));
   }

@@ -6,8 +6,17 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.ServerGroup;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.StateOpening;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -17,6 +26,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.check.HistoryChecker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +39,8 @@ import java.util.function.Supplier;
  */
 public record ProbeContext(
     NetworkClient network, HistoryChecker checker, Function<Address, SigningKey> keys) {
+  private static final long LIFETIME_MILLIS = 20_000;
+
   EventLoop getLoop() {
     return network.getLoop();
   }
@@ -47,6 +59,35 @@ public record ProbeContext(
         new ReadAuthorization.Request(network.getNetworkId(), channel, expiresAt),
         keys.apply(channel),
         null);
+  }
+
+  Submission signSuccessor(ChannelView head, Address recipient, SigningKey key) {
+    long amount = getLoop().getRandom().nextLong(1, 100);
+    StateOpening opening =
+        new StateOpening(head.totals().addDebit(amount), Hash.generate(getLoop().getRandom()));
+    Transfer terms =
+        Transfer.create(
+            network.getNetworkId(),
+            head.channel(),
+            recipient,
+            amount,
+            head.sequence() + 1,
+            head.stateHash(),
+            head.zoneTime() + LIFETIME_MILLIS,
+            "",
+            opening);
+    return new Submission(SignedTransfer.sign(terms, key), opening);
+  }
+
+  CompletableFuture<Outcome> postTransfer(NodeId replica, Submission submission, Duration timeout) {
+    HttpRequest request =
+        new HttpRequest(
+            "POST",
+            "/v1/transfers",
+            Map.of(),
+            Map.of("content-type", "application/json"),
+            new Bytes(Json.encode(submission)));
+    return fetchOnce(replica, request, Outcome.class, timeout);
   }
 
   /** Sends {@code request} to {@code node} once, without following a redirect to the leader. */

@@ -38,7 +38,11 @@ class ExitScenariosIT {
           new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
           new Case("exit-flood", 2, 60, List.of("exits_paid_exactly", "paused_blocks")),
           new Case("drain", 2, 3_600, List.of("missed_net_debit_cap", "withdrawals")),
-          new Case("lost-zone-rebuild", 2, 3_600, List.of("rebuild_ms", "void_blocks")),
+          new Case(
+              "lost-zone-rebuild",
+              2,
+              3_600,
+              List.of("void_blocks", "old_replica_requests", "final_during_return")),
           new Case("equivocation", 2, 3_600, List.of("false_proofs", "retired_keys")));
 
   @TempDir Path directory;
