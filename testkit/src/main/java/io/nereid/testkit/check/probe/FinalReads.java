@@ -49,12 +49,22 @@ public final class FinalReads {
   private CompletableFuture<Void> readZones(boolean includesLiveZones) {
     return new LedgerProbe(context)
         .readBlocks()
-        .thenCompose(
-            head -> runAll(groupChannels().values(), it -> readZone(it, head, includesLiveZones)));
+        .thenCompose(head -> readNewChannels(new HashSet<>(), head, includesLiveZones));
   }
 
-  private Map<Integer, List<Address>> groupChannels() {
-    return checker.listChannels().stream()
+  /** Repeats, since a state that no client recorded can name a recipient that none has seen. */
+  private CompletableFuture<Void> readNewChannels(
+      Set<Address> visited, LedgerHead head, boolean includesLiveZones) {
+    List<Address> channels = checker.listChannels().stream().filter(visited::add).toList();
+    if (channels.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return runAll(groupByZone(channels).values(), it -> readZone(it, head, includesLiveZones))
+        .thenCompose(_ -> readNewChannels(visited, head, includesLiveZones));
+  }
+
+  private static Map<Integer, List<Address>> groupByZone(List<Address> channels) {
+    return channels.stream()
         .collect(Collectors.groupingBy(Address::zone, TreeMap::new, Collectors.toList()));
   }
 
