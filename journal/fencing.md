@@ -27,7 +27,7 @@ new one took the link to be down. Nothing ended that: the ledger's answers went 
 | Put the key generation into link messages | The replies would still go to the wrong process |
 | Prefer the newer certificate | It cannot separate two copies either |
 | Each process greets with a random id. On a conflict, accept the newcomer, dial the node's address, and drop the process that is not there | The outage was gone, but the old leader had the traffic during the dial: p99 rose from 61 to 387 ms, above the scenario's 300 |
-| **The same, but keep the working connection during the dial** | Chosen |
+| **The same, but keep the working connection during the dial** | Chosen. At 260,000 channels, p99 rose from 128 to 240 ms and from 86 to 219 ms, with no miss. The old processes and their clients share the 4 cores, and the cause of that rise was not isolated |
 
 A restart on a running host closes the old sockets, so it meets no conflict. After a host's power loss, the new process's first connection may be refused
 while the peer dials it. If that dial fails, the newcomer is accepted after 2 s, or as soon as the old connection is unresponsive.
