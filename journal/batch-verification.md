@@ -63,7 +63,7 @@ the 6-limb kernel stayed: it runs unchanged on AVX2.
 - Unrolling the multiplication's loop gained nothing, and raised C2's time from 0.35 s to 0.46 s.
 - Aligning elements to 64 bytes left multiplication unchanged (17.6 against 18.0 ns), and improved squaring (19.6 to 14.2) and
   addition (10.8 to 7.5). It needs off-heap memory, and was not adopted.
-- A squaring that depends on the previous one takes 26 ns, so the square roots for A and R are interleaved.
+- A squaring that depends on the previous one takes 26 ns through memory, so repeated squarings stay in registers.
 - Only three methods use the Vector API. Each exceeds C2's inlining limit and passes no vector to a helper, so each is compiled
   once, without boxing.
 
@@ -75,13 +75,28 @@ the 6-limb kernel stayed: it runs unchanged on AVX2.
 | 1, repeated key | `CachedKeyVerifier` | With that table cached, 28 doublings remain. Zone and watchtower keys repeat. |
 | 2 to 4 | `SmallBatchVerifier` | Half-length scalars and two lanes per signature halve the doublings. |
 | 5 to 8 | `BatchVerifier`, one row | One exact equation in each lane. |
-| 9 and more | `BatchVerifier`, up to 16 rows at a time | Straus's method with random coefficients; the rows share the doublings. |
+| 9 to 95 | `BatchVerifier`, up to 16 rows at a time | Straus's method with random coefficients; the rows share the doublings. |
+| 96 and more | `BucketVerifier`, and `BatchVerifier` if that fails | Pippenger's method, below. The table above predates it. |
 
-Lanes are never summed, so a failure identifies one column in eight. Its signatures are checked again with the exact equation.
+`BatchVerifier` never sums its lanes, so a failure identifies one column in eight. Its signatures are checked again with the exact equation.
 There is no bisection: a batch of nothing but forgeries costs two passes, which is still less than the provider takes for valid ones.
 
-Pippenger's method was counted but not built. At 128 signatures it needs about 11.4 vector additions per signature against 13.9,
-but each must also write back a different bucket in each lane, and reading table entries alone is already 13% of the time.
+## Pippenger's method
+
+It was first rejected on paper, because each addition would write back a different bucket in each lane. That is avoidable. Each lane takes
+one radix-256 digit position, sorts the points by that digit, and keeps one running sum, which it records as the digit falls. A signature
+then needs 6 vector additions of affine points instead of 12 general ones, and no table. A batch adds 512 additions and about 250 doublings.
+
+| Size | 96 | 128 | 256 | 512 | 1024 |
+| --- | --- | --- | --- | --- | --- |
+| Pippenger, µs a signature | 8.9 / 10.3 | 7.4 / 8.7 | 6.3 / 7.3 | 5.7 / 6.9 | 5.6 / 6.7 |
+| Straus, in the same run | 8.8 / 10.2 | | 8.3 / 9.7 | | |
+
+It has one equation, so a failure names no signature. The batch then goes to `BatchVerifier`, and so do the next 16 large batches, which
+keeps a steady attack at the old cost: 10.4 / 11.9 µs with one forgery in 128, and 22.1 / 24.8 with nothing else.
+
+Point decompression now squares in registers instead of interleaving two square roots, and scalars are reduced in place. These two were
+not timed by themselves.
 
 ## Each change by itself
 

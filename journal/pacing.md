@@ -19,6 +19,10 @@ millisecond between batches adds one to the mean latency of a cross-zone payment
 The last change was measured together with smaller heap steps and the checkpoint slices, and at different times on a shared host, so its own
 effect is not isolated. It did not show a clear gain until huge pages removed some of the leader's load (payment-cost.md).
 
+Punctual timers on a machine with spare cores gave a busy zone a batch every 3 ms, and each costs about 3.5 ms of CPU. The interval is now at
+least 3 ms plus 0.28 µs for each signature a second, up to 16 ms, and the cap is 700 signatures. [CPU per payment](payment-cost.md#each-change)
+has the runs.
+
 ## A sweep that proved little
 
 During one run at 48 zones the rule was switched every 15 s. Median of the per-second p99, in ms, for one generator:

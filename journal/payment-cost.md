@@ -51,7 +51,60 @@ at 100,000/s; with `G1ExpandByPercentOfAvailable=3` and smaller batches, five of
 CPU within noise, but its full collections would stop a leader for long enough to risk an election. Huge pages looked useless on the noisy
 machines (303 against 297 µs) and saved 14% on the quiet one.
 
+## Second round: collector, compiler and fixed costs
+
+These runs used 8 cores of the 32-core machine, generator included, while other work kept its load average at 50 to 120 for most of them. The
+same build varies by 15%, and everything costs more than on an idle machine. All have 2 zones, 20 s of warm-up and 10 s of measurement.
+"Busy" is 24,000 payments/s among 50,000 accounts. "Quiet" is 1,250/s, with both builds running at the same time. Before is commit 52fbd42.
+After is main shortly after 62c256e, which also has the fixed heap sizes of [overload](overload.md). CPU is in µs a payment.
+
+| Runs, alternating | Server CPU | Of which compilers | Of which collector | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Busy, before | 222, 212, 227 | 55, 37, 56 | 21, 16, 23 | 85, 68, 122 | 348, 301, 368 |
+| Busy, after | 186, 180, 180 | 31, 24, 25 | 2, 3, 3 | 39, 47, 40 | 123, 129, 175 |
+| Busy, after, default compiler options | 197, 205, 209 | 42, 55, 54 | 3, 3, 3 | 41, 64, 62 | 126, 140, 146 |
+| Quiet, before | 3077, 2960, 2505 | 1536, 1124, 1047 | 16, 22, 7 | 49, 44, 63 | 202, 236, 214 |
+| Quiet, after | 1954, 2172, 2714 | 620, 685, 823 | 18, 27, 34 | 45, 42, 38 | 148, 149, 137 |
+
+The busy runs after the changes made 186-208 batches a second against 87-123, because the pacer turns spare CPU into lower latency. CPU per
+payment therefore understates each gain. Without compilers, a quiet batch cost 10.6, 10.6, 10.5 ms against 14.8, 14.3, 17.8 ms.
+
+### Each change
+
+| Change | Its own gain | Evidence |
+| --- | --- | --- |
+| The Raft log caches 1 MiB of committed commands instead of 8, with a larger survivor space | Collector from 22 to 4 µs | One run each, together with 4 MiB regions, which were not adopted. The table above confirms it with the fixed heap. Not separated further |
+| Less inlining, and lower thresholds for C2 | 11 to 29 µs busy | The third row above. In a quiet pair, less inlining alone cut the compilers from 1,126 to 488 µs, p50 from 32 to 20 ms and a replica's peak from 415 to 318 MiB. The thresholds then took a batch from 8.9 to 7.9 ms (one pair each) |
+| [Pippenger's method](batch-verification.md#pippengers-method), in tasks of at least 192 signatures | 8 µs | The leaders' workers went from 28-29 to 20 µs in the busy runs, including the later work on squaring and scalars |
+| The batch interval grows with the signature rate | 21 to 29 µs at 6,000/s a zone, for up to 3.5 ms of p50 | 397, 377, 372 against 376, 348, 348 µs, at 387-503 against 303-316 batches/s. One more batch costs about 3.5 ms |
+| Small batches and blocks are verified on the event loop | A quiet batch from 12.3 to 10.3 ms | One pair, which also had the smaller cache |
+| Channel rows are prefetched, and the last one is reused | About 0.8 µs | Lookups from 3.9 to 3.1 µs in two profiles at different rates |
+| A same-zone credit does not repeat its transfer | 258 bytes on each watchtower | By construction. Its CPU was not isolated |
+| The release notice rides on the next block | Three sends and wake-ups a block | By construction. A watchtower learns of a release up to 50 ms later if no block or query follows |
+| Direct calls to frequent codecs, a reused log buffer | 3.7 KB less allocation a payment for the buffer | From the allocation profile before. CPU was not isolated |
+| [Title tree slices in dense zones](title-tree.md#dense-zones) | None in CPU | Its effect on p99 was not isolated |
+
+The collector's cost had one cause. The command cache kept 8 MiB alive through every young collection, which overflowed the survivor space.
+The promoted garbage started a marking cycle every few seconds, and each cycle also cost 3.5 µs in entry barriers of compiled methods.
+
+Less inlining should lower the speed of a process that has run for hours. That was not measured. After 20 s, the event loops cost 68-69 µs
+with it and 65-67 µs without, at 8 to 33% more batches.
+
+### Not adopted
+
+| Idea | Result |
+| --- | --- |
+| C1 alone | 2,234 against 2,402 µs when quiet (single runs), and no vector verifier |
+| Direct I/O | In a C loop with 8 KiB writes to a filled file, a sync took 219 µs of CPU and 814 µs of time, against 205 and 726 buffered. With 192 KiB on a growing file, 313 and 1,296 against 387 and 1,291 |
+| `O_DIRECT` with `O_DSYNC`, without the log's watermark | 140 and 603 µs, but dropping the watermark alone gives 170 and 631. It stays, because it tells corruption from a torn tail |
+| Field elements aligned to 64 bytes | 7.6 to 6.2 µs a signature with `-XX:ObjectAlignmentInBytes=64` (single runs). Without that option it needs off-heap elements throughout |
+| SHA-256 in 16 vector lanes | Not built. Hashing takes about 10 µs for about 150 blocks a payment, and the estimated gain is 5 µs after transposing. It needs lazy transfer ids and its own warm-up |
+
+A trace of system calls on an idle cluster refuted the guess that syncs dominate its latency. They took 0.3-0.6 ms each. A follower took
+0.65 ms from waking to starting its sync, a watchtower 0.8-1.0 ms, and a leader 1.1 ms from waking to sending the batch: code that has run
+too rarely for C2, with cold caches. An idle cross-zone cluster had a p50 of 9.7 ms in one run, and 14.2 ms under the profiler.
+
 ## Next
 
-Move receipt and block encoding off the leader's event loop, which is about 60% busy at 25,000/s and makes every stage queue. Store a
-same-zone transfer once per block instead of twice.
+The profile is flat apart from signatures and SHA-256. At 22,000 payments/s a zone the leader's event loop still takes 22 µs a payment, of
+which encoding receipts and blocks is about 2 and sockets with TLS about 5.

@@ -40,7 +40,7 @@ The cost is that much of Raft's mechanism is this project's own code, and `Micro
 
 | Part | Job |
 | --- | --- |
-| `LogStore` | One append-only log holds terms, entries and snapshot references, so one sync orders them all. Up to 8 MiB of commands are cached. |
+| `LogStore` | One append-only log holds terms, entries and snapshot references, so one sync orders them all. Up to 8 MiB of commands are cached, but committed ones only within 1 MiB. |
 | `Replicator` | Pipelines up to 4 MiB in batches of 1 MiB. The commit index travels with the next entry or heartbeat: 4 messages per entry. A rejection carries the follower's last index. |
 | `Snapshotter` | Writes in the background, at a threshold that each replica varies by 25%. Keeps up to 4 thresholds of log for a follower that is catching up. |
 | `SnapshotDownload` | Pulls the offered file in 2 MiB pieces. The leader keeps that file while it takes newer snapshots. |

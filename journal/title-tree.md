@@ -20,5 +20,11 @@ Slicing costs one thing: while the tree is between two checkpoints, a title proo
 ## A wrong guess
 
 Slicing first ran whenever many leaves had changed. With 25,000 channels and 25,000 payments/s in a zone, every prepared leaf was stale again
-by the checkpoint, so it was pure overhead. It now runs only while at most half the leaves have changed. Such a dense zone still stalls: at
-100,000/s, the p99 of seconds with a checkpoint was 20-45 ms above that of the seconds between. The worker option is the fix for that.
+by the checkpoint, so it was pure overhead. It then ran only while at most half the leaves had changed. Such a dense zone still stalled: at
+100,000/s, the p99 of seconds with a checkpoint was 20-45 ms above that of the seconds between.
+
+## Dense zones
+
+The mistake was the timing, not the slicing. In the last twelfth of an epoch only about a sixth of those leaves change again, so a dense zone
+starts then, with slices of an eighth of its changed leaves. Slices follow batches, so an overloaded zone gets few of them: with batches
+50 ms apart and slices of a twelfth, 70% of the hashing was still at the checkpoint. The effect on p99 was not measured by itself.

@@ -75,8 +75,8 @@ public final class Ed25519 {
   /**
    * Returns, for each index, what {@link #verify} returns for the arguments at that index. After
    * {@link #startBatchWarmUp}, large batches are several times faster than single verification,
-   * whether or not they contain invalid signatures. The batch equation is randomized: it accepts an
-   * invalid signature with probability at most 2^-126, and never rejects a valid one.
+   * whether or not they contain invalid signatures. The batch equations are randomized: each
+   * accepts an invalid signature with probability at most 2^-126, and never rejects a valid one.
    */
   public static boolean[] verifyBatch(byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
     if (publicKeys.length != messages.length || signatures.length != messages.length) {

@@ -3,9 +3,9 @@ package io.nereid.zone.leader;
 import java.time.Duration;
 
 /**
- * Spaces batches. An idle zone starts one at once. When CPU is scarce, timers fire late, and
- * batches become fewer and larger so that more payments share their fixed cost. Network and disk
- * latency do not slow it, because batches overlap (journal/pacing.md).
+ * Spaces batches. An idle zone starts one at once, and a busy one waits longer. When CPU is scarce,
+ * timers fire late, and batches become fewer and larger so that more payments share their fixed
+ * cost. Network and disk latency do not slow it, because batches overlap (journal/pacing.md).
  */
 final class Pacer {
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
@@ -40,7 +40,6 @@ final class Pacer {
 
   /** Returns how long the next batch must wait; zero or less means that it may start. */
   long getDelayNanos(long now) {
-
     double signaturesPerSecond = averageSignatureCount * 1e9 / averageIntervalNanos;
     long rateNanos =
         (long) Math.min(INTERVAL_NANOS_PER_RATE * signaturesPerSecond, MAX_RATE_INTERVAL_NANOS);

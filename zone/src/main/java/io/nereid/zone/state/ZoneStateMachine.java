@@ -148,7 +148,7 @@ public final class ZoneStateMachine {
       if (isDense && remainingMillis > blockIntervalMillis / 12) {
         return;
       }
-      sliceLeafCount = MIN_SLICE_LEAVES + changedCount / (isDense ? 12 : 32);
+      sliceLeafCount = MIN_SLICE_LEAVES + changedCount / (isDense ? 8 : 32);
     }
     lastCheckpoint = null;
     state.titles.prepare(state.channels.size(), this::computeTitleLeaf, sliceLeafCount);
