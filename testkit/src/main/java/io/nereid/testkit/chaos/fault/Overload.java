@@ -21,7 +21,8 @@ public final class Overload implements Scenario {
   static final long MAX_MEMORY_MIB = 1_024;
 
   private static final int CLUSTER_CPU_COUNT = 2;
-  private static final Duration WARM_UP = Duration.ofSeconds(15);
+  private static final int WARM_UP_PHASE_COUNT = 3;
+  private static final int MAX_CAPACITY_PHASE_COUNT = 20;
   private static final Duration PHASE = Duration.ofSeconds(10);
   private static final Duration LATENCY_PHASE = Duration.ofSeconds(5);
   private static final Duration CONTROL_PERIOD = Duration.ofMillis(20);
@@ -29,9 +30,9 @@ public final class Overload implements Scenario {
   /** Enough outstanding payments to keep the cluster busy, and too few to make it shed any. */
   private static final int SATURATING_WINDOW = 2_048;
 
-  private static final double MAX_STABLE_GROWTH = 1.05;
+  private static final double MAX_STABLE_RATIO = 1.05;
+  private static final double MIN_STABLE_RATIO = 0.8;
   private static final double MIN_RATE = 100;
-  private static final double WARM_UP_RATE = 5_000;
   private static final double NORMAL_UTILIZATION = 0.25;
 
   @Override
@@ -43,8 +44,10 @@ public final class Overload implements Scenario {
   public void run(ChaosRun run) {
     run.waitUntilHealthy();
     run.printProgress("Warming up");
-    setRate(run, WARM_UP_RATE);
-    Waits.sleep(WARM_UP);
+    // A fixed rate would overload a small machine, and its backlog would count against capacity.
+    for (int phase = 0; phase < WARM_UP_PHASE_COUNT; phase++) {
+      measureCapacity(run);
+    }
     confineCluster(run);
     long capacity = measureWarmCapacity(run);
     run.recordMeasurement("capacity_per_second", capacity);
@@ -104,6 +107,10 @@ public final class Overload implements Scenario {
         "LoadGenerator",
         "it offered " + offered + " payments a second, expected " + 3 * capacity);
     run.requireTiming(
+        goodput <= 0.9 * offered,
+        "LoadGenerator",
+        goodput + " of " + offered + " payments a second became final, which is no overload");
+    run.requireTiming(
         goodput >= 0.8 * capacity,
         "Goodput",
         goodput + " payments a second became final, with a capacity of " + capacity);
@@ -120,16 +127,17 @@ public final class Overload implements Scenario {
   }
 
   /**
-   * Measures until two phases in a row have not raised the capacity, which triples while the JIT
-   * compiler shares the CPUs. Three times an early figure would be no overload.
+   * Measures until two phases in a row are near the highest rate so far, which triples while the
+   * JIT compiler shares the CPUs. Three times an early figure would be no overload.
    */
   private static long measureWarmCapacity(ChaosRun run) {
     long capacity = 0;
     int stablePhaseCount = 0;
-    while (stablePhaseCount < 2) {
+    for (int phase = 0; phase < MAX_CAPACITY_PHASE_COUNT && stablePhaseCount < 2; phase++) {
       long rate = measureCapacity(run);
       run.printProgress(rate + " payments a second became final");
-      stablePhaseCount = rate > capacity * MAX_STABLE_GROWTH ? 0 : stablePhaseCount + 1;
+      boolean isStable = rate >= capacity * MIN_STABLE_RATIO && rate <= capacity * MAX_STABLE_RATIO;
+      stablePhaseCount = isStable ? stablePhaseCount + 1 : 0;
       capacity = Math.max(capacity, rate);
     }
     return capacity;
