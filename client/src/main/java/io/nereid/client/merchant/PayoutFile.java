@@ -15,6 +15,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -190,7 +191,8 @@ public final class PayoutFile {
           "reference '" + cell + "' was rounded by a spreadsheet; format the column as text");
     }
     if (!cell.isEmpty()) {
-      return cell;
+      // Another program may save the same accents in another form, and a rerun would pay again.
+      return Normalizer.normalize(cell, Normalizer.Form.NFC);
     }
     if (options.batchName == null) {
       throw new MalformedException("reference is empty; fill it in or give a batch name");

@@ -59,6 +59,13 @@ class PayoutFileTest {
   }
 
   @Test
+  void readsBothUnicodeFormsOfAReferenceAsOne() throws IOException {
+    assertThat(readPayments("recipient,amount,reference\n@1,1,caf\u00e9\n@2,1,cafe\u0301", null))
+        .extracting(Payment::reference)
+        .containsExactly("caf\u00e9", "caf\u00e9");
+  }
+
+  @Test
   void derivesReferencesFromBatchName() throws IOException {
     assertThat(readPayments("recipient,amount\n@1,1\n@2,2\n@1,3", "jan"))
         .extracting(Payment::reference)
