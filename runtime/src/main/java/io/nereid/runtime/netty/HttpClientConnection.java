@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a client, which passes the parts of a response to the current call. */
@@ -101,9 +100,7 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
     HttpCall failed = call;
     call = null;
     if (failed != null) {
-      String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-      IOException failure =
-          new IOException("the connection to " + pool.getBase() + " failed: " + reason, cause);
+      IOException failure = pool.describeFailure(cause);
       // A write can fail inside HttpClient.send, where the listener must not run.
       loop.execute(() -> failed.fail(failure));
     }

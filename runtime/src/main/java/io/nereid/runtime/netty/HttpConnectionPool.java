@@ -4,19 +4,27 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The keep-alive connections to one base URL. Each carries one request at a time. */
+@SuppressWarnings("FutureReturnValueIgnored")
 final class HttpConnectionPool {
   private static final int MAX_CONNECTIONS = 4096;
 
-  /** A burst of requests reuses the first connections instead of opening one each. */
+  /**
+   * A burst of requests reuses the first connections instead of opening one each. Handshakes would
+   * slow a server that is slow already, such as a new leader (journal/tail-latency.md).
+   */
+  private static final int MIN_CONNECTING = 4;
+
   private static final int MAX_CONNECTING = 64;
 
   private static final int MAX_WAITING_CALLS = 1 << 16;
@@ -78,7 +86,9 @@ final class HttpConnectionPool {
   }
 
   private void connectIfNeeded() {
-    while (connectingCount < Math.min(waitingCalls.size(), MAX_CONNECTING)
+    // Grows with the pool, so that a client that needs thousands still gets them soon.
+    int limit = Math.clamp(connectionCount / 8, MIN_CONNECTING, MAX_CONNECTING);
+    while (connectingCount < Math.min(waitingCalls.size(), limit)
         && connectionCount < MAX_CONNECTIONS) {
       connectingCount++;
       connectionCount++;
@@ -88,24 +98,50 @@ final class HttpConnectionPool {
   }
 
   private void onConnect(Channel channel) {
-    connectingCount--;
-    if (tlsContext != null) {
-      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc(), base.getHost(), port));
-    }
     HttpClientConnection connection = new HttpClientConnection(loop, this, channel);
     channel
         .pipeline()
         .addLast(
             new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 16), false, false),
             connection);
+    if (tlsContext == null) {
+      onEstablished(connection);
+      return;
+    }
+    SslHandler tls = tlsContext.newHandler(channel.alloc(), base.getHost(), port);
+    tls.handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (handshake.isSuccess()) {
+                onEstablished(connection);
+              } else {
+                connectingCount--;
+                failWaitingCalls(describeFailure(handshake.cause()));
+                connection.close();
+              }
+            });
+    channel.pipeline().addFirst(tls);
+  }
+
+  IOException describeFailure(Throwable cause) {
+    String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    return new IOException("the connection to " + base + " failed: " + reason, cause);
+  }
+
+  private void onEstablished(HttpClientConnection connection) {
+    connectingCount--;
     release(connection);
     connectIfNeeded();
   }
 
-  /** Fails every waiting call, so that callers can turn to another server at once. */
   private void onConnectFailure(IOException cause) {
     connectingCount--;
     connectionCount--;
+    failWaitingCalls(cause);
+  }
+
+  /** Lets the callers turn to another server at once. */
+  private void failWaitingCalls(IOException cause) {
     List<HttpCall> failed = List.copyOf(waitingCalls);
     waitingCalls.clear();
     failed.forEach(call -> call.fail(cause));
