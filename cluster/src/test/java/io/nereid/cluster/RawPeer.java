@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to a node's peer port, which presents any certificate or none. */
 final class RawPeer implements AutoCloseable {
+  private static final int GREETING_MARKER = -1;
+  private static final long PROCESS_ID = 1;
+
   private final Socket socket;
+  private boolean hasGreeted;
 
   RawPeer(Topology.Node node, X509Certificate authority, @Nullable TlsCredentials credentials)
       throws IOException, GeneralSecurityException {
@@ -45,6 +49,11 @@ final class RawPeer implements AutoCloseable {
 
   void sendFrame(int topicId, byte[] payload) throws IOException {
     DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+    if (!hasGreeted) {
+      hasGreeted = true;
+      out.writeInt(GREETING_MARKER);
+      out.writeLong(PROCESS_ID);
+    }
     out.write(
         new Encoder()
             .writeInt(1 + payload.length)
@@ -65,7 +74,12 @@ final class RawPeer implements AutoCloseable {
     try {
       while (deadline - System.nanoTime() > 0) {
         socket.setSoTimeout(1 + (int) Math.max(0, (deadline - System.nanoTime()) / 1_000_000));
-        byte[] frame = in.readNBytes(in.readInt());
+        int length = in.readInt();
+        if (length == GREETING_MARKER) {
+          in.skipNBytes(Long.BYTES);
+          continue;
+        }
+        byte[] frame = in.readNBytes(length);
         if (frame.length > 0 && frame[0] == topicId) {
           return Optional.of(Arrays.copyOfRange(frame, 1, frame.length));
         }
