@@ -38,6 +38,36 @@ Webhooks stay sequential by default because the order is a documented guarantee.
 at the cursor, so a failing event lets at most N - 1 others pass, and a crash repeats at most those
 and what the lagging cursor file had not recorded.
 
+## Payout files, on 4 dedicated cores
+
+A run with `--chain-length 10000000` showed that no read grows with the history. The largest cost per item was a payout: 195 us
+a row in a file of 1,000,000, and 77 us in its rerun, against 22 us for a statement's row. The wallet's trie hashed every key,
+including `state/N` and `signed/N`. So each of a payment's three appends walked the whole trie, and those two kinds filled two
+thirds of its cache. Now they keep their sequence as the key, and have a small cache of their own.
+
+A file of 100,000 rows on a development cluster, with other jobs on the disk. Single runs unless a range is given:
+
+| Variant | First run: wall, user CPU | Rerun: wall, user CPU | Kept |
+| --- | --- | --- | --- |
+| Before, 4 runs (a fifth, on a cold cluster, took 25.6 s) | 15.6 to 17.2 s, 24.8 to 28.3 s | 6.9 to 7.4 s, 11.9 to 12.5 s | |
+| Ordered keys alone | 14.0 s, 22.7 s | 5.8 s, 10.8 s | Yes |
+| Those, and less inlining (compilation had been 16.5 s of 30 CPU-s) | 13.3 s, 17.2 s | 6.3 s, 7.8 s | Yes |
+| Ordered keys, and no optimizing compiler | 19.1 s, 23.3 s | 6.8 s, 6.3 s | No |
+| Less inlining, a 256 MB young generation and the vector verifier | 13.4 s, 17.4 s | 5.0 s, 6.6 s | No |
+| Less inlining, one checkpoint at a time, a precompiled pattern, and one curve check a row instead of two; 3 runs alternating with "before" | 13.5 to 14.3 s, 17.7 to 18.2 s | 5.1 to 6.4 s, 6.5 to 7.9 s | Without the single check |
+| That, and 4,096 transfers in flight instead of 1,024; 2 runs | 10.4 and 12.4 s, 14.5 and 17.0 s | | No |
+
+I expected a clear gain from the single curve check, since the two were 30% of the event loop's samples. There was none, because
+the run now waits for its window of 1,024 transfers, and the cores were a third idle. It needed a new public type, so it was
+dropped. The gain of the checkpoint change is not proved either. The larger window is faster, but one wallet would then hold four
+times the 1,024 unreleased submissions that a slow zone is sure to admit; its effect on other payers was not measured.
+
+At 1,000,000 rows, the first run went from 195 s to 165 s (217 to 171 CPU-s) and the rerun from 77 s to 62 s (84 to 65 CPU-s). Those
+are single runs, with different files, clusters and server builds. So the gap is narrower, not closed; the rest was not profiled at that size.
+
+The same file, saved again with combining accents (NFD), had other reference bytes, and a rerun would have paid those rows twice. It
+was the one silent misreading among 68 generated variants of a payout file. References in a file are now normalized to NFC.
+
 ## Listeners save evidence
 
 `watch` and `listen` reported credits that only memory held. With the zone and its watchtowers lost,
@@ -57,8 +87,7 @@ Only the last credit of a poll is written, since its totals cover the earlier on
   dense chain, because the watchtower decodes and hashes a whole block for a Merkle path. These
   blocks come from a saturated closed loop; the same page took 0.9 ms an entry when the channel had
   several entries in each. Storing the roots of 32-entry subtrees with each block would bound it.
-  That changes the stored format and the write path, and was not built.
+  A cross-zone credit would need the same for its arrival's tree. That changes the stored format and the write path, and was not built.
 - **A statement** uses 50 CPU-s and under 2 cores for 1,000,000 rows. A deeper read-ahead was not
   tried: three pages of each chain already take most of a zone's read budget of 8,192 records.
-- **The first run of a payout file** is bound by the wallet's event loop: before the larger cache, 41% of its samples append
-  to the trie, and 18% check that recipients are on the curve.
+- **The first run of a payout file** is bound by the window of 1,024 transfers and the time of a cross-zone payment.

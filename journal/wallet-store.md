@@ -35,7 +35,8 @@ Only the chosen design was built; the others were estimated.
 | A hash trie in the log (`KeyValueLog`) | O(1) | About log2(n) / 2 reads | About 250 bytes of pointers per entry, and no space is reclaimed. |
 
 With the trie, the index is the log, so they cannot disagree, and every read is checksummed. A commit
-record makes the changes of one event-loop task atomic. A checkpoint every 256 KiB bounds the replay.
+record makes the changes of one event-loop task atomic. A checkpoint every 256 KiB, one at a time, bounds the replay.
+States and signed transfers are keyed by their sequence, not by a hash ([users' calls](user-calls.md)).
 
 Measured on a 32-core virtual machine under other load (load average 30 to 75):
 
