@@ -51,3 +51,30 @@ every rule alike. Median of the per-second p99, in ms, for each generator:
 
 The lateness of 0.2 to 0.4 ms on these hosts is the time to wake an idle virtual CPU, not a shortage of CPU. A starved machine still needs the
 factor of 10, so the rule now ignores the first 0.4 ms. Batches closer than 3 ms gain nothing, and neither do more requests.
+
+## Failover with 48 zones
+
+With short pauses a new leader was elected 350 to 410 ms after the failure, but the zone's own clients saw no outcome for up to 870 ms more.
+With 12 zones that took under 200 ms. Each row adds to the one above, and each figure is one failure of a different leader at 30,000 payments a
+second, with a successor that had never led. The hosts of some successors were half as fast as others, which outweighs a single change.
+
+| Build | Stall of a quiet zone, ms | Stall of the zone with the hot merchant, ms |
+| --- | --- | --- |
+| Before | 1,281 | |
+| A follower remembers its peers' leaders, and as leader dials their followers over 4 s instead of all 94 at once | 567 | 1,224, 825 |
+| A client has at most four handshakes in progress with a new server. A gateway had opened up to 100 connections to the slow new leader | | 1,208, 1,014, 760 |
+| Waiting HTTP input gets as much of the event loop as the peers' messages took, instead of 4 ms | | 706, 739, 648; on the slower hosts of the row above, 1,006 and 1,179 |
+| Each replica queries one zone's watchtowers every second, so a new leader has its connections; and a leader timeout of 300 ms | | 660, 883 and 451, on the hosts that gave 1,208, 1,014 and 760 |
+
+The shorter timeout was not kept. It deposes a leader at its first stall of 300 ms, which two tests forbid because an election makes an overload
+worse. It accounts for 100 ms and a quarter of the backlog in the last row.
+
+The three fast runs of the fourth row first looked like that change's gain. They had other hosts than their controls, and the gain almost
+vanished on the same hosts. A profile of the successor's first second was flat: a fifth of the event loop was interpreted, a fifth handshakes
+and 7% class loading. A successor that had led before took about 100 ms instead of 400 to 800, so what remains is cold code.
+
+## Not built
+
+- Moving a leader off a slow host. One of 48 leaders, on a host with a quarter of its time stolen, had 3 to 12% of its payments above 50 ms, and
+  the others under 1%. Sync times would reveal it, but each move starts cold code, and the slow hosts changed within minutes.
+- Followers that rehearse a leader's work, to compile it. Every replica would pay the leader's compile time and code size.

@@ -19,6 +19,7 @@ import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneMetrics;
 import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.zone.replica.RecoveryProbe;
 import io.nereid.zone.replica.Replica;
 import java.util.HashMap;
 import java.util.Optional;
@@ -67,6 +68,7 @@ public final class ZoneNode {
             new HashMap<>());
     ZoneNode node = new ZoneNode(context, keyOfGeneration);
     new ZoneApi(context, () -> node.replica).addRoutes();
+    RecoveryProbe.start(context, () -> node.replica);
     env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     int generation = node.readGeneration();
     node.startGeneration(

@@ -1,0 +1,46 @@
+package io.nereid.zone.replica;
+
+import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.state.ZoneStateMachine;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends, one zone at a time, the queries with which a new leader starts. A failover then finds the
+ * watchtowers connected and that code loaded on both sides (journal/tail-latency.md).
+ */
+public final class RecoveryProbe {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private final ZoneContext context;
+  private final Supplier<@Nullable Replica> currentReplica;
+  private int zone;
+
+  private RecoveryProbe(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+    this.context = context;
+    this.currentReplica = currentReplica;
+    zone = context.getZone();
+  }
+
+  public static void start(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+    RecoveryProbe probe = new RecoveryProbe(context, currentReplica);
+    context.env().loop().scheduleRepeating(PERIOD, probe::queryNextZone);
+  }
+
+  private void queryNextZone() {
+    Replica replica = currentReplica.get();
+    ZoneStateMachine machine = replica == null ? null : replica.getMachine();
+    // A replica that lags would fetch segments that its log is about to bring.
+    if (replica == null || machine == null || !replica.getLog().isCaughtUp()) {
+      return;
+    }
+    if (zone == context.getZone()) {
+      context.watchtowers().queryStoredHeight(zone, replica.getGeneration(), _ -> {});
+    } else {
+      long nextSequence = machine.getState().getLink(zone).receivedCount() + 1;
+      context.watchtowers().queryDebitSegments(zone, context.getZone(), nextSequence, _ -> {});
+    }
+    zone = (zone + 1) % context.getZoneCount();
+  }
+}
