@@ -41,6 +41,12 @@ Beyond it, `ChannelLimit` holds the transfer until the peer's leader has said wh
 
 A same-zone payment is checked against the applied state, so the uncommitted batches can add up to about 10,000 more channels.
 
+## Checks
+
+`ChannelLimitTest` covers lost answers, leader changes on both sides and the exact overshoot into a silent zone. A quarter of the simulation's seeds
+run with a limit of 1, so that every cross-zone payment is looked up. `MaintenanceIT` sets and raises a limit on real processes under load. A zone
+with 995,000 channels peaked at 711 MiB resident. The latency and throughput of payments into a full zone were not measured.
+
 ## What remains
 
 - Dust still fills a zone, and new customers of that zone then need a deposit or a higher limit. Only a fee or an identity could prevent that.

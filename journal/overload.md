@@ -59,9 +59,7 @@ expired or timed out in it.
 - Doubling a stall was too little. The first long stall comes when the overload starts, after stalls of only 100 to 200 ms.
 - The nice value looked unnecessary after run 8, and run 9 failed without it. Nice 5 was chosen over 10 without a comparison, so that a node on a
   machine that other jobs saturate still compiles its code.
-- **A replica still grows by up to 25 MiB a second while it is overloaded and has no spare CPU.** Dropping the rejected bodies was expected to
-  stop that, and did not. An overload much longer than the scenario's could pass 1 GiB; only `-Xmx2g` bounds it. The watchtower's options are
-  the likely fix, but must first be measured against the replica's limit of 512 MiB with 260,000 channels.
+- A replica still grew by up to 25 MiB a second. Dropping the rejected bodies was expected to stop that, and did not; see [below](#a-long-overload).
 - The scenario measures cold JVMs. At a quarter of "capacity" the two CPUs are still saturated, and p99 is several hundred milliseconds.
 - Not changed: about a quarter of a follower's CPU answers clients that probe for a new leader, and a zone pulls from a slow peer's
   watchtowers after 600 ms of silence.
@@ -69,3 +67,46 @@ expired or timed out in it.
   2.8 s, and `kill-all` failed once: transfers stayed unresolved for more than 30 s. The check was counting
   [the start of the JVMs](bugs-found-by-chaos.md#kill-all-ended-while-every-node-was-down-fixed-in-the-scenario). There is no run of the
   earlier build under the same load.
+
+## A long overload
+
+These runs had 4 CPUs of a shared 32-core AMD EPYC VM, two for the cluster, with GC logging on.
+
+**The growth was garbage, not live data.** Late in a 90 s overload a leader had 636 MB of heap, 282 MB in use and 30 MB after a full collection.
+It had not marked since its start.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| G1 expands when pauses exceed a share of the time. It scales that share down with the heap, to 2% at 200 MB of 2 GiB. The marking threshold is a fraction of the heap, so it recedes | The log, and `g1HeapSizingPolicy.cpp` | `G1ExpandByPercentOfAvailable=0`, `GCTimeRatio=1`, and a start at 320 MB |
+| Long pauses shrink the young generation, which then promotes payments in flight | A watchtower collected every 16 MB, with pauses of 50 to 100 ms as before | A fixed 96 MB |
+| `MinHeapFreeRatio` is applied at the remark, when garbage still counts as used. At 40, every cycle expands the heap | A watchtower went from 418 to 570 to 810 MB in two cycles, with about 250 MB live | 20, and a start at 512 MB |
+
+The last was the watchtower's fix of the first round, and was expected to suit the replica too. The three were changed together.
+
+| Build | Overload | Capacity | Offered | Goodput | Leaders' peak MiB | Watchtowers' peak MiB | p99 before and after, ms | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 90 s | 1,459 | 4,372 | 3,952 | 761 or more, rising | 1,058 | 1,095, 229 | Failed |
+| New heap options; capacity measured until it stops rising | 90 s | 5,958 | 17,875 | 8,244 | 510 | 772 | 479, 181 | Passed |
+| With other changes of the same day | 120 s | 906 | 2,713 | 2,710 | 320 | 555 | 10,559, 129 | Failed P4 |
+| Warm-up in a closed loop | 120 s | 7,003 | 21,008 | 10,814 | 403 | 699 | 299, 211 | **Passed** |
+
+The leaders' figures are from samples every 5 s. In the last run every replica's heap stayed at 323 MB or less, the worst 10 s had 94% of the
+capacity, and the clients' backlog took 31 s to drain.
+
+The first and third runs were no overload, which the scenario now reports. The first measured cold JVMs. In the third, the rate fell to 286 a
+second after a warm-up at a fixed 5,000, and transfers waited up to 33 s while no fault was declared. The likely cause is the warm-up's backlog on
+JVMs that had not compiled their verifier yet; that run was not profiled. Goodput still exceeds the "capacity", so the real factor is nearer 2 than 3.
+
+### What the options cost
+
+`bench --zones 1 --shoppers 97000 --merchants 3000 --rate 25000 --warmup-seconds 20 --seconds 20`, alternately. It saturates the 4 CPUs, so its
+latency is a backlog, and the pauses include waiting for a CPU. The collector's figures are the leader's, from second 45 of its life. The new
+options include the survivor sizes of [payment-cost.md](payment-cost.md).
+
+| Heap options | Server CPU a payment, µs | Collector's CPU, s | Marking cycles | Young pauses | Their median, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 129, 128, 107 | 7.0, 6.6, 6.0 | 67, 54, 66 | 254, 246, 224 | 15, 15, 13 |
+| After | 94, 100, 91 | 3.3, 3.5, 2.3 | 1, 0, 1 | 101, 106, 97 | 18, 20, 14 |
+
+A pause is up to 5 ms longer, and their total is about half. With 260,000 channels at 625 payments a second, replicas peaked at 421 MiB. With 995,000
+they peaked at 711 MiB, with about 360 MB live; a heap that has outgrown `-Xms` is tight, and that leader marked 20 times in two minutes.
