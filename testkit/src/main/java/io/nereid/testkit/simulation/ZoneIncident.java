@@ -43,6 +43,7 @@ final class ZoneIncident {
 
   private List<Host> cutOffHosts = List.of();
   private boolean isDecommissioned;
+  private boolean awaitsRebuild;
 
   ZoneIncident(
       RunContext context,
@@ -78,8 +79,13 @@ final class ZoneIncident {
 
   /** Returns whether this incident may now keep {@code anyZone} from answering the ledger. */
   boolean disrupts(int anyZone) {
-    return (anyZone == zone && outageCount > 0)
+    return (anyZone == zone && (outageCount > 0 || isRebuildBlocked()))
         || context.cluster().listWatchtowers(anyZone).stream().anyMatch(cutOffHosts::contains);
+  }
+
+  /** Without a leader, a restarted watchtower recovers only once a lost peer has been replaced. */
+  private boolean isRebuildBlocked() {
+    return awaitsRebuild && disks.findLostWatchtower(zone).isPresent();
   }
 
   /** Retires the key of a lost zone that owes nothing, since no exit would ever seal it. */
@@ -235,6 +241,7 @@ final class ZoneIncident {
 
   private void replaceKey(Runnable onDone) {
     newKeys.add(SigningKey.generate(context.getRandom()));
+    awaitsRebuild = incident != Scenario.Incident.KEY_ROTATION;
     runOperatorCommand(onDone);
   }
 
@@ -256,6 +263,7 @@ final class ZoneIncident {
                         : operator.replaceKey(this::installKey, lost, OPERATOR_TIMEOUT)),
         _ -> {
           openStepCount--;
+          awaitsRebuild = false;
           onDone.run();
         },
         failure -> {
