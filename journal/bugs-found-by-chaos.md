@@ -99,6 +99,16 @@ Nothing became faster: a client waited about 32 s in the last run, and up to 60 
 The 30-minute run kept no logs, so its cause is inferred. Its nine `kill-all` rounds took 24 to 33 s each, and it was not repeated. Clock
 skew was the other suspect, but in 12 rounds of `clock-skew` P4 never counted 2 s for a transfer.
 
+## P4 on two cores (fixed in the launcher)
+
+`kill-all`, `random`, `mass-exit` and `wallet-exit` left transfers unresolved for 33 to 43 s, because compiling ten or more JVMs saturated
+the machine. [Start-up](start-up.md#ten-nodes-on-two-cores) has the measurements. No limit, workload or seed changed.
+
+## Recipients that the final reads missed (fixed in the probe)
+
+`Conservation` reported a `credit_total` of 0 for six channels that a wallet had paid. The checker first saw those payments in the wallet's
+states, after `FinalReads` had listed the channels to read. It now repeats until no new channel appears.
+
 ## A false alarm
 
 One `random` run failed because a paused replica had exited. The kernel sends SIGHUP to an orphaned process group with a stopped member, and

@@ -72,7 +72,7 @@ A replica served after 1.9 s, and had used 5.9-6.1 s of CPU and 187-196 MiB eigh
 | Change | Result | Adopted |
 | --- | --- | --- |
 | `-XX:TrimNativeHeapInterval` | 181 MiB in one run, within the noise | No |
-| A class-data archive, with that option | Serves after 1.1 s; 4.1 s of CPU | Later, as `nereid cache` ([start-up](start-up.md)) |
+| A class-data archive, with that option | Serves after 1.1 s; 4.1 s of CPU | Later ([start-up](start-up.md)) |
 | `-XX:+AutoCreateSharedArchive` for the CLI | 0.68-0.84 s became 0.45-0.48 s; the first run took 1.6 s | No |
 | `-XX:+UseTransparentHugePages` | At 5,000 payments/s in 2 zones, p99 of 67 and 123 ms against 80 and 114 ms, at a load average of 31 to 42: inconclusive | No |
 

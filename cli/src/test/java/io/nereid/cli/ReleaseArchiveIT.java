@@ -112,6 +112,20 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
   }
 
   @Test
+  void archivesTheClassesOnceAndAgainAfterAJarChanges() throws Exception {
+    String command = "env NEREID_JAVA_OPTIONS=-Xlog:class+load ./nereid --version";
+    String archivedClass = Main.class.getName() + " source: shared objects file";
+    assertThat(startProcess(command).waitForOutput(0)).contains("Archiving", archivedClass);
+    assertThat(startProcess(command).waitForOutput(0))
+        .contains(archivedClass)
+        .doesNotContain("Archiving");
+
+    startProcess("sh -c", "touch lib/nereid-cli-*.jar").waitForOutput(0);
+
+    assertThat(startProcess(command).waitForOutput(0)).contains("Archiving", archivedClass);
+  }
+
+  @Test
   void devWritesItsManifestAndLeavesNoOrphanWhenKilled() throws Exception {
     Run dev = startProcess("./nereid dev --zones 1 --data-dir", "my cluster");
     Path manifestFile = directory.resolve("my cluster/cluster.json");
