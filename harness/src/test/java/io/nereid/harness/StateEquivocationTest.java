@@ -15,6 +15,7 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.Simulation;
@@ -65,6 +66,28 @@ class StateEquivocationTest {
     stopZone();
 
     storeBlock(rivals);
+
+    assertRetiredBy(Claim.StateEquivocation.class);
+  }
+
+  @Test
+  void keepsAConflictThatItFindsBeforeItsFirstLedgerHead() {
+    List<Submission> rivals = List.of(alice.sign(carol, 9_000), alice.sign(carol, 8_000));
+    stopZone();
+    Host finder = cluster.listWatchtowers(0).getFirst();
+    List<Host> peers = cluster.listWatchtowers(0).subList(1, 3);
+    Host ledgerHost = simulation.getHost(NodeId.LEDGER);
+    ledgerHost.crash();
+    simulation.getNetwork().partition(List.of(finder), peers);
+    storeBlock(rivals);
+
+    // The peers' heartbeats release the stored block in the new process.
+    finder.restart();
+    simulation.getNetwork().heal();
+    ledger.runForBlocks(2);
+    peers.forEach(Host::crash);
+    proofs.clear();
+    ledgerHost.start();
 
     assertRetiredBy(Claim.StateEquivocation.class);
   }

@@ -253,7 +253,6 @@ public final class BlockReleaser {
     while (releasedHeight < quorumHeight) {
       unreleased.remove(++releasedHeight);
     }
-
     targets.forEach(this::sendBlocks);
     onReleased.accept(releasedHeight);
   }

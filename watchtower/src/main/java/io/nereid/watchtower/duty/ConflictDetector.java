@@ -1,5 +1,6 @@
 package io.nereid.watchtower.duty;
 
+import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.Transfer;
@@ -44,6 +45,7 @@ final class ConflictDetector {
   private record Arrival(ProvenBlock block, int index, Entry.Arrival entry) {}
 
   private final ZoneArchive archive;
+  private final LedgerClient ledger;
   private final EquivocationDuty duty;
   private final SequenceTable sequences;
   private final boolean startedEmpty;
@@ -61,6 +63,7 @@ final class ConflictDetector {
 
   ConflictDetector(DutyContext context, EquivocationDuty duty) {
     this.archive = context.archive();
+    this.ledger = context.ledger();
     this.duty = duty;
     this.sequences = new SequenceTable(context.env().loop().getRandom(), MAX_TABLE_SLOTS);
     this.startedEmpty = archive.getHead() == null;
@@ -111,6 +114,9 @@ final class ConflictDetector {
   }
 
   private void tick() {
+    if (ledger.getHead() == null) {
+      return; // Peers can release blocks this early, but a proof needs the ledger's keys.
+    }
     arrivals.removeIf(this::isInChain);
     if (++tickCount % ARRIVAL_TICKS == 0) {
       for (int count = Math.min(arrivals.size(), LOOKUPS_PER_TICK); count > 0; count--) {

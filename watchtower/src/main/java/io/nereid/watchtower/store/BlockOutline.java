@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * neither the other entries decoded nor anything hashed. Immutable.
  */
 final class BlockOutline {
-
   /** Two tree nodes with their references and indices, and an offset. */
   private static final int HEAP_BYTES_PER_ENTRY = 112;
 

@@ -42,7 +42,7 @@ class ExitScenariosIT {
               "lost-zone-rebuild",
               2,
               3_600,
-              List.of("void_blocks", "old_replica_requests", "final_during_return")),
+              List.of("rebuild_ms", "void_blocks", "old_replica_requests", "final_during_return")),
           new Case("equivocation", 2, 3_600, List.of("false_proofs", "retired_keys")));
 
   @TempDir Path directory;
