@@ -47,11 +47,25 @@ The change was wider, though. Without timing checks it accepted every reason but
 never came back would have passed. It now tolerates only `link_down`, `expired` and `timeout`, and only the payments that were outstanding when the
 load stopped may be missing from the 80%.
 
+## The second review
+
+Another model-labelled review read the changes after commit 52fbd42.
+
+| Bug | Promise | Test | Fix |
+| --- | --- | --- | --- |
+| A watchtower that restarted without the ledger stopped when its peers released a stolen key's block with two successors of one state: it verified the proof before it had the ledger's keys | P5 | `StateEquivocationTest.keepsAConflictThatItFindsBeforeItsFirstLedgerHead` | The lookups wait for the first ledger head |
+
+One wrong guess: the wait for [last blocks](last-blocks.md) in `PayoutComparison` has no timeout, and a test showed that forged books
+keep the audit from reporting an overpayment. With a timeout the cut was still incomplete, because it needs the block of those books
+anyway. The timeout was dropped, and the limit is documented.
+
 ## Open
 
-- **Channels cost one minor unit to open, and are never removed.** A zone cannot refuse a credit, so
-  dust payments to new keys grow its replicas' memory without a bound. At about 330 bytes a channel
-  (an estimate), a few million fill the 2 GB heap of all three. A fix needs a minimum amount or a fee.
+- Channels cost one minor unit to open, and are never removed. The [channel limit](channel-limit.md) bounds the memory, but dust can
+  still fill it.
+- A leader hands over to its preferred replica if that one keeps up with the log, even if it cannot reach the watchtowers or the ledger.
+  No leader resigns for that reason, so the zone stalls until the partition heals or the replica is stopped. This was not reproduced.
+- Books that a thief settles above the watchtowers' head keep every later audit cut incomplete, for all zones.
 - The ledger's head gives the height of a zone's books but not the block's hash. A watchtower that
   holds a thief's fork, and is cut off from the zone and its peers, would release that fork.
 - With three rolled-back replicas, the check still passes if the only two watchtowers that answer are
