@@ -157,3 +157,10 @@ A profile of 1,000 seeds put 31% of the process's CPU time in signature verifica
 verified signatures would have needed reflection into the `crypto` module. The command starts the servers' vector verifier instead, which also puts it
 under test. The first scenarios cost 0.41 CPU-s a seed over 1,000 seeds before that change and 0.19 over 4,000 after it. The machine was shared, and the
 longer run also spreads the compiler's time, so this overstates the change's own gain.
+
+## A watchtower served a sealed zone's history without its last blocks
+
+Seeds 3043743 and 3055300, by `WalletVerdicts`. A watchtower had missed final blocks, and its requests for them had backed off to 8 s during a
+partition. After the heal its peers reported the higher released height, but it answered reads from its own shorter chain until the next request. No
+payout was wrong. A watchtower may lag behind a live zone, but a sealed zone has no other source. It now answers 503 while a peer that is in contact
+has released more, and the client asks the next one. Test: `LastBlocksTest.watchtowerThatLacksASealedZonesBlocksDefersToItsPeers`.

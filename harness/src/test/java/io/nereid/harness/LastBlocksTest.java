@@ -2,14 +2,17 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditResult;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.watchtower.store.PeerTopics;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +95,35 @@ class LastBlocksTest extends ZoneFixture {
     ledger.runForBlocks(10);
 
     assertSettlement(ledger.readZone(0).booksHeight() >= lastHeight);
+  }
+
+  @Test
+  void watchtowerThatLacksASealedZonesBlocksDefersToItsPeers() {
+    Host lagging = peers.getLast();
+    Claim exit = ledger.signExit(erin);
+    network.dropMessages(
+        message ->
+            message.destination().equals(lagging.getNodeId())
+                && (message.decode(ReleaseTopics.BLOCKS).isPresent()
+                    || message.decode(PeerTopics.REPAIR_RESPONSES).isPresent()));
+    pay(alice, bob, 5);
+    replicas.forEach(ZoneFixture::wipeDisk);
+    cluster.submitClaim(exit);
+    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+    ledger.runForBlocks(2);
+    assertThat(readEvidenceStatus(lagging)).isEqualTo(503);
+    assertThat(readEvidenceStatus(holder)).isEqualTo(200);
+
+    // Old evidence still allows an exit, so a watchtower that is alone serves what it has.
+    network.partition(List.of(lagging), List.of(holder, peers.getFirst()));
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(readEvidenceStatus(lagging)).isEqualTo(200);
+  }
+
+  private int readEvidenceStatus(Host watchtower) {
+    return cluster
+        .fetch(watchtower.getNodeId(), alice.createRead("/evidence", Map.of(), alice.key, null))
+        .status();
   }
 
   private long sealWithOneCopy() {

@@ -32,7 +32,8 @@ final class ArchiveHistory implements ChannelHistory {
   @Override
   public void requireServing(Address channel) {
     ArchiveStatus status = getArchive(channel.zone()).getStatus();
-    if (status.awaitingBackfill()) {
+    // A sealed zone has no other source, so the client must turn to the peer that has more.
+    if (status.awaitingBackfill() || status.outdated()) {
       throw new ApiException(
           ApiError.ofRetryable(
               ErrorCode.UNAVAILABLE,

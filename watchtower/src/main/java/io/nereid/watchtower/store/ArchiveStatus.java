@@ -12,6 +12,7 @@ import io.nereid.peer.watchtower.BlockId;
  * @param recovering blocks acknowledged before this process started may still be missing, so {@code
  *     stored} is no basis for a cut
  * @param awaitingBackfill it is recovering, and the zone is not sealed or a peer may offer more
+ * @param outdated the zone is sealed, and a peer that is in contact has released more of it
  * @param ledgerFresh a fresh ledger head arrived within half a challenge window
  */
 public record ArchiveStatus(
@@ -24,4 +25,5 @@ public record ArchiveStatus(
     boolean sealed,
     boolean recovering,
     boolean awaitingBackfill,
+    boolean outdated,
     boolean ledgerFresh) {}

@@ -63,6 +63,10 @@ final class ZoneStore implements ZoneArchive {
   /** The last block copied from a peer, which may have held the only other copy. */
   private long repairedHeight;
 
+  /** The last released height above this watchtower's that a peer reported, and when. */
+  private long peerReleasedHeight;
+
+  private long peerReleasedNanos;
   private boolean forkSuspected;
   private boolean contradictsLedger;
   private int comparisonCount;
@@ -99,6 +103,7 @@ final class ZoneStore implements ZoneArchive {
         isSealed(),
         isRecovering(),
         isAwaitingBackfill(),
+        isOutdated(),
         context.lease().isFresh());
   }
 
@@ -181,6 +186,12 @@ final class ZoneStore implements ZoneArchive {
     return isRecovering() && !alone;
   }
 
+  private boolean isOutdated() {
+    return isSealed()
+        && peerReleasedHeight > chain.getReleasedHeight()
+        && getNanos() - peerReleasedNanos <= BACKFILL_TIMEOUT.toNanos();
+  }
+
   private long getNanos() {
     return context.environment().loop().nanoTime();
   }
@@ -255,6 +266,10 @@ final class ZoneStore implements ZoneArchive {
   /** Takes a report that {@code peer} sent after it recognized this process. */
   void receiveReport(NodeId peer, ChainReport report) {
     markReleased(report.released());
+    if (report.released().height() > chain.getReleasedHeight()) {
+      peerReleasedHeight = report.released().height();
+      peerReleasedNanos = getNanos();
+    }
     if (fence == null || report.generation() != fence.getGeneration()) {
       return;
     }

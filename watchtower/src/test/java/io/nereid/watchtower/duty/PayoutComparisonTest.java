@@ -112,7 +112,7 @@ class PayoutComparisonTest {
     public ArchiveStatus getStatus() {
       BlockId stored = new BlockId(syncedHeight, Hash.ZERO);
       return new ArchiveStatus(
-          0, stored, actionableHeight, booksHeight, 0, false, false, false, false, true);
+          0, stored, actionableHeight, booksHeight, 0, false, false, false, false, false, true);
     }
 
     @Override
