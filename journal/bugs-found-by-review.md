@@ -63,8 +63,8 @@ anyway. The timeout was dropped, and the limit is documented.
 
 - Channels cost one minor unit to open, and are never removed. The [channel limit](channel-limit.md) bounds the memory, but dust can
   still fill it.
-- A leader hands over to its preferred replica if that one keeps up with the log, even if it cannot reach the watchtowers or the ledger.
-  No leader resigns for that reason, so the zone stalls until the partition heals or the replica is stopped. This was not reproduced.
+- A leader that reaches its followers but not its watchtowers does not resign, so the zone stalls until the partition heals or the replica is
+  stopped. The review also found that a healthy leader would hand over to such a replica, which is [fixed](tail-latency.md#changes).
 - Books that a thief settles above the watchtowers' head keep every later audit cut incomplete, for all zones.
 - The ledger's head gives the height of a zone's books but not the block's hash. A watchtower that
   holds a thief's fork, and is cut off from the zone and its peers, would release that fork.

@@ -131,6 +131,7 @@ final class Leadership {
         replicator.onReject(reject);
       }
       case Message.ChunkRequest request -> replicator.onChunkRequest(request);
+      case Message.ReadyToLead _ -> replicator.onReadyToLead();
       default -> {} // A response from an earlier term.
     }
   }

@@ -52,6 +52,10 @@ sealed interface Message {
   @Variant(12)
   record ChunkReply(ChunkRequest request, List<Bytes> chunks) implements Message {}
 
+  /** The sender reaches everything that a leader needs besides this group. */
+  @Variant(13)
+  record ReadyToLead() implements Message {}
+
   /** A log entry. An empty {@code command} is the first entry of a leader's term. */
   record Entry(int term, Bytes command) {}
 

@@ -140,6 +140,14 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void reportReadyToLead() {
+    NodeId leader = getLeader();
+    if (leader != null && !leader.equals(localNode)) {
+      sessions.send(leader, new Message.ReadyToLead());
+    }
+  }
+
+  @Override
   public void transferLeadership(Runnable onDone) {
     transferLeadership(peers, onDone);
   }

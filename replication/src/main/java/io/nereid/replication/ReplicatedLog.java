@@ -46,8 +46,14 @@ public interface ReplicatedLog {
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
   void transferLeadership(Runnable onDone);
 
-  /** From now on, this replica hands over to {@code peer} once that has kept up for a while. */
+  /**
+   * From now on, this replica hands over to {@code peer} once that has kept up for a while, and has
+   * called {@link #reportReadyToLead} about every second meanwhile.
+   */
   void setPreferredLeader(NodeId peer);
+
+  /** Tells the leader that this replica's state machine could serve if it led. */
+  void reportReadyToLead();
 
   /** Leaves the group. The state machine receives no further call, not even a leadership loss. */
   void stop();

@@ -22,6 +22,8 @@ final class Replicator {
   /** Long enough for a follower to load a large snapshot, during which it does not respond. */
   private static final int RETENTION_TIMEOUT_TICKS = 200;
 
+  private static final int READY_TIMEOUT_TICKS = 60;
+
   /** A stable follower has synced each entry within this many ticks, or twice as many. */
   private static final int LAG_CHECK_TICKS = 10;
 
@@ -38,6 +40,7 @@ final class Replicator {
   private boolean stopped;
   private int silentTickCount;
   private int stableTickCount;
+  private int remainingReadyTicks;
   private long indexAtLastCheck;
   private @Nullable SnapshotFile offeredSnapshot;
 
@@ -68,9 +71,16 @@ final class Replicator {
     return silentTickCount;
   }
 
-  /** Returns for how many ticks the follower has been responsive, with a disk that keeps up. */
+  /**
+   * Returns for how many ticks the follower has been ready and responsive, with a disk that keeps
+   * up.
+   */
   int getStableTickCount() {
     return stableTickCount;
+  }
+
+  void onReadyToLead() {
+    remainingReadyTicks = READY_TIMEOUT_TICKS;
   }
 
   void resetStableTicks() {
@@ -104,7 +114,11 @@ final class Replicator {
 
   private void countStableTick() {
     boolean isCheckDue = ++stableTickCount % LAG_CHECK_TICKS == 0;
-    if (!streaming || !isResponsive() || (isCheckDue && matchIndex < indexAtLastCheck)) {
+    remainingReadyTicks = Math.max(0, remainingReadyTicks - 1);
+    if (remainingReadyTicks == 0
+        || !streaming
+        || !isResponsive()
+        || (isCheckDue && matchIndex < indexAtLastCheck)) {
       resetStableTicks();
     } else if (isCheckDue) {
       indexAtLastCheck = store.getLastIndex();

@@ -201,6 +201,7 @@ class RaftLogTest extends RunningGroupFixture {
 
   @Test
   void handsOverToThePreferredLeaderOnceItIsStable() {
+    group.readyToLead = true;
     group.getReplica(leader).log.setPreferredLeader(otherFollower.getNodeId());
     runMillis(20_000);
     otherFollower.restart();
@@ -213,12 +214,23 @@ class RaftLogTest extends RunningGroupFixture {
 
   @Test
   void neverHandsOverToAPreferredLeaderWhoseDiskStalls() {
+    group.readyToLead = true;
     group.getReplica(leader).log.setPreferredLeader(otherFollower.getNodeId());
     otherFollower.getDrive().setLatency(Duration.ofSeconds(2));
     int initialCount = group.getCommandCount();
     runMillis(40_000);
     assertThat(group.waitForLeader()).isSameAs(leader);
     assertThat(group.getCommandCount() - initialCount).isGreaterThan(3_950);
+  }
+
+  @Test
+  void neverHandsOverToAPreferredLeaderThatCannotServe() {
+    group.readyToLead = true;
+    group.getReplica(leader).log.setPreferredLeader(otherFollower.getNodeId());
+    runMillis(20_000);
+    group.readyToLead = false;
+    runMillis(60_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
   }
 
   @Test

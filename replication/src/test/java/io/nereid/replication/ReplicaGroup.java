@@ -36,6 +36,7 @@ final class ReplicaGroup {
   int snapshotPaddingBytes;
   Duration proposalInterval = Duration.ofMillis(10);
   boolean loadEnabled = true;
+  boolean readyToLead;
 
   ReplicaGroup(long seed, SnapshotPolicy policy) {
     this(seed, policy, UnaryOperator.identity());
@@ -124,6 +125,14 @@ final class ReplicaGroup {
       var logEnv = new Environment(env.loop(), env.network(), disk, env.router(), env.metrics());
       log = RaftLog.start(logEnv, 0, generation, this, policy);
       scheduleProposal(env.loop());
+      env.loop()
+          .scheduleRepeating(
+              Duration.ofSeconds(1),
+              () -> {
+                if (readyToLead) {
+                  log.reportReadyToLead();
+                }
+              });
     }
 
     private void scheduleProposal(EventLoop loop) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends, one zone at a time, the queries with which a new leader starts. A failover then finds the
- * watchtowers connected and that code loaded on both sides (journal/tail-latency.md).
+ * watchtowers connected and that code loaded on both sides (journal/tail-latency.md). A replica
+ * whose queries fail is not handed the leadership.
  */
 public final class RecoveryProbe {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -16,15 +17,17 @@ public final class RecoveryProbe {
   private final ZoneContext context;
   private final Supplier<@Nullable Replica> currentReplica;
   private int zone;
+  private long lastHeadNanos;
 
   private RecoveryProbe(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     this.context = context;
     this.currentReplica = currentReplica;
-    zone = context.getZone();
+    lastHeadNanos = context.env().loop().nanoTime();
   }
 
   public static void start(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     RecoveryProbe probe = new RecoveryProbe(context, currentReplica);
+    context.ledger().followHead(_ -> probe.lastHeadNanos = context.env().loop().nanoTime());
     context.env().loop().scheduleRepeating(PERIOD, probe::queryNextZone);
   }
 
@@ -35,12 +38,25 @@ public final class RecoveryProbe {
     if (replica == null || machine == null || !replica.getLog().isCaughtUp()) {
       return;
     }
-    if (zone == context.getZone()) {
-      context.watchtowers().queryStoredHeight(zone, replica.getGeneration(), _ -> {});
-    } else {
+    context
+        .watchtowers()
+        .queryStoredHeight(
+            context.getZone(),
+            replica.getGeneration(),
+            height -> {
+              if (height != null && isLedgerReachable()) {
+                replica.getLog().reportReadyToLead();
+              }
+            });
+    if (zone != context.getZone()) {
       long nextSequence = machine.getState().getLink(zone).receivedCount() + 1;
       context.watchtowers().queryDebitSegments(zone, context.getZone(), nextSequence, _ -> {});
     }
     zone = (zone + 1) % context.getZoneCount();
+  }
+
+  private boolean isLedgerReachable() {
+    Duration timeout = PERIOD.plusMillis(2L * context.genesis().blockIntervalMillis());
+    return context.env().loop().nanoTime() - lastHeadNanos < timeout.toNanos();
   }
 }
