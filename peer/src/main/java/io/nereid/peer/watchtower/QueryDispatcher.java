@@ -12,6 +12,8 @@ import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,10 @@ final class QueryDispatcher {
   private static final int MAX_CALLS = 16_384;
   private static final int MAX_INLINE_DECODE_BYTES = 16 << 10;
   private static final int ATTEMPTS_PER_TIMEOUT = 4;
+
+  /** A rebuild races the seal countdown, so a silent watchtower must not hold a download longer. */
+  private static final Duration MAX_FAILOVER_DELAY = Duration.ofMillis(600);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
 
@@ -109,21 +115,26 @@ final class QueryDispatcher {
       this.zone = request.zone();
       this.payload = QueryTopics.REQUESTS.codec().encode(request);
       this.decoder = decoder;
-      this.attemptTimeout = Duration.ofNanos(timeout.toNanos() / ATTEMPTS_PER_TIMEOUT);
+      long attemptNanos = timeout.toNanos() / ATTEMPTS_PER_TIMEOUT;
+      this.attemptTimeout =
+          Duration.ofNanos(
+              watchtowers.size() == 1
+                  ? attemptNanos
+                  : Math.min(attemptNanos, MAX_FAILOVER_DELAY.toNanos()));
       this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
       this.callback = callback;
     }
 
     void startRound() {
       // A zone's queries start at the same watchtower, whose block cache is then warm.
-      for (int i = watchtowers.size() - 1; i >= 0; i--) {
+      List<NodeId> suspects = new ArrayList<>();
+      for (int i = 0; i < watchtowers.size(); i++) {
         NodeId watchtower = watchtowers.get((zone + i) % watchtowers.size());
-        if (isSuspected(watchtower)) {
-          untried.addLast(watchtower);
-        } else {
-          untried.addFirst(watchtower);
-        }
+        (isSuspected(watchtower) ? suspects : untried).add(watchtower);
       }
+      // After a partition all are suspected, and a fixed order could repeat the lost one.
+      suspects.sort(Comparator.comparingLong(it -> timeoutNanos.getOrDefault(it, 0L)));
+      untried.addAll(suspects);
       startAttempt();
     }
 

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotTransfer {
   /** Limits an upload of 1 MiB chunks to 25 MiB/s on each connection, which blocks share. */
   private static final Duration CHUNK_INTERVAL = Duration.ofMillis(40);
+
+  /** One attempt's timeout, so that the download that follows asks a silent watchtower last. */
+  private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofMillis(300);
 
   private final EventLoop loop;
   private final QueryDispatcher dispatcher;
@@ -73,21 +75,9 @@ final class SnapshotTransfer {
   }
 
   void download(long maxHeight, Consumer<@Nullable ZoneSnapshot> callback) {
-    List<@Nullable List<SnapshotId>> answers = new ArrayList<>();
-    for (NodeId watchtower : watchtowers) {
-      dispatcher.send(
-          List.of(watchtower),
-          zone,
-          new FindSnapshot(maxHeight),
-          QueryTopics.SNAPSHOT_IDS::decode,
-          WatchtowerClient.QUERY_TIMEOUT,
-          (@Nullable List<SnapshotId> answer) -> {
-            answers.add(answer);
-            if (answers.size() == watchtowers.size()) {
-              downloadNewest(answers.stream().filter(Objects::nonNull).toList(), callback);
-            }
-          });
-    }
+    new QuorumQuery<List<SnapshotId>>(
+            loop, LAST_ANSWER_TIMEOUT, answers -> downloadNewest(answers, callback))
+        .send(dispatcher, watchtowers, zone, new FindSnapshot(maxHeight), QueryTopics.SNAPSHOT_IDS);
   }
 
   private void downloadNewest(

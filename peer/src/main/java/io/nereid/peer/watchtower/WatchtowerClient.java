@@ -12,6 +12,7 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class WatchtowerClient {
   static final Duration QUERY_TIMEOUT = Duration.ofMillis(1_200);
   static final Duration BULK_TIMEOUT = Duration.ofSeconds(6);
+
+  /** A new leader waits this long for the third stored height. */
+  private static final Duration LAST_HEIGHT_TIMEOUT = Duration.ofMillis(30);
 
   private final Environment environment;
   private final Topology topology;
@@ -154,8 +158,16 @@ public final class WatchtowerClient {
    * One answer is not enough, since that watchtower may have lost its disk.
    */
   public void queryStoredHeight(int zone, int generation, Consumer<@Nullable Long> callback) {
-    new StoredHeightQuery(environment.loop(), callback)
-        .send(dispatcher, topology.getWatchtowers(zone), zone, generation);
+    Consumer<List<Long>> onHeights =
+        heights ->
+            callback.accept(heights.size() < QuorumQuery.QUORUM ? null : Collections.max(heights));
+    new QuorumQuery<>(environment.loop(), LAST_HEIGHT_TIMEOUT, onHeights)
+        .send(
+            dispatcher,
+            topology.getWatchtowers(zone),
+            zone,
+            new QueryTopics.StoredHeight(generation),
+            QueryTopics.HEIGHT);
   }
 
   /**

@@ -326,6 +326,34 @@ class HistoryTest {
     assertThat(downloadSnapshot(19)).isEqualTo(ZoneSnapshot.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lostWatchtowerDoesNotHoldASnapshotDownloadUntilItsTimeout(int lostIndex) {
+    fixture.watchtowers.get(lostIndex).crash();
+    Duration start = simulation.getElapsedTime();
+
+    assertThat(downloadSnapshot(100)).isEqualTo(ZoneSnapshot.NONE);
+    assertThat(queryBlocks().orElseThrow()).isNotEmpty();
+    assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofMillis(500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void blockDownloadResumesAfterAPartitionDespiteALostWatchtower(int lostIndex) {
+    fixture.watchtowers.get(lostIndex).crash();
+    for (int millis = 100; millis < 4_000; millis += 300) {
+      simulation.getNetwork().isolate(simulation.getHost(NodeId.ofReplica(0, 1)));
+      List<@Nullable List<SignedBlock>> answers = new ArrayList<>();
+      client.queryBlocks(0, 1, answers::add);
+      simulation.runFor(Duration.ofMillis(millis));
+      simulation.getNetwork().heal();
+
+      // One attempt from before the heal, and one to the lost watchtower.
+      simulation.runFor(Duration.ofMillis(1_300));
+      assertThat(answers).as("after a partition of %d ms", millis).singleElement().isNotNull();
+    }
+  }
+
   private ZoneSnapshot downloadSnapshot(long maxHeight) {
     return fixture
         .<ZoneSnapshot>waitForResult(callback -> client.downloadSnapshot(0, maxHeight, callback))

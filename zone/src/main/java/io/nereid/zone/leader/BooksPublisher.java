@@ -27,7 +27,7 @@ final class BooksPublisher {
   void onReleased(SignedHeader block, Books books) {
     Claim.Settlement newest = new Claim.Settlement(block, books);
     LedgerHead head = context.ledger().getHead();
-    if (head != null && head.getHeight() != lastSubmittedAt && isDue(head, newest)) {
+    if (head != null && isDue(head, newest)) {
       context.ledger().submit(newest);
       lastSubmitted = newest;
       lastSubmittedAt = head.getHeight();
@@ -36,11 +36,25 @@ final class BooksPublisher {
 
   private boolean isDue(LedgerHead head, Claim.Settlement claim) {
     ZoneAccount account = head.getZone(context.getZone());
+    boolean isAcknowledgementOverdue =
+        acknowledgesCountdown(claim, account)
+            && head.getHeight() - account.unacknowledgedSince() > LEDGER_BLOCKS_PER_CLAIM;
+    if (head.getHeight() == lastSubmittedAt) {
+      return isAcknowledgementOverdue && !acknowledgesCountdown(lastSubmitted, account);
+    }
     Int128 outflow = state.getUnsettledOutflow();
-    return (head.getHeight() + context.getZone()) % LEDGER_BLOCKS_PER_CLAIM == 0
+    return isAcknowledgementOverdue
+        || (head.getHeight() + context.getZone()) % LEDGER_BLOCKS_PER_CLAIM == 0
         || head.getHeight() - account.booksIncludedAt() > LEDGER_BLOCKS_PER_CLAIM
         || outflow.add(outflow).isGreaterThan(account.bond())
         || owesWaitingZone(head, claim.books());
+  }
+
+  /** A new leader's first books predate its catch-up with the ledger, so they may stop no seal. */
+  private static boolean acknowledgesCountdown(
+      Claim.@Nullable Settlement claim, ZoneAccount account) {
+    long since = account.unacknowledgedSince();
+    return claim != null && since > 0 && claim.block().header().ledgerHeight() >= since;
   }
 
   /** A zone whose payouts wait needs its debtors' books. */
