@@ -129,8 +129,35 @@ A watchtower that loses the ledger just after that check still blocks the cut, w
 and 3000611 were the check's only failures in its first 1,000 seeds. In each, another zone's `ledger_cutoff` had taken the ledger from this zone's
 watchtowers for longer than `W`, and the check had counted that time as free of faults. It no longer does.
 
+## 9. A new leader's first books delayed its answer to the ledger
+
+Seeds 3048997, 3058488 and 3058769, by `NoAvoidableSeal`. In the last one, a rebuilt zone released blocks for 2 s and was sealed anyway.
+
+A new leader submits the books of its first released block, which can predate its catch-up with the ledger and then acknowledges nothing. That claim
+reset the age of the zone's books, so the next one waited for its period of five ledger blocks. Now, once a countdown is more than five blocks old, the first
+released block that acknowledges it is submitted at once, even as the second claim in one ledger block. A healthy zone answers within that time, so it sends no
+more claims than before. Test: `SealCountdownTest`, where three of the period's five phases failed.
+
+## 10. A rebuild kept asking a lost watchtower
+
+Seed 3063919. One watchtower was lost, and a partition of 2.9 s hit the rebuilding leader. It got its 15 blocks 5.9 s after the heal.
+
+Three delays added up. The search for a snapshot waited 1.2 s for the lost watchtower. Each attempt of a download waited 1.5 s. And once the partition had made
+all three watchtowers suspected, each round began with the same one, so the lost one got three attempts in a row. Now the search waits 300 ms for the third
+answer, a download moves on after 600 ms, and suspected watchtowers are tried in the order of their last timeouts. A late answer still completes a query, so the cost
+is a duplicate response when one takes over 600 ms. That cost was not measured. Tests: `HistoryTest.lostWatchtowerDoesNotHoldASnapshotDownloadUntilItsTimeout`
+and `blockDownloadResumesAfterAPartitionDespiteALostWatchtower`.
+
 ## Faults of the simulation itself
 
+- **Faults that `NoAvoidableSeal` did not count.** Thirteen more seeds failed it. With the two corrections below and the servers' behavior unchanged, these pass, and the four
+  seeds of bugs 9 and 10 still fail.
+  - The operator's command waited for a lost watchtower, which the simulated operator replaces only after that command's timeout. In 3031339, 3039547, 3046859, 3048664,
+    3055457, 3059038 and 3065234, a restarted peer could not recover without it; the command's error now says to replace it. In 3041252, 3043199 and 3050218, it was lost after the
+    command began. Only those two states count as a fault, and only while the zone needs the command. A first version counted any lost watchtower during a rebuild,
+    which would have hidden a stall with two healthy ones, and it missed the key rotations.
+  - In 3034550, 3053694 and 3054863, the operator rotated the key again within a second of the new leader's first block, before its books reached the ledger. The start of
+    a rotation now counts as a fault of 50 ms. The command does not refuse a rotation during a countdown, since a rebuild needs the same steps.
 - **A stale read in a check.** Seed 1070054 failed `WalletVerdicts` for eight final payments. The check read each chain from any one watchtower, 1.3 s after
   the heal. For the first wallet that one had 34 states and the other two had all 38, which is what a release requires. The check now reads from the zone, whose reads
   are linearizable, and from watchtowers only after a seal. That is stricter too: a stale read could hide a payment that was made twice or reported as abandoned.

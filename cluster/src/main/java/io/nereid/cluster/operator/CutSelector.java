@@ -25,6 +25,7 @@ final class CutSelector {
   private final NetworkClient network;
   private final int zone;
   private final List<NodeId> watchtowers;
+  private final @Nullable NodeId lostWatchtower;
   private Map<NodeId, WatchtowerStatus.Zone> reports = Map.of();
   private List<NodeId> laggingWatchtowers = List.of();
   private long minLedgerHeight;
@@ -37,6 +38,7 @@ final class CutSelector {
     }
     this.network = network;
     this.zone = zone;
+    this.lostWatchtower = lostWatchtower;
     this.watchtowers = assigned.stream().filter(node -> !node.equals(lostWatchtower)).toList();
   }
 
@@ -173,8 +175,16 @@ final class CutSelector {
           "the cut of zone %d must be on two watchtowers, but %s have stored the heights %s. Restore the connections between them, and repeat the command."
               .formatted(zone, reports.keySet(), heights));
     }
+    boolean awaitsLostPeer =
+        lostWatchtower != null
+            && reports.values().stream().anyMatch(it -> it.state() == State.RECOVERING);
+    String advice =
+        awaitsLostPeer
+            ? "Without a zone leader, a watchtower recovers only after both peers answer. Replace %s with 'operator replace --force', start it, and repeat the command without naming it as lost."
+                .formatted(lostWatchtower)
+            : "Name a watchtower as lost only if its disk is gone.";
     return new ClusterException(
-        "the cut of zone %d needs the heads of %s, but %s. Name a watchtower as lost only if its disk is gone."
-            .formatted(zone, watchtowers, String.join(" and ", problems)));
+        "the cut of zone %d needs the heads of %s, but %s. %s"
+            .formatted(zone, watchtowers, String.join(" and ", problems), advice));
   }
 }

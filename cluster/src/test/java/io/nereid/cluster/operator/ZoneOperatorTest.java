@@ -165,7 +165,8 @@ class ZoneOperatorTest {
 
     // The restarted watchtower may have an old disk, and cannot tell without both peers.
     assertThatThrownBy(() -> replaceKey(NodeId.ofWatchtower(0)))
-        .hasMessageContaining("watchtower-2 is in state RECOVERING");
+        .hasMessageContaining("watchtower-2 is in state RECOVERING")
+        .hasMessageContaining("Replace watchtower-0");
     watchtowers.getFirst().start();
     replaceKey(null);
     cluster.listReplicas(0).forEach(Host::start);

@@ -13,7 +13,7 @@ final class SealMonitor {
   /** A countdown that overlaps this much time without a fault must be answered. */
   private static final Duration RECOVERY_BOUND = Duration.ofMillis(2_900);
 
-  private static final Duration PERIOD = Duration.ofMillis(50);
+  static final Duration PERIOD = Duration.ofMillis(50);
 
   private final RunContext context;
   private final int zone;

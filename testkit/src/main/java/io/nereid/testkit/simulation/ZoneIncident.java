@@ -43,7 +43,10 @@ final class ZoneIncident {
 
   private List<Host> cutOffHosts = List.of();
   private boolean isDecommissioned;
-  private boolean awaitsRebuild;
+  private boolean isCommandRunning;
+
+  /** Whether the running command names a lost watchtower. */
+  private boolean isLossDeclared;
 
   ZoneIncident(
       RunContext context,
@@ -83,9 +86,24 @@ final class ZoneIncident {
         || context.cluster().listWatchtowers(anyZone).stream().anyMatch(cutOffHosts::contains);
   }
 
-  /** Without a leader, a restarted watchtower recovers only once a lost peer has been replaced. */
+  /**
+   * Returns whether the zone cannot answer without the operator's command, and that command waits
+   * for a lost watchtower: either directly, or through a restarted peer that has no other source.
+   */
   private boolean isRebuildBlocked() {
-    return awaitsRebuild && disks.findLostWatchtower(zone).isPresent();
+    NodeId lost = disks.findLostWatchtower(zone).orElse(null);
+    return isCommandRunning
+        && lost != null
+        && (incident != Scenario.Incident.KEY_ROTATION
+            || isGaugeSet(context.getLedgerHost(), "nereid_ledger_zone_key_retired"))
+        && (!isLossDeclared
+            || context.cluster().listWatchtowers(zone).stream()
+                .anyMatch(host -> isGaugeSet(host, "nereid_watchtower_recovering")));
+  }
+
+  private boolean isGaugeSet(Host host, String name) {
+    return host.isRunning()
+        && host.getMetrics().getValue(name, "zone", Integer.toString(zone)) == 1;
   }
 
   /** Retires the key of a lost zone that owes nothing, since no exit would ever seal it. */
@@ -104,7 +122,7 @@ final class ZoneIncident {
     context.traceEvent(incident + " of zone " + zone);
     switch (incident) {
       case NONE -> {}
-      case KEY_ROTATION -> replaceKey(this::maybeRotateAgain);
+      case KEY_ROTATION -> rotateKey(this::maybeRotateAgain);
       case REBUILD -> destroyZone(this::rebuildZone);
       case OLD_REPLICAS_RETURN -> replaceUnreachableZone();
       case DESTRUCTION -> destroyZone(this::abandonZone);
@@ -192,7 +210,7 @@ final class ZoneIncident {
 
   private void maybeRotateAgain() {
     if (context.getRandom().nextInt(4) == 0) {
-      scheduleStep(context.drawDuration(MAX_REACTION_TIME), () -> replaceKey(() -> {}));
+      scheduleStep(context.drawDuration(MAX_REACTION_TIME), () -> rotateKey(() -> {}));
     }
   }
 
@@ -239,9 +257,14 @@ final class ZoneIncident {
         });
   }
 
+  /** A rotation stops a zone that may be about to answer, so its start counts as a fault. */
+  private void rotateKey(Runnable onDone) {
+    scheduleRepair(SealMonitor.PERIOD, () -> {});
+    replaceKey(onDone);
+  }
+
   private void replaceKey(Runnable onDone) {
     newKeys.add(SigningKey.generate(context.getRandom()));
-    awaitsRebuild = incident != Scenario.Incident.KEY_ROTATION;
     runOperatorCommand(onDone);
   }
 
@@ -252,6 +275,8 @@ final class ZoneIncident {
         new ZoneOperator(
             operatorClient, context.cluster().getOperatorKey(), zone, context::traceEvent);
     NodeId lost = disks.findLostWatchtower(zone).orElse(null);
+    isCommandRunning = true;
+    isLossDeclared = lost != null;
     Futures.observe(
         operatorClient.getLoop(),
         operator
@@ -263,7 +288,7 @@ final class ZoneIncident {
                         : operator.replaceKey(this::installKey, lost, OPERATOR_TIMEOUT)),
         _ -> {
           openStepCount--;
-          awaitsRebuild = false;
+          isCommandRunning = false;
           onDone.run();
         },
         failure -> {

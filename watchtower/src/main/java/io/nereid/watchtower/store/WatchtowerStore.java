@@ -269,6 +269,11 @@ public final class WatchtowerStore {
         "1 if this watchtower counts toward the zone's quorum.",
         () -> store.getStanding() == ReleaseTopics.Standing.ACTIVE ? 1 : 0,
         labels);
+    metrics.registerGauge(
+        "nereid_watchtower_recovering",
+        "1 until this process is known to hold every block that an earlier one acknowledged.",
+        () -> store.getStatus().recovering() ? 1 : 0,
+        labels);
     metrics.registerCounter(
         "nereid_watchtower_rejected_blocks_total",
         "Blocks that were invalid, void or in conflict with a stored one.",
