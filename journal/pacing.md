@@ -20,7 +20,7 @@ The last change was measured together with smaller heap steps and the checkpoint
 effect is not isolated. It did not show a clear gain until huge pages removed some of the leader's load (payment-cost.md).
 
 Punctual timers on a machine with spare cores gave a busy zone a batch every 3 ms, and each costs about 3.5 ms of CPU. The interval is now at
-least 3 ms plus 0.28 µs for each signature a second, up to 16 ms, and the cap is 700 signatures. [CPU per payment](payment-cost.md#each-change)
+least 3 ms plus 0.28 µs for each signature a second, up to 16 ms, and the cap is 280 signatures. [CPU per payment](payment-cost.md#each-change)
 has the runs.
 
 ## A sweep that proved little

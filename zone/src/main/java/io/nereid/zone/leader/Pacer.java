@@ -19,7 +19,7 @@ final class Pacer {
   private static final long MAX_LATENESS_NANOS = MAX_INTERVAL_NANOS / INTERVAL_PER_LATENESS * 2;
 
   /** A batch of this size has amortized its fixed cost, and a larger one only adds latency. */
-  private static final int FULL_BATCH_SIGNATURES = 700;
+  private static final int FULL_BATCH_SIGNATURES = 280;
 
   /**
    * The interval grows by this for each signature a second. A busy zone thus trades up to 13 ms for
