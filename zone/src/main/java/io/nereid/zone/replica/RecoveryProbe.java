@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryProbe {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
+  /**
+   * No link reaches this sequence, so the reply is empty. One reply with segments loads their code.
+   * More would fill the watchtowers' block caches on a busy link (journal/payment-cost.md).
+   */
+  private static final long UNUSED_LINK_SEQUENCE = 1L << 62;
+
   private final ZoneContext context;
   private final Supplier<@Nullable Replica> currentReplica;
   private int zone;
   private long lastHeadNanos;
+  private boolean hasFetchedSegments;
 
   private RecoveryProbe(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     this.context = context;
@@ -49,8 +56,17 @@ public final class RecoveryProbe {
               }
             });
     if (zone != context.getZone()) {
-      long nextSequence = machine.getState().getLink(zone).receivedCount() + 1;
-      context.watchtowers().queryDebitSegments(zone, context.getZone(), nextSequence, _ -> {});
+      long fromSequence =
+          hasFetchedSegments
+              ? UNUSED_LINK_SEQUENCE
+              : machine.getState().getLink(zone).receivedCount() + 1;
+      context
+          .watchtowers()
+          .queryDebitSegments(
+              zone,
+              context.getZone(),
+              fromSequence,
+              segments -> hasFetchedSegments |= segments != null && !segments.isEmpty());
     }
     zone = (zone + 1) % context.getZoneCount();
   }
