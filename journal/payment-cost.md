@@ -104,6 +104,47 @@ A trace of system calls on an idle cluster refuted the guess that syncs dominate
 0.65 ms from waking to starting its sync, a watchtower 0.8-1.0 ms, and a leader 1.1 ms from waking to sending the batch: code that has run
 too rarely for C2, with cold caches. An idle cross-zone cluster had a p50 of 9.7 ms in one run, and 14.2 ms under the profiler.
 
+## Third round: 32 cores
+
+All runs are `./nereid bench --rate 100000 --warmup-seconds 30 --seconds 15` on an otherwise idle 32-core virtual machine, a new one for each
+table. A verification took 43 µs, except in the third run of 52fbd42 (49 µs). Every payment became final and every check held. Runs
+marked * lost 17 to 44 CPU seconds to the host's other tenants. Except for 52fbd42, the nodes in the first two tables
+logged their collections and were polled for metrics.
+
+| Build | Server µs a payment | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 52fbd42, before the second round | 170*, 148*, 136 | 514*, 148*, 66 | 2,404*, 725*, 154 |
+| bd03e9c, after it | 116*, 91, 98 | 172*, 70, 78 | 1,098*, 190, 130 |
+| bd03e9c, with batches capped at 400 signatures instead of 700 | 92 | 56 | 97 |
+| bd03e9c, with `--event-loops 5` for the generator | 95 | 72 | 774, from its first three seconds; 97-131 in each later one |
+
+The second round met the CPU goal but not the p99. Neither the generator (lateness p99 of 4 ms) nor the collector (mean pause 5 ms) set it.
+Verification, commit and release all take longer for a larger batch, and a cross-zone payment passes through them twice. The next runs, on
+9cb84fb, varied the pacer's cap and the smallest verification task. The machine was slower in each row's first run.
+
+| Cap, signatures | Smallest task | Batches/s, 4 zones | Server µs a payment | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 400 | 192 | 336*, 379 | 126*, 98 | 88*, 60 | 161*, 110 |
+| 400 | 96 | 369, 382 | 117, 106 | 68, 58 | 129, 104 |
+| 280 (chosen) | 192 | 422*, 490 | 113*, 101 | 71*, 55 | 143*, 104 |
+| 280 | 96 | 472, 524 | 121, 105 | 62, 48 | 116, 92 |
+
+Smaller tasks take about 10 ms off the p99, but cost 7 µs on the workers, which exceeds the goal of 2.4 verifications (103 µs).
+
+These runs also showed a regression. Watchtowers peaked at 534-695 MiB instead of 355-406, and their mean pause was 8 ms or more instead of 5-6.
+The new recovery probe fetched real segments every second on a busy link, so the watchtowers decoded and cached those blocks. It now does so
+once. The peak returned to 373-385 MiB and the pause to 5 ms; a gain in CPU was not shown.
+
+| Final runs, alternating | Server µs a payment | Final/s | p99, ms |
+| --- | --- | --- | --- |
+| `baseline` | 346*, 252, 236 | 39,000*, 57,000, 60,000 | 25,000*, 13,200, 11,400 |
+| 41020f5 | 97, 102, 98 | all | 90, 103, 94 |
+
+[Performance](../docs/performance.md#one-32-core-machine) has the other workloads of that comparison. On bd03e9c, its idle trace had a p50 of
+19.1 ms on a new cluster and 7.8 ms after load (one run).
+
+Not tried: a gateway spacing below 10 ms for a busy zone, tasks of 128 signatures, and other inlining limits.
+
 ## Next
 
 The profile is flat apart from signatures and SHA-256. At 22,000 payments/s a zone the leader's event loop still takes 22 µs a payment, of
