@@ -108,8 +108,8 @@ too rarely for C2, with cold caches. An idle cross-zone cluster had a p50 of 9.7
 
 All runs are `./nereid bench --rate 100000 --warmup-seconds 30 --seconds 15` on an otherwise idle 32-core virtual machine, a new one for each
 table. A verification took 43 µs, except in the third run of 52fbd42 (49 µs). Every payment became final and every check held. Runs
-marked * lost 17 to 44 CPU seconds to the host's other tenants. Except for 52fbd42, the nodes in the first two tables
-logged their collections and were polled for metrics.
+marked * were in a period in which the machine lost 17 to 44 CPU seconds to the host's other tenants. Except for 52fbd42, the nodes in the
+first two tables and in the last final run logged their collections and were polled for metrics.
 
 | Build | Server µs a payment | p50, ms | p99, ms |
 | --- | --- | --- | --- |
