@@ -79,3 +79,19 @@ and 7% class loading. A successor that had led before took about 100 ms instead 
 - Moving a leader off a slow host. One of 48 leaders, on a host with a quarter of its time stolen, had 3 to 12% of its payments above 50 ms, and
   the others under 1%. Sync times would reveal it, but each move starts cold code, and the slow hosts changed within minutes.
 - Followers that rehearse a leader's work, to compile it. Every replica would pay the leader's compile time and code size.
+
+## Later runs at 48 zones
+
+| Build | Run | p50, ms | p99, ms | p99.9, ms |
+| --- | --- | --- | --- | --- |
+| 31f580e | 150 s, by generator; balances not read back | 22 to 24 | 43 to 54 | 62 to 74 |
+| 2ed7bb9 | 600 s | 27 | 88 | 147 |
+| 41020f5 | 600 s, after replacing the two slowest hosts; three machines were lost during it | 28 | 68 | 106 |
+
+The second run refutes the guess above that slow hosts soon change. Two hosts lost 18% and 27% of their time for all ten minutes, and the generators
+of their zones had a p99 of 94 and 126 ms, against 68 to 76 ms for the rest. Moving a leader off such a host is the next step. It needs a measure
+of the host that the leader's own load does not raise, or an overloaded zone would change leaders every 30 s. It would not be enough: in the
+third run, the median p99 of each half minute still moved between 45 and 80 ms on all generators together.
+
+All 48 zones on one machine start slowly for another reason. While the cold processes starve, connections look unresponsive after 1.2 s and are
+dialled again: one replica completed 1,038 handshakes with 147 peers. It stops by itself once the code is compiled, and was left alone.
