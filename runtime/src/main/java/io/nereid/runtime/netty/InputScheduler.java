@@ -3,6 +3,8 @@ package io.nereid.runtime.netty;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -69,10 +71,13 @@ final class InputScheduler {
     private final Runnable onInput;
     private final Deque<Object> input = new ArrayDeque<>(2);
     private boolean isPaused;
+    private boolean hasInputEnded;
 
     Gate(Channel channel, Runnable onInput) {
       this.channel = channel;
       this.onInput = onInput;
+      // Netty would otherwise close the socket at the client's FIN, and drop the held input.
+      channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     }
 
     /** Stops or resumes reading from the socket. */
@@ -107,6 +112,22 @@ final class InputScheduler {
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof ChannelInputShutdownEvent) {
+        hasInputEnded = true;
+        closeIfDrained(context);
+      } else {
+        context.fireUserEventTriggered(event);
+      }
+    }
+
+    private void closeIfDrained(ChannelHandlerContext context) {
+      if (hasInputEnded && input.isEmpty()) {
+        var _ = context.close();
+      }
+    }
+
+    @Override
     public void handlerRemoved(ChannelHandlerContext context) {
       input.forEach(ReferenceCountUtil::release);
       input.clear();
@@ -121,6 +142,7 @@ final class InputScheduler {
         }
         context.fireChannelReadComplete();
         updateAutoRead();
+        closeIfDrained(context);
       }
     }
 

@@ -36,6 +36,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -205,6 +206,28 @@ class NettyHttpTest {
       assertThat(readUntilClosed(socket))
           .startsWith("HTTP/1.1 " + status)
           .contains("application/json", detail);
+    }
+  }
+
+  @Test
+  void answersAHalfClosedConnectionWhoseInputAwaitsItsTurn() throws Exception {
+    router.addRoute(
+        "GET",
+        "/slow",
+        (exchange, _) -> {
+          LockSupport.parkNanos(Duration.ofMillis(20).toNanos()); // Exceeds the input budget.
+          exchange.respond(200, Map.of(), new byte[0]);
+        });
+    startServer(null, HttpLimits.DEFAULT);
+    List<Socket> sockets = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      sockets.add(sendRaw("GET /slow HTTP/1.1\nconnection: close\n\n"));
+      sockets.getLast().shutdownOutput();
+    }
+    for (Socket socket : sockets) {
+      try (socket) {
+        assertThat(readUntilClosed(socket)).startsWith("HTTP/1.1 200");
+      }
     }
   }
 
