@@ -83,3 +83,9 @@ The collector settings in `JvmOptions` follow from reasoning, not from a compari
 A node could watch its launcher's pid, but a paused node watches nothing. The launcher instead keeps
 a shell that holds the current pids and kills them when its pipe closes, which the kernel does even
 after SIGKILL.
+
+## A half-closed connection lost its request
+
+`NettyHttpTest.rejectsInvalidRequestWithJsonError` failed once on a busy machine, with an empty response. The input budget had held the connection's
+last bytes for the next iteration. Netty read the client's FIN meanwhile, closed the socket and dropped them. The server now allows half closure, and
+closes once the held input has had its turn. `answersAHalfClosedConnectionWhoseInputAwaitsItsTurn` fails without that.
