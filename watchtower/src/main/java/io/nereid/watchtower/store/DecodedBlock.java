@@ -6,8 +6,13 @@ import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.watchtower.index.RecordArray;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A block whose entries match its header, with everything derived from it off the event loop.
@@ -15,6 +20,8 @@ import io.nereid.watchtower.index.RecordArray;
  * @param records its index records, without the one for its log position
  */
 record DecodedBlock(BlockId id, ProvenBlock proven, Bytes payload, RecordArray records) {
+  private static final Logger LOG = LoggerFactory.getLogger(DecodedBlock.class);
+
   static final Codec<SignedHeader> HEADER_CODEC = Codec.of(SignedHeader.class).withVersion(1);
 
   /** Throws {@link MalformedException} or {@link VerificationException} for a bad block. */
@@ -30,6 +37,18 @@ record DecodedBlock(BlockId id, ProvenBlock proven, Bytes payload, RecordArray r
   /** Decodes only the header, with which {@code payload} starts. */
   static SignedHeader decodeHeader(byte[] payload) {
     return HEADER_CODEC.read(new Decoder(payload));
+  }
+
+  /** Returns the header of an encoded block, or null unless it is one of {@code expectedZone}. */
+  static @Nullable SignedHeader findZoneHeader(byte[] payload, int expectedZone) {
+    try {
+      SignedHeader signed = decodeHeader(payload);
+      Ranges.require("zone", signed.header().zone(), expectedZone, expectedZone);
+      return signed;
+    } catch (MalformedException e) {
+      LOG.warn("Dropped a block of zone {}: {}", expectedZone, e.getMessage());
+      return null;
+    }
   }
 
   SignedHeader getSignedHeader() {

@@ -24,6 +24,7 @@ final class LastBlockExchange {
   private final EventLoop loop;
   private final LedgerClient ledger;
   private final ZoneStore zoneStore;
+  private final StandingTracker tracker;
   private final ZoneChain chain;
 
   /** The ledger has synced the blocks from the released one up to this one. */
@@ -38,12 +39,13 @@ final class LastBlockExchange {
     this.loop = loop;
     this.ledger = ledger;
     this.zoneStore = zoneStore;
+    this.tracker = zoneStore.getTracker();
     this.chain = zoneStore.getChain();
     this.claimNanos = loop.nanoTime() - CLAIM_RETRY_NANOS;
   }
 
   void tick() {
-    ZoneFence fence = zoneStore.getFence();
+    ZoneFence fence = tracker.getFence();
     if (fence == null || !fence.account().isSealed()) {
       return;
     }
@@ -107,7 +109,7 @@ final class LastBlockExchange {
     download = null;
     for (ZoneBlock block : blocks) {
       byte[] payload = block.payload().array();
-      SignedHeader signed = WatchtowerStore.decodeHeader(payload, chain.getZone());
+      SignedHeader signed = DecodedBlock.findZoneHeader(payload, chain.getZone());
       if (signed != null) {
         zoneStore.receiveBlock(signed, payload, BlockInbox.Source.PEER);
       }

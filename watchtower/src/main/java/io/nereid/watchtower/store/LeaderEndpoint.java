@@ -15,6 +15,7 @@ import java.util.List;
 final class LeaderEndpoint {
   private final StoreContext context;
   private final ZoneStore zoneStore;
+  private final StandingTracker tracker;
   private final ZoneChain chain;
 
   /** By replica, the last block that it sent. A leader cannot check the hash of a later one. */
@@ -25,6 +26,7 @@ final class LeaderEndpoint {
   LeaderEndpoint(StoreContext context, ZoneStore zoneStore) {
     this.context = context;
     this.zoneStore = zoneStore;
+    this.tracker = zoneStore.getTracker();
     this.chain = zoneStore.getChain();
     zoneStore.addSyncListener(this::acknowledgeSync);
   }
@@ -49,7 +51,7 @@ final class LeaderEndpoint {
       case RecoveryPoint(int generation, long incarnation, long height) -> {
         NodeId localNode = context.getNetwork().getLocalNode();
         if (incarnation == context.incarnations().getIncarnation(localNode)) {
-          zoneStore.receiveRecoveryPoint(generation, height);
+          tracker.receiveRecoveryPoint(generation, height);
         }
       }
     }
@@ -71,13 +73,15 @@ final class LeaderEndpoint {
       sendAcknowledgement(replica, id, nonce);
       return;
     }
-    zoneStore.findHeader(
-        height,
-        signed ->
-            sendAcknowledgement(
-                replica,
-                signed == null ? BlockId.EMPTY_CHAIN : BlockId.of(signed.header()),
-                nonce));
+    zoneStore
+        .getArchive()
+        .findHeader(
+            height,
+            signed ->
+                sendAcknowledgement(
+                    replica,
+                    signed == null ? BlockId.EMPTY_CHAIN : BlockId.of(signed.header()),
+                    nonce));
   }
 
   private void sendAcknowledgement(NodeId replica, BlockId synced, long nonce) {
@@ -92,8 +96,8 @@ final class LeaderEndpoint {
             ReleaseTopics.ACKNOWLEDGEMENTS,
             new Acknowledgement(
                 chain.getZone(),
-                zoneStore.getGeneration(),
-                zoneStore.getStanding(),
+                tracker.getGeneration(),
+                tracker.getStanding(),
                 synced,
                 incarnations,
                 nonce));

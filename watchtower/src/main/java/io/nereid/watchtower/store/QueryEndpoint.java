@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers replicas' queries about one zone. Answers are encoded off the event loop. */
 final class QueryEndpoint {
   private final ZoneStore zoneStore;
+  private final StandingTracker tracker;
   private final ReadPool reads;
   private final SnapshotStore snapshots;
   private final int zone;
@@ -29,8 +30,9 @@ final class QueryEndpoint {
 
   QueryEndpoint(StoreContext context, ZoneStore zoneStore) {
     this.zoneStore = zoneStore;
+    this.tracker = zoneStore.getTracker();
     this.reads = context.reads();
-    this.zone = zoneStore.getZone();
+    this.zone = zoneStore.getChain().getZone();
     this.zoneCount = context.topology().zoneWatchtowers().size();
     Environment environment = context.environment();
     this.snapshots =
@@ -74,7 +76,7 @@ final class QueryEndpoint {
               responder);
       case QueryTopics.StoredHeight(int generation) ->
           responder.accept(
-              zoneStore.hasValidChain(generation)
+              tracker.hasValidChain(generation)
                   ? new Bytes(QueryTopics.HEIGHT.encode(zoneStore.getChain().getLastHeight()))
                   : null);
       case FindSnapshot(long maxHeight) -> snapshots.findSnapshot(maxHeight, responder);
@@ -108,9 +110,11 @@ final class QueryEndpoint {
     } else {
       // A zone turns the answer into receipts, which must survive the loss of this disk. The check
       // follows the read, since blocks may be released while the read is queued.
-      zoneStore.read(
-          history -> new Bytes(codec.encode(query.apply(history))),
-          answer -> responder.accept(zoneStore.isHistoryReplicated() ? answer : null));
+      zoneStore
+          .getArchive()
+          .read(
+              history -> new Bytes(codec.encode(query.apply(history))),
+              answer -> responder.accept(zoneStore.isHistoryReplicated() ? answer : null));
     }
   }
 }

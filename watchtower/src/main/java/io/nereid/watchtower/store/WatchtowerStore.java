@@ -7,9 +7,7 @@ import io.nereid.peer.watchtower.QueryTopics.Response;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
-import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
@@ -32,12 +30,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Opens a watchtower's store, and routes messages, ticks and ledger heads to its zones. */
 public final class WatchtowerStore {
-  private static final Logger LOG = LoggerFactory.getLogger(WatchtowerStore.class);
+
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
   private static final Duration ARCHIVE_PERIOD = Duration.ofSeconds(2);
 
@@ -52,7 +48,7 @@ public final class WatchtowerStore {
   private final int challengeWindow;
   private final Network network;
   private final Map<Integer, AssignedZone> zones = new TreeMap<>();
-  private final Map<NodeId, List<ZoneStore>> sharedZones = new LinkedHashMap<>();
+  private final Map<NodeId, List<StandingTracker>> sharedZones = new LinkedHashMap<>();
 
   /** Blocks while it replays the end of the log. */
   public WatchtowerStore(
@@ -93,7 +89,7 @@ public final class WatchtowerStore {
 
   /** Returns the archives of the assigned zones, in zone order. */
   public List<ZoneArchive> listArchives() {
-    return zones.values().stream().<ZoneArchive>map(AssignedZone::store).toList();
+    return zones.values().stream().map(zone -> zone.store.getArchive()).toList();
   }
 
   private static void scheduleArchiving(
@@ -117,7 +113,7 @@ public final class WatchtowerStore {
             new LastBlockExchange(context.environment().loop(), ledger, store));
     zones.put(zone, assigned);
     for (NodeId peer : context.listPeers(zone)) {
-      sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(store);
+      sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(store.getTracker());
     }
     registerZoneMetrics(context.environment().metrics(), assigned);
   }
@@ -154,23 +150,11 @@ public final class WatchtowerStore {
     findOwnZone(sender)
         .ifPresent(
             zone -> {
-              SignedHeader signed = decodeHeader(payload, sender.zone());
+              SignedHeader signed = DecodedBlock.findZoneHeader(payload, sender.zone());
               if (signed != null) {
                 zone.leaders.receiveBlock(sender, signed, payload);
               }
             });
-  }
-
-  /** Returns the header of an encoded block, or null unless it is one of {@code expectedZone}. */
-  static @Nullable SignedHeader decodeHeader(byte[] payload, int expectedZone) {
-    try {
-      SignedHeader signed = DecodedBlock.decodeHeader(payload);
-      Ranges.require("zone", signed.header().zone(), expectedZone, expectedZone);
-      return signed;
-    } catch (MalformedException e) {
-      LOG.warn("Dropped a block of zone {}: {}", expectedZone, e.getMessage());
-      return null;
-    }
   }
 
   private void receiveQuery(NodeId sender, Request request) {
@@ -221,11 +205,11 @@ public final class WatchtowerStore {
       zone.lastBlocks.tick();
     }
     sharedZones.forEach(
-        (peer, stores) -> {
+        (peer, trackers) -> {
           List<ChainReport> reports =
-              stores.stream()
-                  .filter(store -> store.getFence() != null)
-                  .map(ZoneStore::createReport)
+              trackers.stream()
+                  .filter(tracker -> tracker.getFence() != null)
+                  .map(StandingTracker::createReport)
                   .toList();
           network.send(
               peer, PeerTopics.HEARTBEATS, context.incarnations().createHeartbeat(peer, reports));
@@ -253,7 +237,7 @@ public final class WatchtowerStore {
 
   private static void registerZoneMetrics(Metrics metrics, AssignedZone zone) {
     ZoneStore store = zone.store;
-    String[] labels = {"zone", Integer.toString(store.getZone())};
+    String[] labels = {"zone", Integer.toString(store.getChain().getZone())};
     metrics.registerGauge(
         "nereid_watchtower_synced_height",
         "The last block that is synced.",
@@ -267,12 +251,12 @@ public final class WatchtowerStore {
     metrics.registerGauge(
         "nereid_watchtower_active",
         "1 if this watchtower counts toward the zone's quorum.",
-        () -> store.getStanding() == ReleaseTopics.Standing.ACTIVE ? 1 : 0,
+        () -> store.getTracker().getStanding() == ReleaseTopics.Standing.ACTIVE ? 1 : 0,
         labels);
     metrics.registerGauge(
         "nereid_watchtower_recovering",
         "1 until this process is known to hold every block that an earlier one acknowledged.",
-        () -> store.getStatus().recovering() ? 1 : 0,
+        () -> store.getTracker().getStatus().recovering() ? 1 : 0,
         labels);
     metrics.registerCounter(
         "nereid_watchtower_rejected_blocks_total",

@@ -32,6 +32,7 @@ final class ZoneRepair {
 
   private final StoreContext context;
   private final ZoneStore zoneStore;
+  private final StandingTracker tracker;
   private final ZoneChain chain;
   private final BlockInbox inbox;
   private final List<NodeId> peers;
@@ -52,6 +53,7 @@ final class ZoneRepair {
   ZoneRepair(StoreContext context, ZoneStore zoneStore) {
     this.context = context;
     this.zoneStore = zoneStore;
+    this.tracker = zoneStore.getTracker();
     this.chain = zoneStore.getChain();
     this.inbox = zoneStore.getInbox();
     this.peers = context.listPeers(chain.getZone());
@@ -68,7 +70,7 @@ final class ZoneRepair {
   }
 
   void receiveReport(NodeId peer, ChainReport report) {
-    boolean sameGeneration = report.generation() == zoneStore.getGeneration();
+    boolean sameGeneration = report.generation() == tracker.getGeneration();
     offeredHeights[peers.indexOf(peer)] =
         Math.max(report.released().height(), sameGeneration ? report.synced().height() : 0);
   }
@@ -111,13 +113,12 @@ final class ZoneRepair {
   }
 
   private void sendRequest(long fromHeight, long toHeight) {
-    if (zoneStore.getFence() == null || fromHeight > toHeight) {
+    if (tracker.getFence() == null || fromHeight > toHeight) {
       return;
     }
     for (int i = 0; i < peers.size(); i++) {
       if (offeredHeights[peerIndex] >= fromHeight) {
-        request =
-            new RepairRequest(chain.getZone(), zoneStore.getGeneration(), fromHeight, toHeight);
+        request = new RepairRequest(chain.getZone(), tracker.getGeneration(), fromHeight, toHeight);
         requestNanos = getNanos();
         context.getNetwork().send(peers.get(peerIndex), PeerTopics.REPAIR_REQUESTS, request);
         return;
@@ -136,14 +137,14 @@ final class ZoneRepair {
     }
     request = null;
     timeoutNanos = Math.max(REQUEST_TIMEOUT.toNanos(), 4 * (getNanos() - requestNanos));
-    ZoneFence fence = zoneStore.getFence();
+    ZoneFence fence = tracker.getFence();
     if (fence == null || fence.getGeneration() != response.request().generation()) {
       return;
     }
     boolean corrupt = corruptHeights.remove(response.request().fromHeight());
     long priorMissingHeight = inbox.getFirstMissingHeight();
     for (Bytes payload : response.blocks()) {
-      SignedHeader signed = WatchtowerStore.decodeHeader(payload.array(), chain.getZone());
+      SignedHeader signed = DecodedBlock.findZoneHeader(payload.array(), chain.getZone());
       if (signed == null) {
         break;
       } else if (corrupt && response.released()) {
@@ -200,7 +201,7 @@ final class ZoneRepair {
 
   /** Offers unreleased blocks only from a chain that is known to agree with the requester's cut. */
   private List<Bytes> listUnreleased(RepairRequest received) {
-    ZoneFence fence = zoneStore.getFence();
+    ZoneFence fence = tracker.getFence();
     if (fence == null
         || fence.getGeneration() != received.generation()
         || chain.getLastHeight() < fence.getCut().height()) {
