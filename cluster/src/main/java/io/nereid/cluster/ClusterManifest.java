@@ -1,6 +1,8 @@
 package io.nereid.cluster;
 
 import io.nereid.runtime.net.NodeId;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public record ClusterManifest(
     String genesis, String client, String treasuryKey, String operatorKey, List<Node> nodes) {
   public static final String FILE_NAME = "cluster.json";
+
+  /** Returns the manifest in {@code path} if that is a directory, and otherwise {@code path}. */
+  public static Path resolveFile(Path path) {
+    return Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
+  }
 
   /** One process; {@code command} is the argument list that starts it again. */
   public record Node(

@@ -12,7 +12,6 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DepositOrder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 
 /** Deposits a fixed amount from a development cluster's treasury. Owned by the event loop. */
 final class Faucet {
@@ -38,9 +37,7 @@ final class Faucet {
         "the zone of address", order.address.zone(), 0, network.getGenesis().zones().size() - 1L);
     long amount =
         MAJOR_UNITS_PER_DEPOSIT * Math.powExact(10L, network.getGenesis().currency().decimals());
-    RandomGenerator random = network.getLoop().getRandom();
-    Hash nonce =
-        new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+    Hash nonce = Hash.generate(network.getLoop().getRandom());
     DepositOrder deposit =
         new DepositOrder(network.getNetworkId(), key.getPublicKey(), order.address, amount, nonce);
     Hash id = deposit.computeId();

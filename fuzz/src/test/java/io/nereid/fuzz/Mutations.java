@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Turns valid inputs into nearly valid ones. */
 final class Mutations {
@@ -60,7 +61,7 @@ final class Mutations {
         JsonNode original = object.remove(name);
         documents.add(Json.encode(root));
         for (String value : JSON_VALUES) {
-          object.putRawValue(name, new tools.jackson.databind.util.RawValue(value));
+          object.putRawValue(name, new RawValue(value));
           documents.add(Json.encode(root));
         }
         object.set(name, original);

@@ -32,7 +32,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A thief with one replica's keys must not stop other zones, or the watchtowers that they share.
+ * An attacker with one replica's keys must not stop other zones, or the watchtowers that they
+ * share.
  */
 class ForgedBlockTest extends ZoneFixture {
   @Test
@@ -115,7 +116,7 @@ class ForgedBlockTest extends ZoneFixture {
     return cluster.fetch(watchtower, owner.createRead("/evidence", Map.of(), owner.key, null));
   }
 
-  /** Leaves the first replica running without a quorum, as the thief's host. */
+  /** Leaves the first replica running without a quorum, as the attacker's host. */
   private void stopZone() {
     replicas.subList(1, 3).forEach(Host::crash);
     ledger.runForBlocks(4);
@@ -126,8 +127,8 @@ class ForgedBlockTest extends ZoneFixture {
     SignedBlock block =
         BlockForger.signBlock(
             last, last.height() + 1, entries, booksHash, cluster.getZoneKey(0, 0));
-    Network thief = replicas.getFirst().getEnvironment().network();
-    watchtowers.forEach(host -> thief.send(host.getNodeId(), ReleaseTopics.BLOCKS, block));
+    Network attacker = replicas.getFirst().getEnvironment().network();
+    watchtowers.forEach(host -> attacker.send(host.getNodeId(), ReleaseTopics.BLOCKS, block));
     ledger.runForBlocks(2);
   }
 }

@@ -2,7 +2,6 @@ package io.nereid.ledger;
 
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.core.Genesis;
-import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
@@ -77,15 +76,15 @@ public final class LedgerNode {
         zoneCount,
         "slice",
         "Slice of the pool, in minor units",
-        zone -> clamp(zone.slice()));
+        zone -> zone.slice().toLongSaturated());
     registerZoneGauges(
-        metrics, zoneCount, "bond", "Bond, in minor units", zone -> clamp(zone.bond()));
+        metrics, zoneCount, "bond", "Bond, in minor units", zone -> zone.bond().toLongSaturated());
     registerZoneGauges(
         metrics,
         zoneCount,
         "payouts_waiting",
         "Due but unpaid, in minor units",
-        zone -> clamp(zone.payoutsWaiting()));
+        zone -> zone.payoutsWaiting().toLongSaturated());
     registerZoneGauges(
         metrics, zoneCount, "open_exits", "Exits that are not paid", ZoneAccount::openExitCount);
     registerZoneGauges(
@@ -108,7 +107,7 @@ public final class LedgerNode {
         zoneCount,
         "key_retired",
         "1 if the zone's newest key is retired",
-        zone -> zone.keys().getLast().retired() ? 1 : 0);
+        zone -> zone.isKeyRetired() ? 1 : 0);
   }
 
   private void registerZoneGauges(
@@ -125,9 +124,5 @@ public final class LedgerNode {
           "zone",
           Integer.toString(zone));
     }
-  }
-
-  private static long clamp(Int128 amount) {
-    return amount.min(Int128.of(Long.MAX_VALUE)).toLongExact();
   }
 }

@@ -37,9 +37,9 @@ class KeyRulesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void equivocationRetiresTheKeyAndBooksDoNotStopTheSeal(boolean ofHeaders) {
-    ModelZone thief = zone.stealKey(ledger.genesis);
+    ModelZone attacker = zone.stealKey(ledger.genesis);
     DebitEvidence first = zone.signDebit(ALICE, bob, 1).debit();
-    DebitEvidence second = thief.signDebit(ALICE, bob, 2).debit();
+    DebitEvidence second = attacker.signDebit(ALICE, bob, 2).debit();
     Claim proof =
         ofHeaders
             ? new Claim.HeaderEquivocation(first.inclusion().block(), second.inclusion().block())
@@ -118,7 +118,7 @@ class KeyRulesTest {
 
   @Test
   void retiredKeyGetsOnlyTheWithdrawalsThatTheBooksShow() {
-    ModelZone thief = zone.stealKey(ledger.genesis);
+    ModelZone attacker = zone.stealKey(ledger.genesis);
     Claim honest = new Claim.Withdrawal(zone.signDebit(ALICE, toAccount(ALICE), 10).debit());
     ledger.retireKey(zone);
     ledger.registerKey(zone);
@@ -129,18 +129,18 @@ class KeyRulesTest {
     zone.signDebit(ALICE, toAccount(ALICE), 10);
     ledger.acknowledge(zone);
     ledger.assertRejected(
-        new Claim.Withdrawal(thief.signDebit(MALLORY, toAccount(MALLORY), 90, 2).debit()),
+        new Claim.Withdrawal(attacker.signDebit(MALLORY, toAccount(MALLORY), 90, 2).debit()),
         "only up to 1");
   }
 
   @Test
   void oldKeyCannotRetireItsSuccessor() {
-    ModelZone thief = zone.stealKey(ledger.genesis);
+    ModelZone attacker = zone.stealKey(ledger.genesis);
     SignedHeader belowCut = zone.signBooks().block();
     ledger.retireKey(zone);
     ledger.registerKey(zone);
-    DebitEvidence forgedBelowCut = thief.signDebit(ALICE, bob, 2).debit();
-    SignedHeader unreleased = thief.signBooks().block();
+    DebitEvidence forgedBelowCut = attacker.signDebit(ALICE, bob, 2).debit();
+    SignedHeader unreleased = attacker.signBooks().block();
     DebitEvidence rebuilt = zone.signDebit(ALICE, bob, 1).debit();
 
     ledger.assertDone(new Claim.HeaderEquivocation(belowCut, forgedBelowCut.inclusion().block()));

@@ -59,10 +59,10 @@ final class ModelZone {
 
   /** Returns a zone that holds this zone's present key and height, and none of its state. */
   ModelZone stealKey(Genesis genesis) {
-    ModelZone thief = new ModelZone(genesis, index, key);
-    thief.generation = generation;
-    thief.height = height;
-    return thief;
+    ModelZone attacker = new ModelZone(genesis, index, key);
+    attacker.generation = generation;
+    attacker.height = height;
+    return attacker;
   }
 
   Address getAddress(SigningKey owner) {

@@ -8,16 +8,18 @@ import java.util.stream.IntStream;
 
 /** Builds topologies whose addresses exist only in a {@link Simulation}. */
 public final class Topologies {
-  private static final int WATCHTOWERS_PER_ZONE = 3;
   private static final int PEER_PORT = 7000;
 
   private Topologies() {}
 
   /** Returns a ledger, then the watchtowers, which are assigned round-robin, then the replicas. */
   public static Topology create(int zoneCount, int watchtowerCount) {
-    if (zoneCount > 0 && watchtowerCount < WATCHTOWERS_PER_ZONE) {
+    if (zoneCount > 0 && watchtowerCount < Topology.WATCHTOWERS_PER_ZONE) {
       throw new IllegalArgumentException(
-          "watchtowerCount is " + watchtowerCount + ", expected at least " + WATCHTOWERS_PER_ZONE);
+          "watchtowerCount is "
+              + watchtowerCount
+              + ", expected at least "
+              + Topology.WATCHTOWERS_PER_ZONE);
     }
     List<NodeId> names = new ArrayList<>(List.of(NodeId.LEDGER));
     IntStream.range(0, watchtowerCount).mapToObj(NodeId::ofWatchtower).forEach(names::add);
@@ -25,7 +27,8 @@ public final class Topologies {
     for (int zone = 0; zone < zoneCount; zone++) {
       names.addAll(NodeId.listReplicas(zone));
       zoneWatchtowers.add(
-          IntStream.range(zone * WATCHTOWERS_PER_ZONE, (zone + 1) * WATCHTOWERS_PER_ZONE)
+          IntStream.range(
+                  zone * Topology.WATCHTOWERS_PER_ZONE, (zone + 1) * Topology.WATCHTOWERS_PER_ZONE)
               .mapToObj(index -> NodeId.ofWatchtower(index % watchtowerCount))
               .toList());
     }

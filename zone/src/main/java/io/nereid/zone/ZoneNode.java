@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** A zone replica's process: it runs the newest key generation whose key it holds. */
 public final class ZoneNode {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneNode.class);
-  private static final Codec<Integer> GENERATION = Codec.of(Integer.class).withVersion(1);
+  private static final Codec<Integer> GENERATION_CODEC = Codec.of(Integer.class).withVersion(1);
 
   private final ZoneContext context;
   private final IntFunction<@Nullable SigningKey> keyOfGeneration;
@@ -93,7 +93,7 @@ public final class ZoneNode {
   /** The file is a hint for starting without the ledger, which corrects a missing or old one. */
   private int readGeneration() {
     try {
-      return generationFile.read().map(GENERATION::decode).orElse(0);
+      return generationFile.read().map(GENERATION_CODEC::decode).orElse(0);
     } catch (CorruptDataException e) {
       LOG.warn("Ignored the corrupt generation file: {}", e.getMessage());
       return 0;
@@ -115,7 +115,7 @@ public final class ZoneNode {
         replica = null;
       }
       if (startGeneration(account.getGeneration(), account.keys().getLast().key())) {
-        generationFile.write(GENERATION.encode(account.getGeneration()));
+        generationFile.write(GENERATION_CODEC.encode(account.getGeneration()));
       }
     }
     findLeader().ifPresent(leader -> leader.onLedgerHead(head));

@@ -2,13 +2,12 @@ package io.nereid.cli.bench;
 
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.cli.wallet.Terminal;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.load.ProgressPrinter;
-import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -39,9 +38,7 @@ public final class ReportOptions {
   }
 
   static ProgressPrinter createProgressPrinter(Output output) {
-    boolean terminal =
-        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
-    return new ProgressPrinter(output.getErr(), terminal);
+    return new ProgressPrinter(output.getErr(), Terminal.findConsole().isPresent());
   }
 
   /** Writes and prints {@code report}, and returns the exit code. */

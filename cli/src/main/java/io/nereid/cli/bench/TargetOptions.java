@@ -6,7 +6,6 @@ import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.testkit.bench.BenchTarget;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -43,10 +42,6 @@ public final class TargetOptions {
     if (clusterFile == null) {
       return null;
     }
-    Path manifest =
-        Files.isDirectory(clusterFile)
-            ? clusterFile.resolve(ClusterManifest.FILE_NAME)
-            : clusterFile;
-    return BenchTarget.of(LocalCluster.attach(manifest));
+    return BenchTarget.of(LocalCluster.attach(ClusterManifest.resolveFile(clusterFile)));
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.cli.wallet;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Amounts;
@@ -20,10 +21,7 @@ import picocli.CommandLine.Option;
         "Prints the balance that the latest signed states prove, and stores that evidence.")
 @SuppressWarnings("NullAway.Init")
 final class BalanceCommand implements Callable<Integer> {
-  private record Result(
-      @com.fasterxml.jackson.annotation.JsonUnwrapped Balance channel,
-      String decimalBalance,
-      String currency) {}
+  private record Result(@JsonUnwrapped Balance channel, String decimalBalance, String currency) {}
 
   private record AccountResult(
       Address address, long balance, String decimalBalance, String currency) {}

@@ -8,6 +8,7 @@ import io.nereid.runtime.config.JsonFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,8 +44,7 @@ final class DelegateCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     PublicKey key = Address.parse(delegate).key();
-    Instant expiresAt =
-        Instant.now().plus(lifetime).truncatedTo(java.time.temporal.ChronoUnit.MILLIS);
+    Instant expiresAt = Instant.now().plus(lifetime).truncatedTo(ChronoUnit.MILLIS);
     Delegation delegation = options.unlock().signDelegation(key, expiresAt);
     JsonFiles.write(file, delegation);
     output.printResult(delegation, "Wrote " + file + ", valid until " + expiresAt + ".");

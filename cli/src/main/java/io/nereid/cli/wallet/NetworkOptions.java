@@ -37,10 +37,7 @@ final class NetworkOptions extends ClusterOption {
   }
 
   private Faucet readFaucet() {
-    Path file =
-        Files.isDirectory(clusterFile)
-            ? clusterFile.resolve(ClusterManifest.FILE_NAME)
-            : clusterFile;
+    Path file = ClusterManifest.resolveFile(clusterFile);
     return Files.exists(file) ? JsonFiles.read(file, Faucet.class) : new Faucet(null);
   }
 }

@@ -6,11 +6,11 @@ import java.util.Locale;
 import java.util.Optional;
 
 /** Prompts, and text from other people that is safe to print. */
-final class Terminal {
+public final class Terminal {
   private Terminal() {}
 
   @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null without a terminal again.
-  static Optional<Console> findConsole() {
+  public static Optional<Console> findConsole() {
     return Optional.ofNullable(System.console()).filter(Console::isTerminal);
   }
 

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 /** {@code nereid wallet}. */
@@ -18,7 +19,7 @@ public final class WalletCommand {
   /**
    * Returns the command with only the subcommand {@code name}, if it has one, for a faster start.
    */
-  public static picocli.CommandLine create(String name) {
+  public static CommandLine create(String name) {
     Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
     factories.put("create", () -> new CreateCommand());
     factories.put("address", () -> new AddressCommand());
@@ -40,7 +41,7 @@ public final class WalletCommand {
     if (factories.containsKey(name)) {
       factories.keySet().retainAll(List.of(name));
     }
-    picocli.CommandLine command = new picocli.CommandLine(new WalletCommand());
+    CommandLine command = new CommandLine(new WalletCommand());
     factories.forEach((subcommand, factory) -> command.addSubcommand(subcommand, factory.get()));
     return command;
   }

@@ -16,7 +16,6 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
-import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerBlock;
@@ -63,15 +62,7 @@ public final class LedgerHttpClient {
             "/v1/ledger/blocks", createPageQuery(fromHeight, limit), LedgerBlockPage.class, timeout)
         .thenApply(
             page -> {
-              long expected = fromHeight;
-              for (LedgerBlock block : page.blocks()) {
-                block.verify(genesis);
-                if (block.head().getHeight() != expected) {
-                  throw new VerificationException(
-                      "ledger height is " + block.head().getHeight() + ", expected " + expected);
-                }
-                expected++;
-              }
+              LedgerBlock.verifyConsecutive(page.blocks(), fromHeight, genesis);
               return page;
             });
   }

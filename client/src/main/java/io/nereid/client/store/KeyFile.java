@@ -7,6 +7,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.JsonFiles;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -123,7 +124,7 @@ public record KeyFile(
     byte[] cipherKey = new byte[32];
     // Keyboards differ in how they compose accented letters.
     kdf.generateBytes(
-        Normalizer.normalize(java.nio.CharBuffer.wrap(passphrase), Normalizer.Form.NFC)
+        Normalizer.normalize(CharBuffer.wrap(passphrase), Normalizer.Form.NFC)
             .getBytes(StandardCharsets.UTF_8),
         cipherKey);
     try {

@@ -2,10 +2,8 @@ package io.nereid.client.wallet;
 
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
@@ -21,11 +19,7 @@ public record Payment(Address recipient, long amount, String reference) {
 
   public Payment {
     Ranges.requirePositive("amount", amount);
-    byte[] utf8 = reference.getBytes(StandardCharsets.UTF_8);
-    Ranges.require("reference length", utf8.length, 1, Transfer.MAX_REFERENCE_BYTES);
-    if (!new String(utf8, StandardCharsets.UTF_8).equals(reference)) {
-      throw new MalformedException("reference '" + reference + "' has an unpaired surrogate");
-    }
+    Transfer.requireValidReference(reference);
   }
 
   public static Payment fromInvoice(Invoice invoice) {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Assigns ports and watchtowers, and checks that the loss of one host costs a zone one node. */
 public final class Placement {
   private static final int FIRST_PORT = 7400;
-  private static final int WATCHTOWERS_PER_ZONE = 3;
 
   /** Whether the nodes that guard one zone may share a host. */
   public enum Isolation {
@@ -116,7 +115,8 @@ public final class Placement {
 
   /** Gives each zone its least loaded eligible watchtowers; zones with a region choose first. */
   private static List<List<NodeId>> assignWatchtowers(NetworkSpec spec, Isolation isolation) {
-    Ranges.require("watchtower count", spec.watchtowers().size(), WATCHTOWERS_PER_ZONE, 10_000);
+    Ranges.require(
+        "watchtower count", spec.watchtowers().size(), Topology.WATCHTOWERS_PER_ZONE, 10_000);
     int[] zoneCounts = new int[spec.watchtowers().size()];
     Map<Integer, List<NodeId>> assignments = new TreeMap<>();
     IntStream.range(0, spec.zones().size())
@@ -144,7 +144,7 @@ public final class Placement {
           && (usedHosts.add(machine.host()) || isolation == Isolation.SHARED_HOST)) {
         zoneCounts[index]++;
         chosen.add(NodeId.ofWatchtower(index));
-        if (chosen.size() == WATCHTOWERS_PER_ZONE) {
+        if (chosen.size() == Topology.WATCHTOWERS_PER_ZONE) {
           return List.copyOf(chosen);
         }
       }
@@ -153,7 +153,7 @@ public final class Placement {
         "zone %d needs %d watchtowers%s on distinct hosts that run none of its replicas, but only %s qualify"
             .formatted(
                 zone,
-                WATCHTOWERS_PER_ZONE,
+                Topology.WATCHTOWERS_PER_ZONE,
                 region == null ? "" : " in region '" + region + "'",
                 chosen));
   }

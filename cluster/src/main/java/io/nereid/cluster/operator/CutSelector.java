@@ -6,6 +6,7 @@ import io.nereid.cluster.ClusterException;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.api.WatchtowerStatus.State;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +83,7 @@ final class CutSelector {
 
   private boolean isReplicated(WatchtowerStatus.Zone head) {
     return reports.values().stream().filter(it -> it.storedHash().equals(head.storedHash())).count()
-        >= 2;
+        >= Topology.WATCHTOWER_QUORUM;
   }
 
   /**

@@ -241,18 +241,18 @@ class ZoneOperatorTest {
     // One watchtower gets a long fork, while the other two release an honest payment.
     NodeId forkedWatchtower = cluster.getTopology().getWatchtowers(0).getFirst();
     NodeId leader = cluster.waitForLeader(0);
-    NodeId thief = NodeId.ofReplica(0, (leader.index() + 1) % 3);
+    NodeId attacker = NodeId.ofReplica(0, (leader.index() + 1) % 3);
     List<Host> honest = new ArrayList<>(cluster.listWatchtowers(0).subList(1, 3));
     honest.add(simulation.getHost(leader));
     simulation.getNetwork().partition(List.of(simulation.getHost(forkedWatchtower)), honest);
     simulation.runFor(Duration.ofMillis(50));
     List<SignedBlock> fork = signFork(readReport(forkedWatchtower), 200);
-    fork.forEach(block -> sendBlock(thief, forkedWatchtower, block));
+    fork.forEach(block -> sendBlock(attacker, forkedWatchtower, block));
     cluster.await(startPayment());
     assertThat(readReport(forkedWatchtower).storedHeight())
         .isEqualTo(fork.getLast().header().height());
 
-    sendBlock(thief, cluster.getTopology().getWatchtowers(0).getLast(), fork.getFirst());
+    sendBlock(attacker, cluster.getTopology().getWatchtowers(0).getLast(), fork.getFirst());
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(cluster.await(operator.readAccount(TIMEOUT)).keys().getLast().retired()).isTrue();
 

@@ -1,5 +1,7 @@
 package io.nereid.ledger.contract;
 
+import static io.nereid.protocol.core.VerificationException.require;
+
 import io.nereid.ledger.contract.Instruction.Debit;
 import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.ledger.contract.Instruction.Observation;
@@ -28,7 +30,6 @@ import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.OperatorOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the checks of a claim that need no contract state but the zones' keys. Thread-safe. */
@@ -195,7 +196,8 @@ public final class ClaimVerifier {
   }
 
   /**
-   * One key must have signed both, or the thief of an old key could retire each of its successors.
+   * One key must have signed both, or an attacker with an old key could retire each of its
+   * successors.
    */
   private static Instruction retireCommonKey(BlockHeader first, BlockHeader second) {
     require(
@@ -238,12 +240,5 @@ public final class ClaimVerifier {
   private static void requireSignature(
       PublicKey key, Domain domain, Record message, Signature signature) {
     require(key.verify(domain, message, signature), "signature is not valid for key %s", key);
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod") // The tests of invalid claims format these messages.
-  private static void require(boolean condition, String format, Object... arguments) {
-    if (!condition) {
-      throw new VerificationException(String.format(Locale.ROOT, format, arguments));
-    }
   }
 }

@@ -4,7 +4,6 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpRequest;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Up to {@code limit} elements of a chain from sequence {@code from}, optionally by reference. */
@@ -19,11 +18,7 @@ public record PageQuery(Address channel, long from, int limit, @Nullable String 
   public static PageQuery parse(Address channel, HttpRequest request) {
     String reference = request.query().get("reference");
     if (reference != null) {
-      Ranges.require(
-          "reference length",
-          reference.getBytes(StandardCharsets.UTF_8).length,
-          1,
-          Transfer.MAX_REFERENCE_BYTES);
+      Transfer.requireValidReference(reference);
     }
     return new PageQuery(
         channel,

@@ -229,25 +229,14 @@ public final class LedgerClient {
       return;
     }
     loop.compute(
-        () -> isVerified(() -> verifyBlocks(request.fromHeight(), blocks)),
+        () ->
+            isVerified(() -> LedgerBlock.verifyConsecutive(blocks, request.fromHeight(), genesis)),
         verified -> {
           if (verified) {
             advanceHead(blocks.getLast().head());
             completeCalls(blockCalls, request, blocks);
           }
         });
-  }
-
-  private void verifyBlocks(long fromHeight, List<LedgerBlock> blocks) {
-    long expectedHeight = fromHeight;
-    for (LedgerBlock block : blocks) {
-      block.verify(genesis);
-      if (block.head().getHeight() != expectedHeight) {
-        throw new VerificationException(
-            "height is " + block.head().getHeight() + ", expected " + expectedHeight);
-      }
-      expectedHeight++;
-    }
   }
 
   private <R extends Request, T> void completeCalls(List<Call<R, T>> calls, R request, T result) {

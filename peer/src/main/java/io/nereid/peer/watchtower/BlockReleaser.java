@@ -11,6 +11,7 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
@@ -40,7 +41,6 @@ public final class BlockReleaser {
   private static final int MIN_RETRANSMIT_TICKS = 3;
   private static final int MAX_RETRANSMIT_TICKS = 20;
   private static final int RECOVERY_RETRY_TICKS = 10;
-  private static final int QUORUM = 2;
   private static final long WINDOW_BYTES = 8 << 20;
 
   /** {@code startOffset} counts the bytes of the blocks appended before this one. */
@@ -260,7 +260,7 @@ public final class BlockReleaser {
   private void completeConfirmations() {
     if (confirmedRound < startedRound
         && targets.stream().filter(target -> target.confirmedRound == startedRound).count()
-            >= QUORUM) {
+            >= Topology.WATCHTOWER_QUORUM) {
       confirmedRound = startedRound;
       startRoundIfNeeded();
     }

@@ -3,6 +3,7 @@ package io.nereid.peer.watchtower;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * lastAnswerTimeout}, so that a lost watchtower costs little. Owned by the event loop.
  */
 final class QuorumQuery<T> {
-  static final int QUORUM = 2;
 
   private final ScopedLoop loop;
   private final Duration lastAnswerTimeout;
@@ -23,7 +23,10 @@ final class QuorumQuery<T> {
   private final List<T> answers = new ArrayList<>();
   private int openCount;
 
-  /** {@code callback} receives fewer than {@link #QUORUM} answers if the query timed out. */
+  /**
+   * {@code callback} receives fewer than {@link Topology#WATCHTOWER_QUORUM} answers if the query
+   * timed out.
+   */
   QuorumQuery(EventLoop loop, Duration lastAnswerTimeout, Consumer<List<T>> callback) {
     this.loop = new ScopedLoop(loop);
     this.lastAnswerTimeout = lastAnswerTimeout;
@@ -54,7 +57,7 @@ final class QuorumQuery<T> {
     }
     if (--openCount == 0) {
       complete();
-    } else if (answers.size() == QUORUM) {
+    } else if (answers.size() == Topology.WATCHTOWER_QUORUM) {
       loop.schedule(lastAnswerTimeout, this::complete);
     }
   }

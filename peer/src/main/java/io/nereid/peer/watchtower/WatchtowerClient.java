@@ -160,7 +160,8 @@ public final class WatchtowerClient {
   public void queryStoredHeight(int zone, int generation, Consumer<@Nullable Long> callback) {
     Consumer<List<Long>> onHeights =
         heights ->
-            callback.accept(heights.size() < QuorumQuery.QUORUM ? null : Collections.max(heights));
+            callback.accept(
+                heights.size() < Topology.WATCHTOWER_QUORUM ? null : Collections.max(heights));
     new QuorumQuery<>(environment.loop(), LAST_HEIGHT_TIMEOUT, onHeights)
         .send(
             dispatcher,

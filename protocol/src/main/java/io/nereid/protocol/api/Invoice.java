@@ -39,17 +39,17 @@ public record Invoice(Terms terms, Signature signature) {
     public Terms {
       Ranges.requirePositive("amount", amount);
       Ranges.requireNonNegative("expires_at", expiresAt);
-      Ranges.require("reference length", countBytes(reference), 1, Transfer.MAX_REFERENCE_BYTES);
-      Ranges.require("description length", countBytes(description), 0, MAX_DESCRIPTION_BYTES);
+      Transfer.requireValidReference(reference);
+      Ranges.require(
+          "description length",
+          description.getBytes(StandardCharsets.UTF_8).length,
+          0,
+          MAX_DESCRIPTION_BYTES);
       RefundReference.requireUnreserved(reference);
       if (merchant.isLedgerAccount()) {
         throw new MalformedException(
             "merchant " + merchant + " is a ledger account, expected a channel");
       }
-    }
-
-    private static int countBytes(String text) {
-      return text.getBytes(StandardCharsets.UTF_8).length;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.nereid.protocol.audit;
 
+import static io.nereid.protocol.core.VerificationException.require;
+
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.Entry;
@@ -163,12 +165,5 @@ public final class AuditVerifier {
     Int128 total = liabilities.computeTotal();
     require(total.equals(pool), "the liabilities total %s, but the pool is %s", total, pool);
     return liabilities;
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod") // The annotation would add a dependency.
-  private static void require(boolean condition, String format, Object... arguments) {
-    if (!condition) {
-      throw new VerificationException(format.formatted(arguments));
-    }
   }
 }

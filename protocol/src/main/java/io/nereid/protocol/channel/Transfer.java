@@ -32,17 +32,22 @@ public record Transfer(
     Ranges.requirePositive("sequence", sequence);
     Ranges.requireNonNegative("expires_at", expiresAt);
     if (!reference.isEmpty()) {
-      byte[] utf8 = reference.getBytes(StandardCharsets.UTF_8);
-      Ranges.require("reference length", utf8.length, 0, MAX_REFERENCE_BYTES);
-      if (!new String(utf8, StandardCharsets.UTF_8).equals(reference)) {
-        throw new MalformedException("reference has an unpaired surrogate");
-      }
+      requireValidReference(reference);
     }
     if (sender.isLedgerAccount()) {
       throw new MalformedException("sender " + sender + " is a ledger account, expected a channel");
     }
     if (sender.equals(recipient)) {
       throw new MalformedException("recipient " + recipient + " equals the sender");
+    }
+  }
+
+  /** Checks a reference that must not be empty. */
+  public static void requireValidReference(String reference) {
+    byte[] utf8 = reference.getBytes(StandardCharsets.UTF_8);
+    Ranges.require("reference length", utf8.length, 1, MAX_REFERENCE_BYTES);
+    if (!new String(utf8, StandardCharsets.UTF_8).equals(reference)) {
+      throw new MalformedException("reference '" + reference + "' has an unpaired surrogate");
     }
   }
 

@@ -3,6 +3,7 @@ package io.nereid.protocol.codec;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.lang.reflect.Executable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -98,7 +99,7 @@ public final class Json {
     @Override
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
       if (member instanceof AnnotatedParameter parameter
-          && parameter.getOwner().getAnnotated() instanceof java.lang.reflect.Executable creator
+          && parameter.getOwner().getAnnotated() instanceof Executable creator
           && !creator.getAnnotatedParameterTypes()[parameter.getIndex()].isAnnotationPresent(
               Nullable.class)) {
         return JsonSetter.Value.forValueNulls(Nulls.FAIL, Nulls.FAIL);

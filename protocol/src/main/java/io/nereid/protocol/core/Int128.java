@@ -86,6 +86,11 @@ public record Int128(long high, long low) implements Comparable<Int128>, Writabl
     return low;
   }
 
+  /** Returns the nearest 64-bit value, for a metric. */
+  public long toLongSaturated() {
+    return min(of(Long.MAX_VALUE)).max(of(Long.MIN_VALUE)).low;
+  }
+
   public BigInteger toBigInteger() {
     return new BigInteger(CUSTOM_CODEC.encode(this));
   }

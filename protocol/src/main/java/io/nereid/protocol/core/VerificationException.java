@@ -1,10 +1,20 @@
 package io.nereid.protocol.core;
 
+import java.util.Locale;
+
 /** Evidence that is well formed but does not prove what it claims. */
 public final class VerificationException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public VerificationException(String message) {
     super(message);
+  }
+
+  /** Throws with the formatted message unless {@code condition} holds. */
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would add a dependency.
+  public static void require(boolean condition, String format, Object... arguments) {
+    if (!condition) {
+      throw new VerificationException(String.format(Locale.ROOT, format, arguments));
+    }
   }
 }

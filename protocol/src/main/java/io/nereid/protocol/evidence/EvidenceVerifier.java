@@ -56,7 +56,7 @@ public final class EvidenceVerifier {
   /**
    * Runs {@code check} on each item, and verifies all their signatures as one batch. {@code check}
    * must have no side effect and must not keep its verifier: it returns before the batch is
-   * verified, and runs again to name the culprit if the batch fails.
+   * verified, and runs again to name the invalid item if the batch fails.
    */
   public <T> void verifyAll(List<T> items, BiConsumer<EvidenceVerifier, T> check) {
     DeferredSignatures signatures = new DeferredSignatures(new SignatureBatch(), new HashSet<>());

@@ -12,6 +12,18 @@ public record LedgerBlock(LedgerHead head, List<LedgerEvent> events) {
     return Domain.LEDGER_EVENTS.hash(new Events(events));
   }
 
+  /** Verifies each of {@code blocks}, and that their heights count up from {@code fromHeight}. */
+  public static void verifyConsecutive(List<LedgerBlock> blocks, long fromHeight, Genesis genesis) {
+    long expectedHeight = fromHeight;
+    for (LedgerBlock block : blocks) {
+      block.verify(genesis);
+      long height = block.head.getHeight();
+      VerificationException.require(
+          height == expectedHeight, "ledger height is %d, expected %d", height, expectedHeight);
+      expectedHeight++;
+    }
+  }
+
   public void verify(Genesis genesis) {
     head.verify(genesis);
     if (!hashEvents(events).equals(head.signedHeader().header().eventsHash())) {

@@ -42,6 +42,11 @@ public record ZoneAccount(
     return sealedAt > 0;
   }
 
+  /** Returns whether the newest key is retired, so that the zone can sign no new block. */
+  public boolean isKeyRetired() {
+    return keys.getLast().retired();
+  }
+
   public int getGeneration() {
     return keys.size() - 1;
   }

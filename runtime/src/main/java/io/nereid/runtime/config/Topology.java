@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param zoneWatchtowers for each zone, its three watchtowers
  */
 public record Topology(List<Node> nodes, List<List<NodeId>> zoneWatchtowers) {
+  public static final int WATCHTOWERS_PER_ZONE = 3;
+
+  /** A block is released once this many of its zone's watchtowers have synced it. */
+  public static final int WATCHTOWER_QUORUM = 2;
+
   /** A node's address for other nodes, and the base URL of its HTTP API. */
   public record Node(NodeId name, String host, int peerPort, String url) {}
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 
 /** A TCP proxy that can silently and permanently discard the traffic of its connections. */
 final class BlackholeProxy implements AutoCloseable {
@@ -57,7 +58,7 @@ final class BlackholeProxy implements AutoCloseable {
   }
 
   private static void runUntilClosed(Callable<Void> task) {
-    Thread.startVirtualThread(new java.util.concurrent.FutureTask<>(task));
+    Thread.startVirtualThread(new FutureTask<>(task));
   }
 
   @Override

@@ -321,7 +321,7 @@ class NettyHttpTest {
         "/busy",
         (exchange, _) -> {
           handledCount.incrementAndGet();
-          java.util.concurrent.locks.LockSupport.parkNanos(3_000_000);
+          LockSupport.parkNanos(3_000_000);
           loop.schedule(Duration.ZERO, () -> handledCountsAtTimer.add(handledCount.get()));
           Responses.sendJson(exchange, "done");
         });

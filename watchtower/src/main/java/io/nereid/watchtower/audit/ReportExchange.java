@@ -51,8 +51,8 @@ final class ReportExchange {
       }
     }
     zonesByWatchtower.forEach(
-        (watchtower, its) -> {
-          Request request = new Request(requestId, epoch, its);
+        (watchtower, assignedZones) -> {
+          Request request = new Request(requestId, epoch, assignedZones);
           if (watchtower.equals(env.network().getLocalNode())) {
             env.loop().execute(() -> answerRequest(request, it -> receiveResponse(watchtower, it)));
           } else {

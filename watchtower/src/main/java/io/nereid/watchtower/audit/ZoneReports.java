@@ -5,6 +5,7 @@ import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The best of the reports that a zone's three watchtowers have given for one cut. */
 final class ZoneReports {
-  private static final int WATCHTOWER_COUNT = 3;
-  private static final int QUORUM = 2;
 
   private final Int128 paidExits;
   private final ZoneAccount latestAccount;
@@ -55,8 +54,8 @@ final class ZoneReports {
   /** Returns whether the round need not wait for another of the zone's watchtowers. */
   boolean isAnswered() {
     ExitAttestation exits = findAttestation();
-    return responders.size() == WATCHTOWER_COUNT
-        || ((hasCheckpoint() || positionSenders.size() >= QUORUM)
+    return responders.size() == Topology.WATCHTOWERS_PER_ZONE
+        || ((hasCheckpoint() || positionSenders.size() >= Topology.WATCHTOWER_QUORUM)
             && exits != null
             && exits.overpaidTotal().signum() == 0);
   }
@@ -83,7 +82,10 @@ final class ZoneReports {
     }
     return attestations.values().stream()
         .min(Comparator.comparing(ExitAttestation::overpaidTotal))
-        .filter(best -> best.overpaidTotal().signum() == 0 || attestations.size() >= QUORUM)
+        .filter(
+            best ->
+                best.overpaidTotal().signum() == 0
+                    || attestations.size() >= Topology.WATCHTOWER_QUORUM)
         .map(best -> new ExitAttestation(best.comparedTotal().min(paidExits), best.overpaidTotal()))
         .orElse(null);
   }

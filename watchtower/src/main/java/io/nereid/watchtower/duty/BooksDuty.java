@@ -58,7 +58,7 @@ final class BooksDuty {
       return null;
     } else if (account.isSealed()) {
       return head;
-    } else if (account.keys().getLast().retired()) {
+    } else if (account.isKeyRetired()) {
       // The ledger rejects a retired key's books until the rebuild or the seal.
       return null;
     }

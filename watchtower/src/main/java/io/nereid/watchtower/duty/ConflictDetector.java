@@ -35,7 +35,7 @@ final class ConflictDetector {
   private static final int LOOKUPS_PER_TICK = 20;
   private static final Duration TICK_PERIOD = Duration.ofMillis(200);
 
-  /** An arrival is looked up after this many ticks, when its block is not merely on its way. */
+  /** An arrival is looked up after this many ticks, when its block is no longer in flight. */
   private static final int ARRIVAL_TICKS = 5;
 
   /** A state to look up. {@code foreign} is its evidence if another zone's block holds that. */
@@ -190,7 +190,7 @@ final class ConflictDetector {
     if (lookup.foreign != null) {
       debits.add(lookup.foreign);
     }
-    // A thief needs no owner's signature to store a debit, but the ledger needs it in a proof.
+    // A stolen zone key can store a debit without its owner's signature, which a proof needs.
     debits.removeIf(debit -> !debit.transfer().hasValidSignature());
     return debits.stream()
         .flatMap(

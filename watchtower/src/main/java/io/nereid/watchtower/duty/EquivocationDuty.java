@@ -58,9 +58,7 @@ final class EquivocationDuty {
       return true;
     }
     ZoneAccount account = context.getAccount();
-    return !account.isSealed()
-        && generation >= account.getGeneration()
-        && !account.keys().getLast().retired();
+    return !account.isSealed() && generation >= account.getGeneration() && !account.isKeyRetired();
   }
 
   /** A key has one claim, so an invalid proof must not take the position of a valid one. */

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.duty;
 
+import io.nereid.runtime.config.Topology;
 import java.time.Duration;
 
 /**
@@ -9,11 +10,11 @@ import java.time.Duration;
  * @param index this watchtower's position among the zone's three
  */
 record Schedule(int index, int blockIntervalMillis) {
-  private static final int WATCHTOWER_COUNT = 3;
 
   /** Returns how many watchtowers precede this one for the claim with {@code hash}. */
   int getRank(long hash) {
-    return (Math.floorMod(hash, WATCHTOWER_COUNT) + index) % WATCHTOWER_COUNT;
+    return (Math.floorMod(hash, Topology.WATCHTOWERS_PER_ZONE) + index)
+        % Topology.WATCHTOWERS_PER_ZONE;
   }
 
   Duration getDelay(long hash) {

@@ -36,7 +36,7 @@ record ZoneFence(
   }
 
   boolean isRetired() {
-    return account.keys().getLast().retired();
+    return account.isKeyRetired();
   }
 
   boolean isOpen() {

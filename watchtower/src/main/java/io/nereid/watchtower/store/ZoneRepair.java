@@ -27,7 +27,7 @@ final class ZoneRepair {
   private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofSeconds(8);
   private static final int MAX_CORRUPT_BLOCKS = 1_024;
 
-  /** A block that a peer reported fewer ticks ago is probably still on its way from the leader. */
+  /** A block that a peer reported fewer ticks ago is probably still in flight from the leader. */
   private static final int GRACE_TICKS = 2;
 
   private final StoreContext context;

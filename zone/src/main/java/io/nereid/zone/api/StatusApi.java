@@ -96,9 +96,7 @@ final class StatusApi {
   private long getUnsettledOutflow() {
     Replica replica = currentReplica.get();
     ZoneStateMachine machine = replica == null ? null : replica.getMachine();
-    return machine == null
-        ? 0
-        : machine.getState().getUnsettledOutflow().min(Int128.of(Long.MAX_VALUE)).toLongExact();
+    return machine == null ? 0 : machine.getState().getUnsettledOutflow().toLongSaturated();
   }
 
   private void addGauge(String name, String help, ToLongFunction<ReplicaStatus> value) {

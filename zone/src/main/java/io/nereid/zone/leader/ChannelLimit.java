@@ -49,6 +49,18 @@ final class ChannelLimit {
     this.onReady = onReady;
   }
 
+  /** Returns how many transfers that may open a channel each peer may have in flight. */
+  static int computeAllowance(ZoneContext context, ZoneState state) {
+    int peerCount = context.getZoneCount() - 1;
+    return isZoneFull(context, state)
+        ? 0
+        : Math.max(1, context.options().getMaxOvershoot() / peerCount);
+  }
+
+  private static boolean isZoneFull(ZoneContext context, ZoneState state) {
+    return state.getChannelCount() >= context.options().maxChannels();
+  }
+
   /**
    * Passes {@code request} to {@code onReady}, once it and its predecessors have the answers that
    * they need. Returns false instead if too many requests wait already.
@@ -82,7 +94,7 @@ final class ChannelLimit {
     Link link = findLink(terms);
     if (link == null) {
       if (terms.isSameZone()
-          && context.options().isFull(state)
+          && isZoneFull(context, state)
           && state.findChannel(terms.recipient().key()) == null) {
         request.refusal = RefusalReason.CHANNEL_LIMIT;
       }

@@ -265,7 +265,7 @@ final class Link {
         released.receivedCount(),
         debitSegment,
         creditSegment,
-        context.options().computeAllowance(state, context.getZoneCount() - 1),
+        ChannelLimit.computeAllowance(context, state),
         queries,
         answers);
   }

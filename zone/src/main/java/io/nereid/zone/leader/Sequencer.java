@@ -21,7 +21,7 @@ final class Sequencer {
   private static final int MAX_SEGMENT_TRANSFERS = 2_048;
   private static final int MAX_UNCOMMITTED_BATCHES = 4;
 
-  /** Nobody waits for confirmations, so they ride on other batches for this long. */
+  /** Nobody waits for confirmations, so they wait this long for a batch with other input. */
   private static final long CONFIRMATION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A batch in the log, with the requests of its submissions and the reads that it orders. */

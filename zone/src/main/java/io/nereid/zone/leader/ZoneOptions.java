@@ -2,7 +2,6 @@ package io.nereid.zone.leader;
 
 import io.nereid.protocol.core.Ranges;
 import io.nereid.replication.SnapshotPolicy;
-import io.nereid.zone.state.ZoneState;
 
 /**
  * How often a replica saves its state, and how large that state may grow.
@@ -29,17 +28,8 @@ public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int m
     return (maxChannels + getMaxOvershoot()) * HEAP_BYTES_PER_CHANNEL;
   }
 
-  boolean isFull(ZoneState state) {
-    return state.getChannelCount() >= maxChannels;
-  }
-
-  /** Returns how many transfers that may open a channel each peer may have in flight. */
-  int computeAllowance(ZoneState state, int peerCount) {
-    return isFull(state) ? 0 : Math.max(1, getMaxOvershoot() / peerCount);
-  }
-
   /** Bounds the channels that the transfers in flight from all peers open beyond the limit. */
-  private int getMaxOvershoot() {
+  int getMaxOvershoot() {
     return maxChannels / 2;
   }
 }

@@ -88,10 +88,11 @@ final class Equivocation implements Scenario {
 
   /** Files {@code proof}, checks that the key is stopped, and returns the key that replaces it. */
   private static SigningKey retireKey(
-      ChaosRun run, LedgerTally ledger, Claim proof, Forger thief, StateEvidence state) {
+      ChaosRun run, LedgerTally ledger, Claim proof, Forger attacker, StateEvidence state) {
     SigningKey nextKey = SigningKey.generate(run.getRandom());
     Claim forgedWithdrawal =
-        new Claim.Withdrawal(thief.forgeSuccessor(state, getOwnerKey(run, state), FORGED_HEIGHT));
+        new Claim.Withdrawal(
+            attacker.forgeSuccessor(state, getOwnerKey(run, state), FORGED_HEIGHT));
     try (var _ = run.beginFault("equivocation", proof.getClass().getSimpleName())) {
       new Owners(run).fileClaims(List.of(proof));
       ledger.waitUntil("a retired key", 1, head -> head.getZone(ZONE).keys().getLast().retired());
