@@ -117,6 +117,15 @@ class ReceiptTest {
         .isInstanceOf(VerificationException.class);
   }
 
+  @Test
+  void rejectsPaymentReportedAsWithdrawal() {
+    new Outcome.Pending(scenario.receipt.debit()).verify(scenario.transfer, scenario.verifier);
+    Outcome withdrawal = new Outcome.Withdrawal(scenario.receipt.debit());
+    assertThatThrownBy(() -> withdrawal.verify(scenario.transfer, scenario.verifier))
+        .isInstanceOf(VerificationException.class)
+        .hasMessageContaining("does not match recipient");
+  }
+
   private boolean isValidWithCut(long cutHeight) {
     List<List<ZoneKey>> zones = new ArrayList<>(scenario.verifier.getRegistry().zones());
     zones.set(

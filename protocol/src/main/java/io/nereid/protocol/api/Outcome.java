@@ -73,7 +73,13 @@ public sealed interface Outcome {
         verifier.verifyCountersignature(submitted, receipt.credit());
       }
       case Pending(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
-      case Withdrawal(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
+      case Withdrawal(DebitEvidence debit) -> {
+        verifyOwnDebit(submitted, debit, verifier);
+        VerificationException.require(
+            debit.terms().isWithdrawal(),
+            "status withdrawal does not match recipient %s",
+            debit.terms().recipient());
+      }
       case Reclaimed(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
       case Refused(RefusalReason reason, Inclusion inclusion) ->
           verifier.verifyRefusal(submitted, reason, inclusion);
