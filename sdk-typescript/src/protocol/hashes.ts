@@ -41,9 +41,6 @@ export const hashState = (transfer: Omit<Transfer, 'nextStateHash'>, opening: St
 export const hashInitialState = (networkId: Hex, channel: Address): Hex =>
   hashMessage(Tag.INITIAL_STATE, InitialState, { networkId, channel });
 
-export const hashInitialCreditState = (networkId: Hex, channel: Address): Hex =>
-  hashMessage(Tag.INITIAL_CREDIT_STATE, InitialState, { networkId, channel });
-
 export const hashCreditState = (state: CreditState): Hex => hashMessage(Tag.CREDIT_STATE, CreditState, state);
 
 export const hashBooks = (books: Books): Hex => hashMessage(Tag.BOOKS, Books, books);
