@@ -4,6 +4,7 @@ import { Badge, Notice } from './components/basic.js';
 import { formatCount } from './format.js';
 import { type Polled, usePoll } from './hooks.js';
 import { type Audit, fetchAudit, fetchOverview, type Network, type Overview } from './model/api.js';
+import { findAuditDelay } from './model/audit-delay.js';
 import { assessNetwork } from './model/health.js';
 import { CheckoutPage } from './pages/checkout.js';
 import { ExitsPage } from './pages/exits.js';
@@ -68,7 +69,7 @@ export function App({ network }: { network: Network }) {
           </div>
           <div class="row">
             <HealthBadge overview={overview} />
-            <AuditBadge audit={audit} />
+            <AuditBadge audit={audit} overview={overview.value} />
           </div>
         </header>
         {overview.error !== undefined && (
@@ -93,11 +94,11 @@ function HealthBadge({ overview: { value, error } }: { overview: Polled<Overview
   return <Badge tone={tone}>{label}</Badge>;
 }
 
-function AuditBadge({ audit: { value, error } }: { audit: Polled<Audit> }) {
+function AuditBadge({ audit: { value, error }, overview }: { audit: Polled<Audit>; overview?: Overview }) {
   if (value && !value.isValid) return <Badge tone="critical">Audit failed</Badge>;
   if (error !== undefined) return <Badge tone="warning">Audit unavailable</Badge>;
-  if (!value) return null;
-  return value.proof.missing.length > 0 ? (
+  if (!value || !overview) return null;
+  return findAuditDelay(value.result, value.proof.missing, overview.ledger?.signedHeader.header) ? (
     <Badge tone="warning">Audit behind</Badge>
   ) : (
     <Badge tone="good">Audit verified</Badge>

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { formatDecimal, formatDuration } from '../src/format.js';
 import type { NodeReport, Overview } from '../src/model/api.js';
+import { findAuditDelay } from '../src/model/audit-delay.js';
 import { assessNetwork, assessZones } from '../src/model/health.js';
 import { netPairs, subtractFlows, summarizeNetting } from '../src/model/netting.js';
 
@@ -30,6 +31,19 @@ test('amounts stay exact above 2^53', () => {
 test('a duration uses the largest unit that fits twice', () => {
   assert.deepEqual([119, 120, 7200, 365 * 86_400].map(formatDuration), ['119 s', '2 min', '2 h', '365 d']);
 });
+
+for (const [description, missing, head, expectedAge] of [
+  ['is current next to the head', [], { height: 102n, time: 4000n }, undefined],
+  ['is current after many short blocks', [], { height: 150n, time: 5000n }, undefined],
+  ['is current after a few long blocks', [], { height: 102n, time: 1_200_000n }, undefined],
+  ['is behind if its watchtower has lost the ledger', [], { height: 1900n, time: 3_600_000n }, 1800n],
+  ['is behind if its watchtower says so', ['zone 1 is silent'], undefined, 1n],
+] as const) {
+  test(`an audit ${description}`, () => {
+    const cut = { epoch: 100n, time: new Date(0), ageBlocks: 1n };
+    assert.equal(findAuditDelay(cut, missing, head)?.ageBlocks, expectedAge);
+  });
+}
 
 function createOverview(unreachableNames: string[]): Overview {
   const nodes: NodeReport[] = [0, 1, 2].flatMap((index): NodeReport[] => [

@@ -1,9 +1,9 @@
-import type { Polled } from '../hooks.js';
-import type { Audit } from '../model/api.js';
+import { findAuditDelay } from '../model/audit-delay.js';
+import type { PageProps } from '../pages/props.js';
 import { Notice } from './basic.js';
 
 /** Says why the audit is absent, invalid or old. A current, valid audit renders nothing. */
-export function AuditNotices({ audit: { value, error } }: { audit: Polled<Audit> }) {
+export function AuditNotices({ audit: { value, error }, overview }: Pick<PageProps, 'audit' | 'overview'>) {
   if (value && !value.isValid)
     return (
       <Notice tone="critical" title="The audit does not verify.">
@@ -17,10 +17,11 @@ export function AuditNotices({ audit: { value, error } }: { audit: Polled<Audit>
       </Notice>
     );
   if (!value) return <p class="muted">Verifying the audit…</p>;
-  if (value.proof.missing.length === 0) return null;
+  const delay = findAuditDelay(value.result, value.proof.missing, overview.ledger?.signedHeader.header);
+  if (!delay) return null;
   return (
-    <Notice tone="warning" title={`This audit is ${value.result.ageBlocks} ledger blocks old.`}>
-      {value.proof.missing.join('; ')}
+    <Notice tone="warning" title={`This audit is ${delay.ageBlocks} ledger blocks old.`}>
+      {delay.reasons.join('; ')}
     </Notice>
   );
 }

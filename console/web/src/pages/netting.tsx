@@ -15,10 +15,10 @@ import {
 } from '../model/netting.js';
 import type { PageProps } from './props.js';
 
-export function NettingPage({ network, audit }: PageProps) {
+export function NettingPage({ network, overview, audit }: PageProps) {
   return (
     <>
-      <AuditNotices audit={audit} />
+      <AuditNotices audit={audit} overview={overview} />
       {audit.value?.isValid && (
         <NettingReport currency={network.client.genesis.currency} audit={audit.value} />
       )}

@@ -15,10 +15,10 @@ import type { ZoneAccount } from '../model/health.js';
 import { computeFraction, findMaximum } from '../model/netting.js';
 import type { PageProps } from './props.js';
 
-export function SolvencyPage({ network, audit }: PageProps) {
+export function SolvencyPage({ network, overview, audit }: PageProps) {
   return (
     <>
-      <AuditNotices audit={audit} />
+      <AuditNotices audit={audit} overview={overview} />
       {audit.value?.isValid && <AuditReport network={network} audit={audit.value} />}
     </>
   );
