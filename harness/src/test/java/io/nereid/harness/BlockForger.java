@@ -8,7 +8,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import java.util.List;
 
-/** What a thief with a zone's key signs. */
+/** What an attacker with a zone's key signs. */
 final class BlockForger {
   private BlockForger() {}
 

@@ -31,7 +31,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A thief with zone 0's key signs a second successor of a state. Both zones share watchtowers. */
+/**
+ * An attacker with zone 0's key signs a second successor of a state. Both zones share watchtowers.
+ */
 class StateEquivocationTest {
   private final Simulation simulation = new Simulation(1);
   private final NavigableMap<Long, SignedBlock> blocks = new TreeMap<>();
@@ -144,7 +146,9 @@ class StateEquivocationTest {
     assertThat(ledger.readZone(1).keys().getLast().retired()).isFalse();
   }
 
-  /** Leaves the first replica as the thief's host. The zone signs no header that could conflict. */
+  /**
+   * Leaves the first replica as the attacker's host. The zone signs no header that could conflict.
+   */
   private void stopZone() {
     cluster.listReplicas(0).subList(1, 3).forEach(Host::crash);
     ledger.runForBlocks(4);
@@ -153,14 +157,14 @@ class StateEquivocationTest {
   private void storeBlock(List<Submission> debits) {
     SignedBlock block = signBlock(blocks.lastKey() + 1, debits);
     for (Host watchtower : cluster.listWatchtowers(0)) {
-      getThiefNetwork().send(watchtower.getNodeId(), ReleaseTopics.BLOCKS, block);
+      getAttackerNetwork().send(watchtower.getNodeId(), ReleaseTopics.BLOCKS, block);
     }
     ledger.runForBlocks(2);
   }
 
   private void deliverBlock(SignedBlock block) {
     DebitSegment segment = ProvenBlock.of(block).extractDebitSegments().get(1);
-    getThiefNetwork()
+    getAttackerNetwork()
         .send(
             cluster.waitForLeader(1),
             LinkUpdate.TOPIC,
@@ -169,7 +173,7 @@ class StateEquivocationTest {
     assertThat(carol.readBalance()).isEqualTo(9_000);
   }
 
-  private Network getThiefNetwork() {
+  private Network getAttackerNetwork() {
     return cluster.listReplicas(0).getFirst().getEnvironment().network();
   }
 

@@ -58,12 +58,12 @@ final class Equivocation implements Scenario {
     }
     rejectHonestEvidence(run, ledger);
 
-    Forger firstThief = new Forger(cluster.getZoneKey(ZONE), run.getRandom());
+    Forger firstForger = new Forger(cluster.getZoneKey(ZONE), run.getRandom());
     StateEvidence oldState = readLatestState(run, 0);
     SignedHeader oldHeader = oldState.debit().inclusion().block();
     Claim headerProof =
-        new Claim.HeaderEquivocation(oldHeader, firstThief.forgeHeader(oldHeader.header()));
-    SigningKey secondKey = retireKey(run, ledger, headerProof, firstThief, oldState);
+        new Claim.HeaderEquivocation(oldHeader, firstForger.forgeHeader(oldHeader.header()));
+    SigningKey secondKey = retireKey(run, ledger, headerProof, firstForger, oldState);
 
     // What the old key signs above the cut is void, and cannot discredit its successor.
     StateEvidence newState = readLatestState(run, 1);
@@ -71,18 +71,18 @@ final class Equivocation implements Scenario {
     BlockHeader voidHeader =
         Forger.replaceEntries(oldHeader.header(), newHeader.header().height(), Hash.ZERO);
     requireRejected(
-        run, new Claim.HeaderEquivocation(voidHeader.sign(firstThief.zoneKey()), newHeader));
+        run, new Claim.HeaderEquivocation(voidHeader.sign(firstForger.zoneKey()), newHeader));
     requireRejected(
-        run, new Claim.HeaderEquivocation(firstThief.forgeHeader(newHeader.header()), newHeader));
+        run, new Claim.HeaderEquivocation(firstForger.forgeHeader(newHeader.header()), newHeader));
     ClaimResult replay = owners.submitClaim(headerProof);
     run.require(replay.equals(ClaimResult.DONE), "Replay", "a replayed proof is " + replay);
     rejectHonestEvidence(run, ledger);
 
-    Forger secondThief = new Forger(secondKey, run.getRandom());
+    Forger secondForger = new Forger(secondKey, run.getRandom());
     DebitEvidence rival =
-        secondThief.forgeSuccessor(newState, getOwnerKey(run, newState), FORGED_HEIGHT);
+        secondForger.forgeSuccessor(newState, getOwnerKey(run, newState), FORGED_HEIGHT);
     retireKey(
-        run, ledger, new Claim.StateEquivocation(newState.debit(), rival), secondThief, newState);
+        run, ledger, new Claim.StateEquivocation(newState.debit(), rival), secondForger, newState);
     run.recordMeasurement("retired_keys", ledger.update().getZone(ZONE).getGeneration());
   }
 

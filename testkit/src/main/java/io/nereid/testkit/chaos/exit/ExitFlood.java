@@ -57,7 +57,7 @@ final class ExitFlood extends CrowdScenario {
     LedgerTally ledger = new LedgerTally(run);
     try (var _ = run.beginFault("exit-flood", "zone " + ZONE)) {
       run.getProxies().partitionNodes(Zones.listWatchtowers(run, ZONE), List.of(NodeId.LEDGER));
-      Thread healer =
+      Thread healingThread =
           Thread.startVirtualThread(
               () -> {
                 Waits.sleep(options.getBlockInterval(100).multipliedBy(ledger.getWindow() / 4));
@@ -65,7 +65,7 @@ final class ExitFlood extends CrowdScenario {
               });
       owners.fileClaims(exits.subList(richCount, exits.size()));
       floodLedger(owners, ledger, exits.subList(0, richCount), staleChallenges);
-      Waits.waitUntil("the end of the partition", () -> !healer.isAlive());
+      Waits.waitUntil("the end of the partition", () -> !healingThread.isAlive());
     }
     ledger.waitForPayouts();
     waitForTopUps(run, channels.size());

@@ -51,10 +51,12 @@ final class ExitRace extends CrowdScenario {
     cutOffLedger(run, CUT_OFF_ZONE);
     cutOffLedger(run, SEALED_ZONE);
     Owners owners = new Owners(run);
-    List<List<Address>> racers =
-        IntStream.range(0, ZONE_NAMES.size()).mapToObj(zone -> listRacers(run, zone)).toList();
-    racers.stream().map(owners::prepareLatestExits).toList().forEach(owners::fileClaims);
-    exitCount = racers.stream().mapToInt(List::size).sum();
+    List<List<Address>> channelsByZone =
+        IntStream.range(0, ZONE_NAMES.size())
+            .mapToObj(zone -> listExitingChannels(run, zone))
+            .toList();
+    channelsByZone.stream().map(owners::prepareLatestExits).toList().forEach(owners::fileClaims);
+    exitCount = channelsByZone.stream().mapToInt(List::size).sum();
 
     long cutOffSince =
         ledger
@@ -90,7 +92,7 @@ final class ExitRace extends CrowdScenario {
   }
 
   /** Every second account, so that both shoppers and merchants exit. */
-  private static List<Address> listRacers(ChaosRun run, int zone) {
+  private static List<Address> listExitingChannels(ChaosRun run, int zone) {
     int count = run.getOptions().workload().getAccountCount() / run.getOptions().zoneCount();
     List<Address> channels = new Owners(run).listChannels(zone, count);
     return IntStream.range(0, count).filter(it -> it % 2 == 0).mapToObj(channels::get).toList();

@@ -57,8 +57,8 @@ final class MassExit extends CrowdScenario {
   public void run(ChaosRun run) {
     Owners owners = new Owners(run);
     List<Address> channels = owners.listChannels(ZONE, getCrowd().channelCount());
-    List<Address> cheaters = channels.subList(0, getCrowd().spenderCount());
-    runSpenders(run, cheaters);
+    List<Address> staleChannels = channels.subList(0, getCrowd().spenderCount());
+    runSpenders(run, staleChannels);
     run.waitUntilHealthy();
 
     // The zone never returns, so the fault is never closed.
@@ -67,11 +67,12 @@ final class MassExit extends CrowdScenario {
     silenceZone(ZONE);
     run.getClients().readNextAudit();
 
-    List<Claim> claims = new ArrayList<>(owners.prepareStaleExits(cheaters, true));
-    claims.addAll(owners.prepareLatestExits(channels.subList(cheaters.size(), channels.size())));
+    List<Claim> claims = new ArrayList<>(owners.prepareStaleExits(staleChannels, true));
+    claims.addAll(
+        owners.prepareLatestExits(channels.subList(staleChannels.size(), channels.size())));
     Collections.shuffle(claims, run.getRandom());
     LedgerTally ledger = new LedgerTally(run);
-    fileExits(run, ledger, claims, Set.copyOf(cheaters));
+    fileExits(run, ledger, claims, Set.copyOf(staleChannels));
     claims.clear();
     Zones.waitForOtherZones(run, ledger, ZONE);
     if (options.filingOnly()) {
@@ -93,8 +94,9 @@ final class MassExit extends CrowdScenario {
   }
 
   private static void fileExits(
-      ChaosRun run, LedgerTally ledger, List<Claim> claims, Set<Address> cheaters) {
-    run.printProgress("Filing " + claims.size() + " exits, " + cheaters.size() + " of them stale");
+      ChaosRun run, LedgerTally ledger, List<Claim> claims, Set<Address> staleChannels) {
+    run.printProgress(
+        "Filing " + claims.size() + " exits, " + staleChannels.size() + " of them stale");
     long start = System.nanoTime();
     new Owners(run).fileClaims(claims);
     run.recordMeasurement("intake_ms", Waits.measureMillis(start));
@@ -103,8 +105,8 @@ final class MassExit extends CrowdScenario {
         ledger.getWindow(),
         _ ->
             ledger.getExits().size() == claims.size()
-                && ledger.getChallengeCount() >= cheaters.size()
-                && ledger.countChallengedExits(cheaters::contains) == cheaters.size());
+                && ledger.getChallengeCount() >= staleChannels.size()
+                && ledger.countChallengedExits(staleChannels::contains) == staleChannels.size());
 
     Collection<LedgerTally.Exit> exits = ledger.getExits().values();
     long first = exits.iterator().next().includedAt;
@@ -116,7 +118,7 @@ final class MassExit extends CrowdScenario {
     long blocksUsed = last - first + 1;
     run.printProgress("All exits and challenges landed in " + blocksUsed + " blocks");
     run.recordMeasurement("exits", claims.size());
-    run.recordMeasurement("stale_exits", cheaters.size());
+    run.recordMeasurement("stale_exits", staleChannels.size());
     run.recordMeasurement("challenges", ledger.getChallengeCount());
     run.recordMeasurement("blocks_used", blocksUsed);
     run.recordMeasurement("challenge_window", ledger.getWindow());
@@ -124,7 +126,7 @@ final class MassExit extends CrowdScenario {
     String description = "the exits and their challenges took " + blocksUsed + " blocks";
     run.require(blocksUsed <= ledger.getWindow(), "InsideWindow", description);
     run.requireTiming(
-        blocksUsed <= TARGET_BLOCKS || claims.size() + cheaters.size() > TARGET_CLAIMS,
+        blocksUsed <= TARGET_BLOCKS || claims.size() + staleChannels.size() > TARGET_CLAIMS,
         "BlockSpace",
         description);
   }
