@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,15 @@ public final class EntryListCodec {
   }
 
   static List<Entry> readEntries(Decoder in) {
+    return readEntries(in, _ -> {});
+  }
+
+  /** Passes the position of each entry in {@code in} to {@code positionListener}. */
+  public static List<Entry> readEntries(Decoder in, IntConsumer positionListener) {
     int count = in.readLength();
     List<Entry> entries = new ArrayList<>(Math.min(count, 1024));
     for (int i = 0; i < count; i++) {
+      positionListener.accept(in.position());
       entries.add(readEntry(in, i == 0 ? null : entries.getLast()));
     }
     return Collections.unmodifiableList(entries);

@@ -32,15 +32,4 @@ public record DebitSegment(
     Arrays.setAll(leaves, i -> Leaves.hashDebit(transfers.get(i).id(), firstLinkSequence + i));
     return Inclusion.rebuildTree(block, proof, leaves);
   }
-
-  /**
-   * Returns the evidence of the transfer at {@code offset}, given {@link #rebuildTree}'s result.
-   */
-  public DebitEvidence getEvidence(MerkleTree tree, int offset) {
-    int index = proof.indices().get(offset);
-    return new DebitEvidence(
-        transfers.get(offset),
-        firstLinkSequence + offset,
-        new Inclusion(block, index, tree.getPath(index)));
-  }
 }

@@ -4,7 +4,6 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.merkle.MerkleTree;
@@ -14,15 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A signed block with its Merkle tree, from which evidence is extracted. Thread-safe. */
-public final class ProvenBlock {
+public final class ProvenBlock extends ProvenEntries {
   private final SignedBlock block;
   private final MerkleTree tree;
-  private final Map<Integer, MerkleTree> segmentTrees = new ConcurrentHashMap<>();
 
   /** Wraps {@code block}, whose entries have the Merkle tree {@code tree}. */
   public ProvenBlock(SignedBlock block, MerkleTree tree) {
@@ -59,65 +56,23 @@ public final class ProvenBlock {
     return block.header();
   }
 
+  @Override
   public Entry getEntry(int index) {
     return block.entries().get(index);
   }
 
+  @Override
   public Inclusion getInclusion(int index) {
     return new Inclusion(block.signedHeader(), index, tree.getPath(index));
   }
 
-  /** Returns the evidence of the {@link Entry.Debit} at {@code index}. */
-  public StateEvidence getStateEvidence(int index) {
-    Entry.Debit debit = (Entry.Debit) getEntry(index);
-    return new StateEvidence(
-        new DebitEvidence(debit.transfer(), debit.linkSequence(), getInclusion(index)),
-        debit.opening());
-  }
-
-  /**
-   * Returns the {@link Entry.Debit} at {@code index} as this block shows it: a cross-zone payment
-   * is pending until a later block confirms it.
-   */
-  public StateRecord getStateRecord(int index) {
-    StateEvidence state = getStateEvidence(index);
-    Transfer terms = state.debit().terms();
-    if (!terms.isSameZone()) {
-      return new StateRecord(
-          state,
-          terms.isWithdrawal() ? StateRecord.Status.WITHDRAWAL : StateRecord.Status.PENDING,
-          null);
+  @Override
+  protected int findArrivalIndex(int creditIndex) {
+    int index = creditIndex;
+    while (!(getEntry(index) instanceof Entry.Arrival)) {
+      index--;
     }
-    Hash creditStateHash = ((Entry.Credit) getEntry(index + 1)).toCreditState().computeHash();
-    return StateRecord.ofFinal(
-        state, new Countersignature(creditStateHash, getInclusion(index + 1)));
-  }
-
-  /** Returns the {@link Entry.Credit} or {@link Entry.LedgerCredit} at {@code index}. */
-  public CreditRecord getCreditRecord(int index) {
-    if (getEntry(index) instanceof Entry.LedgerCredit credit) {
-      CreditRecord.Source source =
-          credit.event().reclaimed() == null
-              ? CreditRecord.Source.DEPOSIT
-              : CreditRecord.Source.RECLAIM;
-      return new CreditRecord(
-          new CreditEvidence(credit.toCreditState(), getInclusion(index)), source, null);
-    }
-    Entry.Credit credit = (Entry.Credit) getEntry(index);
-    DebitEvidence debit =
-        credit.linkSequence() == 0 ? getStateEvidence(index - 1).debit() : getArrivedDebit(index);
-    return new CreditRecord(
-        new CreditEvidence(credit.toCreditState(), getInclusion(index)),
-        CreditRecord.Source.PAYMENT,
-        debit);
-  }
-
-  /** Returns the countersignature of {@code linkSequence} in the confirmation at {@code index}. */
-  public Countersignature getConfirmedCountersignature(int index, long linkSequence) {
-    CreditSegment segment = ((Entry.Confirmation) getEntry(index)).segment();
-    MerkleTree segmentTree = segmentTrees.computeIfAbsent(index, _ -> segment.rebuildTree());
-    return segment.getCountersignature(
-        segmentTree, Math.toIntExact(linkSequence - segment.firstLinkSequence()));
+    return index;
   }
 
   /** Returns this block's cross-zone debits, by recipient zone. */
@@ -177,21 +132,5 @@ public final class ProvenBlock {
       }
     }
     return groups;
-  }
-
-  private DebitEvidence getArrivedDebit(int creditIndex) {
-    int arrivalIndex = creditIndex;
-    while (!(getEntry(arrivalIndex) instanceof Entry.Arrival arrival)) {
-      arrivalIndex--;
-    }
-    List<SignedTransfer> transfers = new ArrayList<>();
-    for (int offset = 1; offset <= arrival.proof().indices().size(); offset++) {
-      transfers.add(((Entry.Credit) getEntry(arrivalIndex + offset)).transfer());
-    }
-    long first = ((Entry.Credit) getEntry(arrivalIndex + 1)).linkSequence();
-    DebitSegment segment = new DebitSegment(arrival.source(), arrival.proof(), first, transfers);
-    return segment.getEvidence(
-        segmentTrees.computeIfAbsent(arrivalIndex, _ -> segment.rebuildTree()),
-        creditIndex - arrivalIndex - 1);
   }
 }

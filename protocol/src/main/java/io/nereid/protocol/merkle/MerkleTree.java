@@ -81,6 +81,11 @@ public final class MerkleTree {
     return root;
   }
 
+  /** Returns the known node {@code index} of the level that is {@code height} above the leaves. */
+  public Hash getNode(int height, int index) {
+    return height < levels.size() ? levels.get(height).getNode(index) : root;
+  }
+
   /** Returns the siblings on the way from the known leaf {@code leafIndex} to the root. */
   public List<Hash> getPath(int leafIndex) {
     List<Hash> path = new ArrayList<>(levels.size());

@@ -108,6 +108,16 @@ final class LogSegment {
     return record;
   }
 
+  byte[] readRange(long position, int offset, int length) {
+    long start = position + FRAME_HEADER_BYTES + offset;
+    if (start + length > endPosition) {
+      throw new CorruptDataException(this + " ends before position " + (start + length));
+    }
+    byte[] bytes = new byte[length];
+    file.read(toOffset(start), ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
   private byte @Nullable [] tryRead(long position, long limit) {
     if (limit - position < FRAME_HEADER_BYTES) {
       return null;

@@ -50,13 +50,13 @@ final class LogSegments {
     return getTail().getEndPosition();
   }
 
-  byte[] read(long position) {
+  LogSegment getSegment(long position) {
     Map.Entry<Long, LogSegment> entry = segments.floorEntry(position);
     if (entry == null) {
       throw new IllegalArgumentException(
           "position is " + position + ", but the log starts at " + getStartPosition());
     }
-    return entry.getValue().read(position);
+    return entry.getValue();
   }
 
   void append(List<byte[]> records) {

@@ -4,10 +4,13 @@ import io.nereid.runtime.EventLoop;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,17 +109,35 @@ public final class RecordLog implements AutoCloseable {
    * @throws CorruptDataException if there is no record with a valid checksum at {@code position}
    */
   public byte[] read(long position) {
+    return readWith(position, byte[]::clone, segment -> segment.read(position));
+  }
+
+  /**
+   * Returns {@code length} bytes from {@code offset} of the record at {@code position}. The
+   * record's checksum is not verified, so the caller needs one of its own.
+   */
+  public byte[] readRange(long position, int offset, int length) {
+    return readWith(
+        position,
+        record -> Arrays.copyOfRange(record, offset, offset + length),
+        segment -> segment.readRange(position, offset, length));
+  }
+
+  private byte[] readWith(
+      long position,
+      UnaryOperator<byte[]> unsyncedReader,
+      Function<LogSegment, byte[]> segmentReader) {
     while (true) {
       long initialTruncationCount;
       synchronized (this) {
         checkRange("position", position, getStartPosition(), endPosition - 1);
         if (position >= durablePosition) {
-          return getUnsyncedRecord(position).clone();
+          return unsyncedReader.apply(getUnsyncedRecord(position));
         }
         initialTruncationCount = truncationCount;
       }
       try {
-        return segments.read(position);
+        return segmentReader.apply(segments.getSegment(position));
       } catch (UncheckedIOException e) {
         synchronized (this) {
           // A read that raced with the removal of its segment is not a disk failure.

@@ -6,69 +6,57 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.merkle.MerkleTree;
-import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.zip.CRC32C;
 
 /**
- * A block's Merkle tree and the byte offsets of its entries. With it, evidence for one entry needs
- * neither the other entries decoded nor anything hashed. Immutable.
+ * What it takes to read and prove one entry of a stored block without reading the rest: for each
+ * group of {@link #GROUP_SIZE} entries, its byte range and the root of its Merkle subtree.
+ *
+ * @param arrivalIndices the indices of the {@link Entry.Arrival} entries, ascending
  */
-final class BlockOutline {
-  /** Two tree nodes with their references and indices, and an offset. */
-  private static final int HEAP_BYTES_PER_ENTRY = 112;
+record BlockOutline(SignedHeader header, List<Group> groups, List<Integer> arrivalIndices) {
+  private static final int GROUP_HEIGHT = 4;
+  static final int GROUP_SIZE = 1 << GROUP_HEIGHT;
 
-  private static final int FIXED_HEAP_BYTES = 1_024;
+  /** A smaller block is read as a whole, since the header would double its outline's size. */
+  static final int MIN_ENTRY_COUNT = 4 * GROUP_SIZE;
 
-  private final SignedHeader header;
-  private final int[] offsets;
-  private final MerkleTree tree;
+  /**
+   * @param hasPriorEntry the range starts one entry early, at the debit of a short credit
+   * @param checksum of the range, since {@code root} does not cover signatures and openings
+   */
+  record Group(int offset, int length, boolean hasPriorEntry, long checksum, Hash root) {}
 
-  /** Outlines {@code payload}, which was verified before it was stored. */
-  BlockOutline(byte[] payload) {
-    Decoder in = new Decoder(payload);
-    this.header = DecodedBlock.HEADER_CODEC.read(in);
-    this.offsets = new int[in.readLength()];
-    Hash[] leaves = new Hash[offsets.length];
-    Entry entry = null;
-    for (int i = 0; i < leaves.length; i++) {
-      offsets[i] = in.position();
-      entry = EntryListCodec.readEntry(in, entry);
-      leaves[i] = entry.computeLeaf();
+  /** Outlines {@code block}, whose entries start at {@code offsets} of its {@code payload}. */
+  static BlockOutline of(SignedBlock block, MerkleTree tree, byte[] payload, int[] offsets) {
+    List<Group> groups = new ArrayList<>();
+    for (int first = 0; first < offsets.length; first += GROUP_SIZE) {
+      boolean hasPriorEntry = EntryListCodec.isShortCredit(new Decoder(payload, offsets[first], 1));
+      int offset = offsets[hasPriorEntry ? first - 1 : first];
+      int end = first + GROUP_SIZE < offsets.length ? offsets[first + GROUP_SIZE] : payload.length;
+      groups.add(
+          new Group(
+              offset,
+              end - offset,
+              hasPriorEntry,
+              computeChecksum(payload, offset, end - offset),
+              tree.getNode(GROUP_HEIGHT, groups.size())));
     }
-    this.tree = MerkleTree.fromLeaves(leaves);
+    List<Integer> arrivalIndices = new ArrayList<>();
+    for (int index = 0; index < offsets.length; index++) {
+      if (block.entries().get(index) instanceof Entry.Arrival) {
+        arrivalIndices.add(index);
+      }
+    }
+    return new BlockOutline(block.signedHeader(), groups, arrivalIndices);
   }
 
-  long estimateHeapBytes() {
-    return FIXED_HEAP_BYTES + (long) HEAP_BYTES_PER_ENTRY * offsets.length;
-  }
-
-  /** Returns the block of {@code payload}, whose entries are decoded on first use. */
-  ProvenBlock openBlock(byte[] payload) {
-    AtomicReferenceArray<Entry> decoded = new AtomicReferenceArray<>(offsets.length);
-    List<Entry> entries =
-        new AbstractList<>() {
-          @Override
-          public Entry get(int index) {
-            Entry entry = decoded.get(index);
-            if (entry == null) {
-              int offset = offsets[index];
-              Decoder in = new Decoder(payload, offset, payload.length - offset);
-              entry =
-                  EntryListCodec.readEntry(
-                      in, EntryListCodec.isShortCredit(in) ? get(index - 1) : null);
-              decoded.set(index, entry);
-            }
-            return entry;
-          }
-
-          @Override
-          public int size() {
-            return offsets.length;
-          }
-        };
-    return new ProvenBlock(new SignedBlock(header, entries), tree);
+  static long computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return checksum.getValue();
   }
 }

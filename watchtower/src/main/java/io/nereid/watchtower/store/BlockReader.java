@@ -1,12 +1,15 @@
 package io.nereid.watchtower.store;
 
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.index.IndexEntry;
@@ -16,10 +19,11 @@ import io.nereid.watchtower.store.IndexKeys.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one zone's released blocks for one query, and counts the bytes. Calls block. */
-final class BlockReader {
+final class BlockReader implements ProvenEntries.PeerBlocks {
   /** No copy of a block passes its checksum. */
   static final class CorruptBlockException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -41,6 +45,7 @@ final class BlockReader {
   private final RecordLog log;
   private final BlockCache cache;
   private long readBytes;
+  private @Nullable IndexEntry lastBlockEntry;
 
   BlockReader(int zone, IndexView index, IndexKeys keys, RecordLog log, BlockCache cache) {
     this.zone = zone;
@@ -55,23 +60,74 @@ final class BlockReader {
     return readBytes;
   }
 
-  /** Returns block {@code height}, which the index names. */
+  /** Returns all of block {@code height}, which the index names. */
   ProvenBlock readBlock(long height) {
     BlockCache.Key key = new BlockCache.Key(zone, height);
     ProvenBlock block = cache.blocks().findValue(key);
+    if (block == null) {
+      byte[] payload = Objects.requireNonNull(findPayload(height));
+      block = ProvenBlock.of(ReleaseTopics.BLOCKS.codec().decode(payload));
+      cache.blocks().addValue(key, block, BlockCache.estimateHeapBytes(payload.length));
+    }
+    return block;
+  }
+
+  /**
+   * Applies {@code extractor} to block {@code height}, which the index names. Of a large block, it
+   * reads only the parts that {@code extractor} uses.
+   */
+  <T> T readEvidence(long height, Function<ProvenEntries, T> extractor) {
+    OutlinedBlock block = findOutlinedBlock(height);
     if (block != null) {
+      long initialBytes = block.getReadBytes();
+      try {
+        return extractor.apply(block);
+      } catch (OutlinedBlock.CorruptGroupException e) {
+        // The read of the whole block finds its replacement, or reports the corruption.
+      } finally {
+        readBytes += block.getReadBytes() - initialBytes;
+      }
+    }
+    return extractor.apply(readBlock(height));
+  }
+
+  /** Finds nothing unless this watchtower has released {@code block}, and its copy is intact. */
+  @Override
+  public @Nullable Inclusion findInclusion(SignedHeader block, int entryIndex) {
+    BlockHeader header = block.header();
+    BlockReader peer = new BlockReader(header.zone(), index, keys, log, cache);
+    try {
+      OutlinedBlock stored = peer.findOutlinedBlock(header.height());
+      return stored == null || !stored.getSignedHeader().equals(block)
+          ? null
+          : peer.readEvidence(header.height(), entries -> entries.getInclusion(entryIndex));
+    } catch (CorruptBlockException e) {
+      return null;
+    } finally {
+      readBytes += peer.readBytes;
+    }
+  }
+
+  /**
+   * Returns null for an absent or small block, and if the outline is corrupt or was never synced.
+   */
+  private @Nullable OutlinedBlock findOutlinedBlock(long height) {
+    BlockCache.Key key = new BlockCache.Key(zone, height);
+    OutlinedBlock block = cache.outlinedBlocks().findValue(key);
+    if (block != null || cache.blocks().findValue(key) != null) {
       return block;
     }
-    byte[] payload = Objects.requireNonNull(findPayload(height));
-    BlockOutline outline = cache.outlines().findValue(key);
-    if (outline == null) {
-      outline = new BlockOutline(payload);
-      cache.outlines().addValue(key, outline, outline.estimateHeapBytes());
+    IndexEntry entry = findBlockEntry(height);
+    if (entry == null
+        || entry.offset() == 0
+        || !(readNote(entry.location() + entry.offset())
+            instanceof LogNote.Outline(BlockOutline outline))
+        || outline.header().header().zone() != zone
+        || outline.header().header().height() != height) {
+      return null;
     }
-    block = outline.openBlock(payload);
-    cache
-        .blocks()
-        .addValue(key, block, (long) payload.length * BlockCache.HEAP_BYTES_PER_ENCODED_BYTE);
+    block = new OutlinedBlock(outline, log, entry.location());
+    cache.outlinedBlocks().addValue(key, block, BlockCache.estimateHeapBytes(entry.offset()));
     return block;
   }
 
@@ -110,8 +166,20 @@ final class BlockReader {
   }
 
   private byte @Nullable [] findPayload(long height) {
-    IndexEntry entry = index.findFloor(keys.getZoneKey(Kind.BLOCKS, zone), height);
-    return entry == null || entry.sequence() != height ? null : readPayload(entry);
+    IndexEntry entry = findBlockEntry(height);
+    return entry == null ? null : readPayload(entry);
+  }
+
+  /**
+   * Remembers the result, since a small block is looked up for its outline and then its payload.
+   */
+  private @Nullable IndexEntry findBlockEntry(long height) {
+    IndexEntry entry = lastBlockEntry;
+    if (entry == null || entry.sequence() != height) {
+      entry = index.findFloor(keys.getZoneKey(Kind.BLOCKS, zone), height);
+      lastBlockEntry = entry;
+    }
+    return entry == null || entry.sequence() != height ? null : entry;
   }
 
   private byte[] readPayload(IndexEntry entry) {
@@ -134,8 +202,17 @@ final class BlockReader {
 
   private @Nullable LogNote findNote(Kind kind, long height) {
     IndexEntry entry = index.findLast(keys.getZoneKey(kind, zone, height));
+    return entry == null ? null : readNote(entry.location());
+  }
+
+  private @Nullable LogNote readNote(long position) {
+    if (position >= log.getEndPosition()) {
+      return null;
+    }
     try {
-      return entry == null ? null : LogNote.decode(log.read(entry.location()));
+      byte[] record = log.read(position);
+      readBytes += record.length;
+      return LogNote.isNote(record) ? LogNote.decode(record) : null;
     } catch (CorruptDataException e) {
       return null;
     }

@@ -226,6 +226,9 @@ final class BlockStore {
   void appendBlock(ZoneChain chain, DecodedBlock block) {
     Books books = chain.computeBooks(block.proven().getBlock());
     chain.append(new StoredBlock(block, books, log.append(block.payload().array())));
+    if (block.outlineNote() != null) {
+      log.append(block.outlineNote().array());
+    }
   }
 
   /** Releases and indexes the oldest unreleased block of {@code chain}. */
@@ -276,6 +279,7 @@ final class BlockStore {
           indexNote(keys.getZoneKey(Kind.BOOKS, zone, height), position);
       case LogNote.Replacement(int zone, long height, _) ->
           indexNote(keys.getZoneKey(Kind.REPLACEMENTS, zone, height), position);
+      case LogNote.Outline _ -> {}
     }
   }
 
@@ -289,7 +293,11 @@ final class BlockStore {
     StoredBlock stored = chain.releaseNext();
     RecordArray records = stored.block().records();
     IndexKey key = keys.getZoneKey(Kind.BLOCKS, chain.getZone());
-    records.add(key, chain.getReleasedHeight(), stored.position(), 0);
+    long outlineOffset =
+        stored.block().outlineNote() == null
+            ? 0
+            : RecordLog.getNextPosition(0, stored.block().payload().array());
+    records.add(key, chain.getReleasedHeight(), stored.position(), (int) outlineOffset);
     index.addAll(records);
     return stored;
   }

@@ -1,7 +1,8 @@
 package io.nereid.watchtower.store;
 
 import io.nereid.peer.watchtower.BlockId;
-import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.block.EntryListCodec;
+import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
@@ -9,7 +10,9 @@ import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.watchtower.index.RecordArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,20 +21,38 @@ import org.slf4j.LoggerFactory;
  * A block whose entries match its header, with everything derived from it off the event loop.
  *
  * @param records its index records, without the one for its log position
+ * @param outlineNote the encoded {@link LogNote.Outline}, or null for a small block
  */
-record DecodedBlock(BlockId id, ProvenBlock proven, Bytes payload, RecordArray records) {
+record DecodedBlock(
+    BlockId id,
+    ProvenBlock proven,
+    Bytes payload,
+    RecordArray records,
+    @Nullable Bytes outlineNote) {
   private static final Logger LOG = LoggerFactory.getLogger(DecodedBlock.class);
 
   static final Codec<SignedHeader> HEADER_CODEC = Codec.of(SignedHeader.class).withVersion(1);
 
   /** Throws {@link MalformedException} or {@link VerificationException} for a bad block. */
   static DecodedBlock decode(byte[] payload, IndexKeys keys) {
-    ProvenBlock proven = ProvenBlock.of(ReleaseTopics.BLOCKS.codec().decode(payload));
+    Decoder in = new Decoder(payload);
+    SignedHeader header = HEADER_CODEC.read(in);
+    IntStream.Builder offsets = IntStream.builder();
+    SignedBlock block = new SignedBlock(header, EntryListCodec.readEntries(in, offsets));
+    in.requireEnd();
+    MerkleTree tree = ProvenBlock.buildTree(block.entries());
+    ProvenBlock proven = new ProvenBlock(block, tree);
     return new DecodedBlock(
         BlockId.of(proven.getHeader()),
         proven,
         new Bytes(payload),
-        BlockIndexer.indexBlock(keys, proven.getBlock()));
+        BlockIndexer.indexBlock(keys, block),
+        block.entries().size() < BlockOutline.MIN_ENTRY_COUNT
+            ? null
+            : new Bytes(
+                new LogNote.Outline(
+                        BlockOutline.of(block, tree, payload, offsets.build().toArray()))
+                    .encode()));
   }
 
   /** Decodes only the header, with which {@code payload} starts. */

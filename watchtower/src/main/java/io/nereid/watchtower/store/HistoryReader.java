@@ -11,12 +11,14 @@ import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.index.IndexEntry;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -88,24 +91,24 @@ final class HistoryReader implements ZoneHistory {
   @Override
   public @Nullable StateEvidence findLatestState(Address channel) {
     IndexEntry entry = findLast(Kind.STATES, channel);
-    return entry == null
-        ? null
-        : blocks.readBlock(entry.location()).getStateEvidence(entry.offset());
+    return entry == null ? null : readStateEvidence(entry);
   }
 
   @Override
   public @Nullable CreditEvidence findLatestCredit(Address channel) {
     IndexEntry entry = findLast(Kind.CREDITS, channel);
-    if (entry == null) {
-      return null;
-    }
-    ProvenBlock block = blocks.readBlock(entry.location());
-    Entry stored = block.getEntry(entry.offset());
+    return entry == null
+        ? null
+        : blocks.readEvidence(entry.location(), block -> extractCredit(block, entry.offset()));
+  }
+
+  private static CreditEvidence extractCredit(ProvenEntries block, int entryIndex) {
+    Entry stored = block.getEntry(entryIndex);
     CreditState state =
         stored instanceof Entry.Credit payment
             ? payment.toCreditState()
             : ((Entry.LedgerCredit) stored).toCreditState();
-    return new CreditEvidence(state, block.getInclusion(entry.offset()));
+    return new CreditEvidence(state, block.getInclusion(entryIndex));
   }
 
   @Override
@@ -114,8 +117,7 @@ final class HistoryReader implements ZoneHistory {
         index.listEntriesAt(keys.getChannelKey(Kind.STATES, channel, null), sequence);
     return entries.size() < minCount
         ? List.of()
-        : readPage(
-            entries, it -> blocks.readBlock(it.location()).getStateEvidence(it.offset()).debit());
+        : readPage(entries, it -> readStateEvidence(it).debit());
   }
 
   @Override
@@ -229,11 +231,17 @@ final class HistoryReader implements ZoneHistory {
   }
 
   private CreditRecord readCredit(IndexEntry entry) {
-    return blocks.readBlock(entry.location()).getCreditRecord(entry.offset());
+    return blocks.readEvidence(
+        entry.location(), block -> block.getCreditRecord(entry.offset(), blocks));
+  }
+
+  private StateEvidence readStateEvidence(IndexEntry entry) {
+    return blocks.readEvidence(entry.location(), block -> block.getStateEvidence(entry.offset()));
   }
 
   private StateRecord readState(IndexEntry entry) {
-    StateRecord record = blocks.readBlock(entry.location()).getStateRecord(entry.offset());
+    StateRecord record =
+        blocks.readEvidence(entry.location(), block -> block.getStateRecord(entry.offset()));
     if (record.status() != StateRecord.Status.PENDING) {
       return record;
     }
@@ -241,16 +249,24 @@ final class HistoryReader implements ZoneHistory {
     long linkSequence = record.state().debit().linkSequence();
     IndexEntry confirmed =
         index.findCeiling(keys.getZoneKey(Kind.CONFIRMATIONS, zone, peerZone), linkSequence);
-    if (confirmed != null) {
-      ProvenBlock block = blocks.readBlock(confirmed.location());
-      if (block.getEntry(confirmed.offset()) instanceof Entry.Confirmation(CreditSegment segment)
-          && segment.firstLinkSequence() <= linkSequence) {
-        return StateRecord.ofFinal(
-            record.state(), block.getConfirmedCountersignature(confirmed.offset(), linkSequence));
-      }
+    Optional<Countersignature> credit =
+        confirmed == null ? Optional.empty() : readCountersignature(confirmed, linkSequence);
+    if (credit.isPresent()) {
+      return StateRecord.ofFinal(record.state(), credit.get());
     }
     return index.findLast(keys.getZoneKey(Kind.RECLAIM, zone, peerZone, linkSequence)) == null
         ? record
         : new StateRecord(record.state(), StateRecord.Status.RECLAIMED, null);
+  }
+
+  private Optional<Countersignature> readCountersignature(IndexEntry entry, long linkSequence) {
+    return blocks.readEvidence(
+        entry.location(),
+        block ->
+            block.getEntry(entry.offset()) instanceof Entry.Confirmation(CreditSegment segment)
+                    && segment.firstLinkSequence() <= linkSequence
+                ? Optional.of(
+                    block.getConfirmedCountersignature(entry.offset(), linkSequence, blocks))
+                : Optional.empty());
   }
 }

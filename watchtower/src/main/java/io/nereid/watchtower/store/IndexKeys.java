@@ -26,7 +26,7 @@ final class IndexKeys {
     RECLAIM(6),
     /** By zone: the last epoch that a checkpoint closes, to height. */
     CHECKPOINTS(7),
-    /** By zone: height, to log position. */
+    /** By zone: height, to log position and the distance to the outline, or 0 without one. */
     BLOCKS(8),
     /** By zone and height: the log position of the books after that block. */
     BOOKS(9),

@@ -25,6 +25,10 @@ sealed interface LogNote {
   @Variant(3)
   record Replacement(int zone, long height, Bytes payload) implements LogNote {}
 
+  /** Follows each large block. The block is readable without it, but only as a whole. */
+  @Variant(4)
+  record Outline(BlockOutline outline) implements LogNote {}
+
   static boolean isNote(byte[] record) {
     return record[0] < 0;
   }
