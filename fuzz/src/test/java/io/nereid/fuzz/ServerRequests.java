@@ -17,8 +17,10 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
@@ -145,6 +147,9 @@ final class ServerRequests {
     claims.add(new Claim.Challenge(owner, null, null, debit));
     claims.add(new Claim.Reclaim(debit));
     claims.add(new Claim.Close(debit));
+    claims.add(
+        new Claim.Received(
+            new Receipt(debit, new Countersignature(Hash.ZERO, credit.inclusion()))));
     claims.add(new Claim.HeaderEquivocation(block, credit.inclusion().block()));
     claims.add(new Claim.LastBooks(block, Books.createEmpty(2)));
     claims.add(new Claim.StateEquivocation(debit, debit));

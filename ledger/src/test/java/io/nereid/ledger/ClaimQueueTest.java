@@ -49,11 +49,11 @@ class ClaimQueueTest {
 
     ClaimQueue.Selection congested = runBlock();
     assertThat(congested.windowsPaused()).isTrue();
-    assertThat(listDepths()).containsExactly(15, 15, 0, 170, 0);
+    assertThat(listDepths()).containsExactly(15, 0, 15, 0, 170, 0);
 
     IntStream.range(0, 7).forEach(owner -> offer(createDispute(0, owner, false, 1, 6)));
     assertThat(runBlock().windowsPaused()).isFalse();
-    assertThat(listDepths()).containsExactly(2, 5, 0, 0, 0);
+    assertThat(listDepths()).containsExactly(2, 0, 5, 0, 0, 0);
   }
 
   @Test
@@ -63,6 +63,20 @@ class ClaimQueueTest {
     List.of(createBooks(0, 5), other, highest, createBooks(0, 7)).forEach(this::offer);
 
     assertThat(runBlock().instructions()).containsExactly(highest, other);
+  }
+
+  @Test
+  void receiptsHaveRoomUnderAFloodAndTakeOneClaimPerLink() {
+    IntStream.range(0, 400).forEach(owner -> offer(createDispute(0, owner, true, 0, 5)));
+    Instruction highest = new Instruction.Received(new Provenance(0, 0, 9), 1, 90);
+    Instruction other = new Instruction.Received(new Provenance(0, 0, 1), 2, 1);
+    offer(new Instruction.Received(new Provenance(0, 0, 5), 1, 50));
+    offer(other);
+    offer(highest);
+    offer(new Instruction.Received(new Provenance(0, 0, 7), 1, 70));
+
+    assertThat(runBlock().instructions()).startsWith(highest, other);
+    assertThat(listDepths()).containsExactly(0, 0, 0, 0, 202, 0);
   }
 
   @Test
@@ -146,7 +160,7 @@ class ClaimQueueTest {
     offer(createDeposit(0, exitCount, titlesTotal));
     IntStream.range(0, exitCount).forEach(owner -> offer(createDispute(0, owner, true, 0, 4)));
 
-    while (listDepths().stream().skip(2).anyMatch(depth -> depth > 0)) {
+    while (listDepths().stream().skip(3).anyMatch(depth -> depth > 0)) {
       long height = contract.getHeight() + 1;
       IntStream.range(1, ZONE_COUNT)
           .filter(zone -> (zone + height) % 5 == 0)

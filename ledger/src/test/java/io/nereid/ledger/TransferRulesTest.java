@@ -17,7 +17,10 @@ import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.Countersignature;
+import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.OperatorOrder;
@@ -234,6 +237,57 @@ class TransferRulesTest {
   private Claim signLastBooks() {
     Claim.Settlement books = zoneA.signBooks();
     return new Claim.LastBooks(books.block(), books.books());
+  }
+
+  @Test
+  void receiptStopsTheReclaimOfItsLinkUpToItselfUntilTheCursorsAreFinal() {
+    ledger.fund(zoneA, ALICE, 100);
+    List<Claim.Received> receipts = List.of(signReceipt(1), signReceipt(2), signReceipt(3));
+    ledger.include(new Claim.Close(receipts.getLast().receipt().debit()), zoneA.signBooks());
+    ledger.runBlocks(2 * WINDOW - 1);
+    ledger.include(receipts.get(1));
+    assertThat(ledger.contract.getHeight()).isEqualTo(ledger.getAccount(1).sealedAt() + WINDOW);
+    ledger.assertDone(receipts.get(0));
+    ledger.assertDone(receipts.get(1));
+    ledger.assertRejected(receipts.get(2), "only until 30 blocks after its seal");
+
+    // Late books do not raise the received cursor, so they must not replace the receipt.
+    ledger.include(zoneB.signBooks());
+    ledger.assertRejected(new Claim.Reclaim(receipts.get(0).receipt().debit()), "received up to 2");
+    ledger.assertRejected(new Claim.Reclaim(receipts.get(1).receipt().debit()), "received up to 2");
+    assertThat(ledger.reader.getCursors(0).links().get(1).nextReclaimSequence()).isEqualTo(3);
+    ledger.include(new Claim.Reclaim(receipts.get(2).receipt().debit()));
+    assertThat(listSlices()).containsExactly(98L, 2L, 0L);
+  }
+
+  @Test
+  void booksReplaceOnlyTheReceiptsThatTheyCover() {
+    Claim earlierBooks = zoneB.signBooks();
+    Claim.Received forged = signReceipt(1_000);
+    ledger.include(forged);
+    ledger.include(earlierBooks);
+    assertThat(ledger.reader.getCursors(0).links().get(1).peerReceivedCount()).isEqualTo(1_000);
+
+    ledger.include(zoneB.signBooks());
+    ledger.assertDone(forged);
+    assertThat(ledger.reader.getCursors(0).links().get(1).peerReceivedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void receiptNeedsTheCountersignatureOfItsTransferUnderAUsableKey() {
+    Receipt first = signReceipt(1).receipt();
+    Receipt second = signReceipt(2).receipt();
+    ledger.assertRejected(new Claim.Received(new Receipt(second.debit(), first.credit())), "block");
+    ledger.retireKey(zoneB);
+    ledger.assertRejected(new Claim.Received(second), "retired key");
+  }
+
+  /** Signs a payment of 1 from zone A to zone B, in both zones. */
+  private Claim.Received signReceipt(long linkSequence) {
+    DebitEvidence debit = zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 1, linkSequence).debit();
+    CreditEvidence credit = zoneB.signCredit(debit);
+    return new Claim.Received(
+        new Receipt(debit, new Countersignature(credit.state().computeHash(), credit.inclusion())));
   }
 
   @Test

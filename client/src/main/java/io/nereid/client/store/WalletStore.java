@@ -12,6 +12,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.EventLoop;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a wallet keeps on disk: a copy of its state chain, indexed by payment reference; the
- * transfers that it has signed beyond that copy; and its latest credit. Owned by the event loop.
+ * transfers that it has signed beyond that copy; its latest credit; and its {@link LatestReceipts}.
+ * Owned by the event loop.
  */
 public final class WalletStore implements AutoCloseable {
   /**
@@ -119,7 +121,13 @@ public final class WalletStore implements AutoCloseable {
     if (credit != null && credit.getCreditSequence() > getCreditSequence()) {
       latestCredit = credit;
       log.put(CREDIT, CreditRecord.class, credit);
+      new LatestReceipts(log).addCredit(credit);
     }
+  }
+
+  /** Returns the latest receipt from each other zone among the credits that were merged. */
+  public List<Receipt> listReceipts(int zoneCount) {
+    return new LatestReceipts(log).listReceipts(zoneCount);
   }
 
   /** Returns the state {@code sequence}, which must be confirmed or the latest. */

@@ -2,12 +2,14 @@ package io.nereid.client.wallet;
 
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.store.KeyValueLog.TrieKey;
+import io.nereid.client.store.LatestReceipts;
 import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ErrorCode;
@@ -33,8 +35,9 @@ import java.util.function.Consumer;
 
 /**
  * Challenges a payer's exit if this channel holds a receipt of a later state. The payout is then
- * held until someone opens that state. It has its own store, so it can run beside the wallet. Owned
- * by the event loop.
+ * held until someone opens that state. If the channel's zone is sealed, it also files the receipts
+ * that the zone's books lack, so that no payer reclaims them. It has its own store, so it can run
+ * beside the wallet. Owned by the event loop.
  */
 public final class ExitChallenger implements AutoCloseable {
   private static final TrieKey PROGRESS_KEY = TrieKey.ofName("progress");
@@ -55,12 +58,17 @@ public final class ExitChallenger implements AutoCloseable {
   private final LedgerHttpClient ledger;
   private final ChannelReader zoneReader;
   private final ChannelReader watchtowerReader;
+  private final int zone;
   private final KeyValueLog store;
+  private final LatestReceipts latestReceipts;
   private final List<Long> exitCounts;
   private final Set<Address> stalePayers;
   private long creditSequence;
   private boolean caughtUp;
   private boolean changed;
+
+  /** The ledger needs no receipt of a credit up to this one. */
+  private long filedCreditSequence;
 
   public ExitChallenger(NetworkClient network, Disk directory, ReadCredentials credentials) {
     this.loop = network.getLoop();
@@ -69,7 +77,9 @@ public final class ExitChallenger implements AutoCloseable {
     this.zoneReader = network.createReader(credentials);
     this.watchtowerReader =
         network.createReader(credentials, network.getWatchtowers(credentials.channel().zone()));
+    this.zone = credentials.channel().zone();
     this.store = new KeyValueLog(loop, directory);
+    this.latestReceipts = new LatestReceipts(store);
     Progress progress =
         Objects.requireNonNullElse(
             store.get(PROGRESS_KEY, Progress.class),
@@ -112,7 +122,7 @@ public final class ExitChallenger implements AutoCloseable {
             : readReceipts()
                 .thenCompose(_ -> commit())
                 .thenCompose(_ -> ledger.getHead(READ_TIMEOUT))
-                .thenCompose(this::readExits);
+                .thenCompose(head -> fileReceipts(head).thenCompose(_ -> readExits(head)));
     return reads
         .thenCompose(_ -> fileChallenges())
         .thenCompose(challenges -> commit().thenApply(_ -> challenges));
@@ -139,22 +149,35 @@ public final class ExitChallenger implements AutoCloseable {
         store.put(TrieKey.ofName("receipt/" + debit.terms().sender()), DebitEvidence.class, debit);
         checkPayer(debit.terms().sender());
       }
+      latestReceipts.addCredit(record);
       creditSequence = record.getCreditSequence();
       changed = true;
     }
     caughtUp &= creditSequence >= page.headSequence();
   }
 
+  private CompletableFuture<Void> fileReceipts(LedgerHead head) {
+    if (!head.getZone(zone).isSealed() || filedCreditSequence == creditSequence) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ledger
+        .fileReceipts(
+            latestReceipts.listReceipts(exitCounts.size()), Deadline.after(loop, READ_TIMEOUT))
+        .thenAccept(isFiled -> filedCreditSequence = isFiled ? creditSequence : 0);
+  }
+
   private CompletableFuture<Void> readExits(LedgerHead head) {
     CompletableFuture<Void> reads = CompletableFuture.completedFuture(null);
     for (int i = 0; i < exitCounts.size(); i++) {
-      int zone = i;
-      if (head.getZone(zone).openExitCount() > 0) {
+      int payerZone = i;
+      if (head.getZone(payerZone).openExitCount() > 0) {
         reads =
             reads
                 .thenCompose(
-                    _ -> ledger.readExits(zone, exitCounts.get(zone), EXIT_PAGE_SIZE, READ_TIMEOUT))
-                .thenAccept(page -> storeExits(zone, page));
+                    _ ->
+                        ledger.readExits(
+                            payerZone, exitCounts.get(payerZone), EXIT_PAGE_SIZE, READ_TIMEOUT))
+                .thenAccept(page -> storeExits(payerZone, page));
       }
     }
     return reads;

@@ -23,6 +23,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.Claim;
@@ -109,7 +110,7 @@ final class LedgerOperations {
         .thenCompose(
             source ->
                 openChallengedState(deadline)
-                    .thenCompose(_ -> fileExit(deadline))
+                    .thenCompose(_ -> fileExitWithReceipts(deadline))
                     .thenApply(exit -> new ExitResult(exit, source)));
   }
 
@@ -144,6 +145,14 @@ final class LedgerOperations {
     return debit.terms().isOpenedBy(opening)
         ? new StateRecord(new StateEvidence(debit, opening), status, null)
         : null;
+  }
+
+  /** The exit collects credits that a lost zone's books may lack, which payers could reclaim. */
+  private CompletableFuture<ExitView> fileExitWithReceipts(Deadline deadline) {
+    List<Receipt> receipts = store.listReceipts(network.getGenesis().zones().size());
+    return ledger
+        .fileReceipts(receipts, deadline)
+        .thenCombine(fileExit(deadline), (_, exit) -> exit);
   }
 
   private CompletableFuture<ExitView> fileExit(Deadline deadline) {

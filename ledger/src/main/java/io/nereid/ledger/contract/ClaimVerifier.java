@@ -23,6 +23,7 @@ import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
@@ -63,6 +64,7 @@ public final class ClaimVerifier {
       case Claim.Withdrawal(DebitEvidence debit) -> verifyWithdrawal(debit);
       case Claim.Reclaim(DebitEvidence debit) -> new Instruction.Reclaim(verifyCrossZone(debit));
       case Claim.Close(DebitEvidence debit) -> new Instruction.Close(verifyCrossZone(debit));
+      case Claim.Received(Receipt receipt) -> verifyReceipt(receipt);
       case Claim.Exit exit -> verifyExit(exit);
       case Claim.Challenge challenge -> verifyChallenge(challenge);
       case Claim.HeaderEquivocation proof -> verifyHeaderEquivocation(proof);
@@ -99,6 +101,15 @@ public final class ClaimVerifier {
     Address recipient = debit.terms().recipient();
     require(recipient.isLedgerAccount(), "recipient is %s, expected a ledger account", recipient);
     return new Instruction.Withdrawal(verifyLinkDebit(debit));
+  }
+
+  private Instruction verifyReceipt(Receipt receipt) {
+    Debit debit = verifyCrossZone(receipt.debit());
+    verifier.verifyCountersignature(receipt.debit().transfer(), receipt.credit());
+    return new Instruction.Received(
+        Provenance.of(receipt.credit().inclusion().header()),
+        debit.sender().zone(),
+        debit.linkSequence());
   }
 
   private Debit verifyCrossZone(DebitEvidence debit) {

@@ -109,6 +109,7 @@ public final class Contract {
       case Instruction.Withdrawal(Debit debit) -> checkWithdrawal(zones.get(zone), debit);
       case Instruction.Reclaim(Debit debit) -> checkReclaim(zones.get(zone), debit);
       case Instruction.Close(Debit debit) -> checkClose(zones.get(zone), debit);
+      case Instruction.Received received -> checkReceipt(zones.get(zone), received);
       case Dispute dispute -> checkDispute(zones.get(zone), dispute);
       case Instruction.RetireKey retire ->
           zones.get(zone).authority.checkRetirement(retire.generation());
@@ -142,6 +143,8 @@ public final class Contract {
       case Instruction.Withdrawal(Debit debit) -> applyWithdrawal(debit);
       case Instruction.Reclaim(Debit debit) -> applyReclaim(debit);
       case Instruction.Close close -> zones.get(close.zone()).authority.requestClose(openHeight);
+      case Instruction.Received(Provenance block, int senderZone, long linkSequence) ->
+          zones.get(block.zone()).links.get(senderZone).addReceipt(linkSequence, block.height());
       case Dispute dispute ->
           events.add(zones.get(dispute.zone()).exits.apply(retainUsable(dispute), openHeight));
       case Instruction.RetireKey retire -> zones.get(retire.zone()).authority.retireKey(openHeight);
@@ -225,7 +228,7 @@ public final class Contract {
       Link link = zone.links.get(peer);
       pool.addDebt(zone.zone, peer, link.raiseSent(books.peers().get(peer)));
       if (!hasFinalReceivedCursors(zone)) {
-        link.raiseReceived(books.peers().get(peer));
+        link.raiseReceived(books.peers().get(peer), header.height());
       }
     }
     zone.authority.settleBooks(header, books, openHeight);
@@ -289,6 +292,21 @@ public final class Contract {
     events.add(new LedgerEvent.Credited(debit.sender(), debit.id(), debit.amount(), position));
   }
 
+  /** A receipt counts only while the books of its block could raise the same cursor. */
+  private boolean checkReceipt(ZoneState zone, Instruction.Received received) {
+    LinkTotals cursors = zone.links.get(received.senderZone()).getProvenTotals();
+    if (received.linkSequence() <= cursors.receivedCount()) {
+      return false;
+    }
+    if (hasFinalReceivedCursors(zone)) {
+      throw new ClaimRejectedException(
+          "zone %d accepts receipts only until %d blocks after its seal; sealed_at is %d",
+          zone.zone, genesis.challengeWindow(), zone.authority.getSealedAt());
+    }
+    zone.authority.requireUsable(received.provenance());
+    return received.provenance().height() > zone.authority.getBooks().height();
+  }
+
   private boolean checkClose(ZoneState destination, Debit debit) {
     if (debit.linkSequence() <= getRecipientCursors(debit).receivedCount()
         || !destination.authority.acceptsCloseRequest()) {
@@ -308,7 +326,7 @@ public final class Contract {
   }
 
   private LinkTotals getRecipientCursors(Debit debit) {
-    return zones.get(debit.recipient().zone()).links.get(debit.sender().zone()).getTotals();
+    return zones.get(debit.recipient().zone()).links.get(debit.sender().zone()).getProvenTotals();
   }
 
   /** Pays round-robin by zone, so that one zone's mass exit delays no other zone's payouts. */

@@ -104,7 +104,7 @@ public final class ContractReader {
     List<CursorView.Link> links = new ArrayList<>();
     for (ZoneState peer : contract.zones) {
       Link link = state.links.get(peer.zone);
-      LinkTotals peerTotals = peer.links.get(zone).getTotals();
+      LinkTotals peerTotals = peer.links.get(zone).getProvenTotals();
       links.add(
           new CursorView.Link(
               link.getTotals(),

@@ -129,4 +129,13 @@ public sealed interface Instruction {
       return settlement.zone();
     }
   }
+
+  /** The block {@code provenance} countersigned the transfer at {@code linkSequence}. */
+  @Variant(11)
+  record Received(Provenance provenance, int senderZone, long linkSequence) implements Instruction {
+    @Override
+    public int zone() {
+      return provenance.zone();
+    }
+  }
 }

@@ -9,16 +9,24 @@ import java.util.TreeSet;
 
 /** The cursors that one zone has signed about one peer, and the transfers that it has reclaimed. */
 final class Link {
+  /** A receipt: the zone's block {@code height} received the transfer at {@code linkSequence}. */
+  record ProvenCredit(long linkSequence, long height) {
+    static final ProvenCredit NONE = new ProvenCredit(0, 0);
+  }
+
   record Snapshot(
       LinkTotals totals,
+      ProvenCredit provenCredit,
       List<Long> reclaimedSequences,
       Int128 reclaimedAmount,
       long reclaimCursor) {
-    static final Snapshot INITIAL = new Snapshot(LinkTotals.ZERO, List.of(), Int128.ZERO, 0);
+    static final Snapshot INITIAL =
+        new Snapshot(LinkTotals.ZERO, ProvenCredit.NONE, List.of(), Int128.ZERO, 0);
   }
 
   private final Set<Long> reclaimedSequences;
   private LinkTotals totals;
+  private ProvenCredit provenCredit;
   private Int128 reclaimedAmount;
 
   /** Every transfer up to this one is received or reclaimed. */
@@ -26,17 +34,32 @@ final class Link {
 
   Link(Snapshot snapshot) {
     totals = snapshot.totals;
+    provenCredit = snapshot.provenCredit;
     reclaimedSequences = new TreeSet<>(snapshot.reclaimedSequences);
     reclaimedAmount = snapshot.reclaimedAmount;
     reclaimCursor = snapshot.reclaimCursor;
   }
 
   Snapshot takeSnapshot() {
-    return new Snapshot(totals, List.copyOf(reclaimedSequences), reclaimedAmount, reclaimCursor);
+    return new Snapshot(
+        totals, provenCredit, List.copyOf(reclaimedSequences), reclaimedAmount, reclaimCursor);
   }
 
   LinkTotals getTotals() {
     return totals;
+  }
+
+  /** Returns the signed totals, with the received count that receipts prove if that is higher. */
+  LinkTotals getProvenTotals() {
+    return new LinkTotals(
+        totals.sentCount(),
+        totals.sentAmount(),
+        Math.max(totals.receivedCount(), provenCredit.linkSequence),
+        totals.receivedAmount());
+  }
+
+  void addReceipt(long linkSequence, long height) {
+    provenCredit = new ProvenCredit(linkSequence, Math.max(height, provenCredit.height));
   }
 
   /** Raises the sent cursor to that of {@code signed}, and returns the newly sent amount. */
@@ -51,7 +74,14 @@ final class Link {
     return totals.sentAmount().subtract(priorAmount);
   }
 
-  void raiseReceived(LinkTotals signed) {
+  /**
+   * Applies the books of block {@code height}. They replace a receipt that they cover, whose link
+   * sequence only the sender's zone signed.
+   */
+  void raiseReceived(LinkTotals signed, long height) {
+    if (height >= provenCredit.height) {
+      provenCredit = ProvenCredit.NONE;
+    }
     totals =
         new LinkTotals(
             totals.sentCount(),

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The verified claims that wait for a block, and the division of a block's room between them. It
- * holds only claims that improve something, and at most one for each zone's books and for each
- * channel. It is not durable. The thread that owns the contract owns it.
+ * holds only claims that improve something, and at most one for each zone's books, each link and
+ * each channel. It is not durable. The thread that owns the contract owns it.
  */
 public final class ClaimQueue {
-  /** What the books lane and the transfer lane each get before any challenge. */
+  /** What the books, receipt and transfer lanes each get before any challenge. */
   public static final int RESERVED_ROOM = 10;
 
   /** The capacity of each dispute lane: a whole zone's channels with room to spare. */
@@ -36,10 +36,13 @@ public final class ClaimQueue {
 
   private record ZoneSlot(int zone, Class<?> type) {}
 
+  private record LinkSlot(int senderZone, int recipientZone) {}
+
   private final Contract contract;
   private final ContractReader reader;
   private final int disputeCapacity;
   private final FifoLane<ZoneSlot, Instruction> books = new FifoLane<>();
+  private final FifoLane<LinkSlot, Instruction.Received> receipts = new FifoLane<>();
   private final TransferLane transfers;
   private final FifoLane<Address, Dispute> challenges = new FifoLane<>();
   private final ExitLane exits;
@@ -69,10 +72,11 @@ public final class ClaimQueue {
   public Selection fillBlock() {
     List<Instruction> block = new ArrayList<>();
     takeFrom(books, block, RESERVED_ROOM);
+    takeFrom(receipts, block, block.size() + RESERVED_ROOM);
     takeFrom(transfers, block, block.size() + RESERVED_ROOM);
     takeFrom(challenges, block, Genesis.CLAIMS_PER_BLOCK);
     boolean windowsPaused = block.size() == Genesis.CLAIMS_PER_BLOCK;
-    for (Lane lane : List.of(exits, topUps, books, transfers)) {
+    for (Lane lane : List.of(exits, topUps, books, transfers, receipts)) {
       takeFrom(lane, block, Genesis.CLAIMS_PER_BLOCK);
     }
     return new Selection(block, windowsPaused);
@@ -86,6 +90,7 @@ public final class ClaimQueue {
   public List<LedgerStatus.Lane> describeLanes() {
     return List.of(
         describeLane("books", books),
+        describeLane("receipts", receipts),
         describeLane("transfers", transfers),
         describeLane("challenges", challenges),
         describeLane("exits", exits),
@@ -99,6 +104,7 @@ public final class ClaimQueue {
       case Instruction.Withdrawal withdrawal ->
           transfers.offer(withdrawal.debit().id(), withdrawal);
       case Instruction.Reclaim reclaim -> transfers.offer(reclaim.debit().id(), reclaim);
+      case Instruction.Received received -> enqueueReceipt(received);
       case Dispute challenge -> enqueueChallenge(challenge);
       case Instruction.Settlement _,
           Instruction.LastBooks _,
@@ -128,6 +134,17 @@ public final class ClaimQueue {
       case Instruction.LastBooks last -> getBooksHeight(last.settlement());
       default -> 0;
     };
+  }
+
+  private boolean enqueueReceipt(Instruction.Received received) {
+    LinkSlot slot = new LinkSlot(received.senderZone(), received.zone());
+    Instruction.Received queued = receipts.find(slot);
+    if (queued != null
+        && queued.linkSequence() >= received.linkSequence()
+        && contract.isEffective(queued)) {
+      return true;
+    }
+    return receipts.offer(slot, received, Genesis.MAX_ZONES * Genesis.MAX_ZONES);
   }
 
   private boolean enqueueChallenge(Dispute challenge) {

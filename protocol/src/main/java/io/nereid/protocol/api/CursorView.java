@@ -15,7 +15,7 @@ public record CursorView(int zone, long height, long nextWithdrawalSequence, Lis
    * The cursors of the links to and from one peer.
    *
    * @param totals what the zone has signed as sent to the peer and as received from it
-   * @param peerReceivedCount what the peer has signed as received from the zone
+   * @param peerReceivedCount what the peer's books, or a receipt, show as received from the zone
    * @param reclaimable true once {@code peerReceivedCount} is final
    * @param nextReclaimSequence the lowest transfer above {@code peerReceivedCount} that is not
    *     reclaimed

@@ -14,8 +14,8 @@ public record LedgerStatus(
   /**
    * One lane of the claim queue.
    *
-   * @param name {@code books}, {@code transfers}, {@code challenges}, {@code exits} or {@code
-   *     top_ups}
+   * @param name {@code books}, {@code receipts}, {@code transfers}, {@code challenges}, {@code
+   *     exits} or {@code top_ups}
    * @param includedCount the lane's claims in the blocks since the process started
    */
   public record Lane(String name, int queueDepth, long includedCount) {}

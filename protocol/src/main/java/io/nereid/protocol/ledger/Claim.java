@@ -9,6 +9,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import org.jspecify.annotations.Nullable;
 
@@ -86,4 +87,12 @@ public sealed interface Claim {
   @Variant(11)
   @JsonTypeName("last_books")
   record LastBooks(SignedHeader block, Books books) implements Claim {}
+
+  /**
+   * Proves that the recipient's zone received this transfer, and so every earlier one on its link.
+   * None of them can be reclaimed afterwards, even if that zone never files books again.
+   */
+  @Variant(12)
+  @JsonTypeName("receipt")
+  record Received(Receipt receipt) implements Claim {}
 }

@@ -31,7 +31,11 @@ import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.testkit.check.TransferTable.Flag;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 
 /**
@@ -44,6 +48,9 @@ import java.util.function.LongSupplier;
 public final class HistoryChecker {
   private final History history;
   private final ValidEvidence evidence;
+
+  /** By recipient zone and sender zone, the latest receipt that a payee has read. */
+  private final Map<Integer, Map<Integer, Receipt>> payeeReceipts = new TreeMap<>();
 
   public HistoryChecker(Genesis genesis, LongSupplier clockMillis) {
     this.history = new History(genesis, clockMillis);
@@ -200,6 +207,7 @@ public final class HistoryChecker {
         if (receipt != null) {
           history.addDebit(receipt.debit());
           history.addCountersignature(receipt.debit().transfer(), receipt.credit());
+          keepIfLatest(receipt);
         }
         history.addCredit(credit);
       }
@@ -267,6 +275,11 @@ public final class HistoryChecker {
     return history.conservation.listPendingRecipients(zone);
   }
 
+  /** Returns, from each other zone, the latest receipt that a payee in {@code zone} has read. */
+  public synchronized List<Receipt> listPayeeReceipts(int zone) {
+    return List.copyOf(payeeReceipts.getOrDefault(zone, Map.of()).values());
+  }
+
   /** Suspends the 30 s bound of P4 until {@link #recordHeal}. */
   public synchronized void recordFault() {
     history.notifyInvariants(Invariant::onFaultStarted);
@@ -328,6 +341,18 @@ public final class HistoryChecker {
     return history.channels.values().stream()
         .filter(channel -> channel.exiting && ExactExits.isPaidExactly(channel))
         .count();
+  }
+
+  private void keepIfLatest(Receipt receipt) {
+    Transfer terms = receipt.terms();
+    if (!terms.isSameZone()) {
+      payeeReceipts
+          .computeIfAbsent(terms.recipient().zone(), _ -> new TreeMap<>())
+          .merge(
+              terms.sender().zone(),
+              receipt,
+              BinaryOperator.maxBy(Comparator.comparingLong(it -> it.debit().linkSequence())));
+    }
   }
 
   private boolean recordOwnDebit(Submission submission, DebitEvidence debit) {

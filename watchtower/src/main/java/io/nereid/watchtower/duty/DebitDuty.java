@@ -80,12 +80,16 @@ final class DebitDuty {
    */
   static @Nullable DebitEvidence findPendingDebit(ZoneHistory history, LinkPosition position) {
     DebitEvidence debit = readDebit(history, position);
-    Transfer terms = debit.terms();
-    StatePage page = history.readStates(PageQuery.ofSingle(terms.sender(), terms.sequence()));
-    return page.states().getFirst().status() == StateRecord.Status.PENDING ? debit : null;
+    return readState(history, debit).status() == StateRecord.Status.PENDING ? debit : null;
   }
 
-  private static DebitEvidence readDebit(ZoneHistory history, LinkPosition position) {
+  static StateRecord readState(ZoneHistory history, DebitEvidence debit) {
+    Transfer terms = debit.terms();
+    StatePage page = history.readStates(PageQuery.ofSingle(terms.sender(), terms.sequence()));
+    return page.states().getFirst();
+  }
+
+  static DebitEvidence readDebit(ZoneHistory history, LinkPosition position) {
     return history.readDebits(position.recipientZone(), position.linkSequence(), 1).getFirst();
   }
 

@@ -19,6 +19,7 @@ final class ZoneDuties {
   private final BooksDuty books;
   private final DebitDuty withdrawals;
   private final DebitDuty reclaims;
+  private final ReceiptDuty receipts;
   private final CloseDuty closeRequests;
   private final ConflictDetector conflicts;
 
@@ -29,6 +30,7 @@ final class ZoneDuties {
     this.books = new BooksDuty(context);
     this.withdrawals = DebitDuty.ofWithdrawals(context);
     this.reclaims = DebitDuty.ofReclaims(context);
+    this.receipts = new ReceiptDuty(context);
     this.closeRequests = new CloseDuty(context);
     EquivocationDuty equivocations = new EquivocationDuty(context);
     this.conflicts = new ConflictDetector(context, equivocations);
@@ -130,6 +132,7 @@ final class ZoneDuties {
   private void applyCursors(CursorView cursors) {
     books.updateCursors(cursors);
     closeRequests.updateCursors(cursors);
+    receipts.updateCursors(cursors);
     withdrawals.updateRange(Address.LEDGER_ZONE, cursors.nextWithdrawalSequence(), Long.MAX_VALUE);
     for (int peer = 0; peer < cursors.links().size(); peer++) {
       CursorView.Link link = cursors.links().get(peer);

@@ -22,6 +22,14 @@ public final class ExitScenarios {
             "Destroys a zone and its watchtowers. Wallets exit from their own files.",
             new WalletExit(options)),
         new Definition(
+            "lost-credits",
+            "A lost zone's last credit reached only its payee, whose exit stops the reclaim.",
+            new LostCredits(options)),
+        new Definition(
+            "last-books",
+            "A destroyed zone's last blocks are on one watchtower. The ledger passes them on.",
+            new LastBooks(options)),
+        new Definition(
             "exit-race",
             "Exits race payments on a live, a cut-off and a sealed zone. Nothing is paid twice.",
             new ExitRace(options)),

@@ -152,7 +152,7 @@ final class LedgerTally {
     return reclaimCount;
   }
 
-  private CursorView readCursors(int zone) {
+  CursorView readCursors(int zone) {
     String path = "/v1/zones/" + zone + "/cursors";
     return run.getClients()
         .call(it -> it.getServer(NodeId.LEDGER).getJson(path, Map.of(), CursorView.class, TIMEOUT));

@@ -60,6 +60,7 @@ final class WalletExit extends CrowdScenario {
                       "OwnFiles",
                       "the evidence is from " + source));
       ledger.waitUntil("both exits", 0, _ -> ledger.getExits().size() == 2);
+      Zones.filePayeeReceipts(run, ZONE);
       ledger.waitForPayouts();
       // A ledger account receives its key's withdrawals and its exit payout.
       int exactCount =
@@ -68,6 +69,8 @@ final class WalletExit extends CrowdScenario {
       run.recordMeasurement("exits", 2);
       run.recordMeasurement("exits_paid_exactly", exactCount);
     }
+    ledger.waitForReclaims(ZONE);
+    run.recordMeasurement("reclaims", ledger.getReclaimCount());
     Zones.waitForOtherZones(run, ledger, ZONE);
   }
 

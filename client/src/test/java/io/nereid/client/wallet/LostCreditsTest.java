@@ -1,0 +1,161 @@
+package io.nereid.client.wallet;
+
+import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.client.TestWallet;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A zone is destroyed with all its watchtowers, and its books on the ledger lack its last credits.
+ */
+class LostCreditsTest {
+  private static final int WINDOW = 40;
+  private static final int BLOCK_MILLIS = 500;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          SimulatedCluster.Options.ofZones(3)
+              .withWatchtowers(9)
+              .withBlockIntervalMillis(BLOCK_MILLIS)
+              .withChallengeWindow(WINDOW));
+  private final List<Host> lostHosts =
+      Stream.concat(cluster.listReplicas(0).stream(), cluster.listWatchtowers(0).stream()).toList();
+  private final TestWallet shop = new TestWallet(cluster, 0);
+  private final TestWallet alice = new TestWallet(cluster, 1).fund(1_000);
+  private final TestWallet bob = new TestWallet(cluster, 2).fund(1_000);
+
+  @Test
+  void exitStopsTheReclaimOfEveryCreditThatItCollects() {
+    payAndLoseCountersignatures(shop::getBalance);
+    shop.getHost().losePower();
+    shop.getHost().start();
+    exitShop();
+    runUntilAfterReclaims();
+    assertBalances(1_000 - 300 - 40, 1_000 - 5, 345, 0);
+  }
+
+  @Test
+  void challengerStopsTheReclaimsWithoutAnExit() {
+    startChallenger();
+    payAndLoseCountersignatures(() -> simulation.runFor(Duration.ofMillis(BLOCK_MILLIS + 50)));
+    shop.getHost().losePower();
+    shop.getHost().start();
+    startChallenger();
+    runUntilAfterReclaims();
+    assertBalances(1_000 - 300 - 40, 1_000 - 5, 0, 345);
+  }
+
+  /** Nobody who was online held a receipt, so this is the loss that the bond covers. */
+  @Test
+  void bondPaysThePayeeWhoReturnsAfterTheReclaims() {
+    payAndLoseCountersignatures(shop::getBalance);
+    runUntilAfterReclaims();
+    exitShop();
+    runBlocks(WINDOW + 2);
+    assertBalances(1_000, 1_000, 345, -345);
+  }
+
+  @Test
+  void payerCannotReclaimWhatItsOwnZoneKnowsToBeFinal() {
+    blockBooks();
+    List<PaymentResult> payments = alice.joinAll(alice.startPayments(shop, "order", 6));
+    assertThat(payments).extracting(PaymentResult::status).containsOnly(Status.FINAL);
+    destroyZone();
+    runUntilAfterReclaims();
+    for (PaymentResult payment : payments) {
+      Claim reclaim = new Claim.Reclaim(payment.debit());
+      assertThatThrownBy(() -> alice.join(alice.getNetwork().getLedger().submit(reclaim, TIMEOUT)))
+          .hasMessageContaining("received up to 6");
+    }
+    assertBalances(1_000 - 6, 1_000, 0, 6);
+  }
+
+  /** The shop can read three credits whose countersignatures never reach the payers' zones. */
+  private void payAndLoseCountersignatures(Runnable afterPayment) {
+    blockBooks();
+    simulation.getNetwork().partitionOneWay(lostHosts, cluster.listReplicas(1));
+    payPending(alice, 300);
+    payPending(alice, 40);
+    afterPayment.run();
+    simulation.getNetwork().partitionOneWay(lostHosts, cluster.listReplicas(2));
+    payPending(bob, 5);
+    afterPayment.run();
+    destroyZone();
+  }
+
+  /** Also signs a transfer that zone 0 never receives, which must come back in every case. */
+  private void destroyZone() {
+    for (Host host : lostHosts) {
+      host.losePower();
+      host.getDrive().wipe();
+    }
+    payPending(bob, 77);
+  }
+
+  private void blockBooks() {
+    simulation.getNetwork().partitionOneWay(lostHosts, List.of(simulation.getHost(NodeId.LEDGER)));
+  }
+
+  private void payPending(TestWallet payer, long amount) {
+    Int128 balance = readView(payer).balance();
+    Payment payment = new Payment(shop.getAddress(), amount, "order " + amount);
+    assertThat(payer.join(payer.getCore().pay(payment, Duration.ofMillis(200))).status())
+        .isIn(Status.PENDING, Status.UNKNOWN);
+    assertThat(readView(payer).balance()).isEqualTo(balance.subtract(amount));
+  }
+
+  private ChannelView readView(TestWallet owner) {
+    return owner.join(
+        owner.getNetwork().createReader(owner.getSigner().toCredentials()).getView(TIMEOUT));
+  }
+
+  private void startChallenger() {
+    new ExitChallenger(
+            shop.getNetwork(),
+            shop.getHost().getDisk().openDirectory("challenger"),
+            shop.getSigner().toCredentials())
+        .run(_ -> {});
+  }
+
+  private void exitShop() {
+    assertThat(shop.join(shop.getCore().exit(TIMEOUT)).evidenceSource())
+        .isEqualTo(EvidenceSource.WALLET);
+  }
+
+  /** A close request, the seal and the final cursors take two and a half windows. */
+  private void runUntilAfterReclaims() {
+    runBlocks(3 * WINDOW);
+  }
+
+  private void runBlocks(long blockCount) {
+    simulation.runFor(Duration.ofMillis(blockCount * BLOCK_MILLIS));
+  }
+
+  private void assertBalances(long aliceTitle, long bobTitle, long shopPayout, long slice) {
+    ZoneAccount zone = alice.join(alice.getNetwork().getLedger().getHead(TIMEOUT)).getZone(0);
+    assertThat(
+            List.of(
+                alice.getBalance(),
+                bob.getBalance(),
+                shop.getLedgerBalance(),
+                zone.slice().toLongExact()))
+        .as("the titles of alice and bob, the payout of the shop, and the slice of zone 0")
+        .containsExactly(aliceTitle, bobTitle, shopPayout, slice);
+  }
+}
