@@ -21,6 +21,9 @@ final class Leadership {
   /** 30 s, which keeps a replica that crashes or stalls repeatedly from taking over each time. */
   static final int MIN_STABLE_TICKS = 600;
 
+  /** 2 s, in which a leader notices the end of an outage that it shared with its followers. */
+  private static final int MIN_READY_TICKS = 40;
+
   private final int term;
   private final long firstIndex;
   private final LogStore store;
@@ -111,6 +114,14 @@ final class Leadership {
   /** Returns whether {@code follower} has kept up for long enough to be trusted with leading. */
   boolean isStable(NodeId follower) {
     return getReplicator(follower).getStableTickCount() >= MIN_STABLE_TICKS;
+  }
+
+  /** Returns the followers that could serve now, and for longer than a report can be delayed. */
+  List<NodeId> listReadyFollowers() {
+    return replicators.values().stream()
+        .filter(it -> it.hasFreshReadyReport() && it.getStableTickCount() >= MIN_READY_TICKS)
+        .map(Replicator::getFollower)
+        .toList();
   }
 
   void tick() {

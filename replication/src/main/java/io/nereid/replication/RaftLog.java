@@ -148,6 +148,15 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void reportUnableToLead() {
+    List<NodeId> candidates = leadership == null ? List.of() : leadership.listReadyFollowers();
+    if (!candidates.isEmpty() && transferCallbacks.isEmpty()) {
+      LOG.warn("{} cannot serve, and hands over to one of {}", localNode, candidates);
+      transferLeadership(candidates, () -> {});
+    }
+  }
+
+  @Override
   public void transferLeadership(Runnable onDone) {
     transferLeadership(peers, onDone);
   }

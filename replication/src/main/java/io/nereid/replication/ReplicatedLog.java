@@ -55,6 +55,9 @@ public interface ReplicatedLog {
   /** Tells the leader that this replica's state machine could serve if it led. */
   void reportReadyToLead();
 
+  /** If this replica leads, hands over to a peer that has lately been ready to, if there is one. */
+  void reportUnableToLead();
+
   /** Leaves the group. The state machine receives no further call, not even a leadership loss. */
   void stop();
 }

@@ -83,6 +83,10 @@ final class Replicator {
     remainingReadyTicks = READY_TIMEOUT_TICKS;
   }
 
+  boolean hasFreshReadyReport() {
+    return remainingReadyTicks > READY_TIMEOUT_TICKS / 2;
+  }
+
   void resetStableTicks() {
     stableTickCount = 0;
     indexAtLastCheck = 0;

@@ -19,6 +19,7 @@ import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneMetrics;
 import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.zone.replica.ReadinessProbe;
 import io.nereid.zone.replica.RecoveryProbe;
 import io.nereid.zone.replica.Replica;
 import java.util.HashMap;
@@ -68,6 +69,7 @@ public final class ZoneNode {
             new HashMap<>());
     ZoneNode node = new ZoneNode(context, keyOfGeneration);
     new ZoneApi(context, () -> node.replica).addRoutes();
+    ReadinessProbe.start(context, () -> node.replica);
     RecoveryProbe.start(context, () -> node.replica);
     env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     int generation = node.readGeneration();

@@ -7,9 +7,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends, one zone at a time, the queries with which a new leader starts. A failover then finds the
- * watchtowers connected and that code loaded on both sides (journal/tail-latency.md). A replica
- * whose queries fail is not handed the leadership.
+ * Sends, one peer zone at a time, the query with which a new leader recovers a link. A failover
+ * then finds that zone's watchtowers connected and the code loaded on both sides
+ * (journal/tail-latency.md).
  */
 public final class RecoveryProbe {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -23,18 +23,15 @@ public final class RecoveryProbe {
   private final ZoneContext context;
   private final Supplier<@Nullable Replica> currentReplica;
   private int zone;
-  private long lastHeadNanos;
   private boolean hasFetchedSegments;
 
   private RecoveryProbe(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     this.context = context;
     this.currentReplica = currentReplica;
-    lastHeadNanos = context.env().loop().nanoTime();
   }
 
   public static void start(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     RecoveryProbe probe = new RecoveryProbe(context, currentReplica);
-    context.ledger().followHead(_ -> probe.lastHeadNanos = context.env().loop().nanoTime());
     context.env().loop().scheduleRepeating(PERIOD, probe::queryNextZone);
   }
 
@@ -45,16 +42,6 @@ public final class RecoveryProbe {
     if (replica == null || machine == null || !replica.getLog().isCaughtUp()) {
       return;
     }
-    context
-        .watchtowers()
-        .queryStoredHeight(
-            context.getZone(),
-            replica.getGeneration(),
-            height -> {
-              if (height != null && isLedgerReachable()) {
-                replica.getLog().reportReadyToLead();
-              }
-            });
     if (zone != context.getZone()) {
       long fromSequence =
           hasFetchedSegments
@@ -69,10 +56,5 @@ public final class RecoveryProbe {
               segments -> hasFetchedSegments |= segments != null && !segments.isEmpty());
     }
     zone = (zone + 1) % context.getZoneCount();
-  }
-
-  private boolean isLedgerReachable() {
-    Duration timeout = PERIOD.plusMillis(2L * context.genesis().blockIntervalMillis());
-    return context.env().loop().nanoTime() - lastHeadNanos < timeout.toNanos();
   }
 }
