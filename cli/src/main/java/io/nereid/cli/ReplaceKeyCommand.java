@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,11 +26,25 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
       name = "rebuild",
       description =
           "Restores a zone from its watchtowers under a new key, and fences its old replicas.")
-  static final class Rebuild extends ReplaceKeyCommand {}
+  static final class Rebuild extends ReplaceKeyCommand {
+    @Override
+    CompletableFuture<ZoneAccount> startReplacement(
+        ZoneOperator operator, DeploymentKeyStore keys, @Nullable NodeId lost) {
+      return operator.replaceKey(keys, lost, timeout);
+    }
+  }
 
   /** {@code nereid operator rotate-key}. */
-  @Command(name = "rotate-key", description = "Retires a zone's key and registers a new one.")
-  static final class Rotate extends ReplaceKeyCommand {}
+  @Command(
+      name = "rotate-key",
+      description = "Retires a zone's key and registers a new one, unless a seal is near.")
+  static final class Rotate extends ReplaceKeyCommand {
+    @Override
+    CompletableFuture<ZoneAccount> startReplacement(
+        ZoneOperator operator, DeploymentKeyStore keys, @Nullable NodeId lost) {
+      return operator.rotateKey(keys, lost, timeout);
+    }
+  }
 
   private record Prepared(int zone, int generation, PublicKey key, List<String> keyFiles) {}
 
@@ -75,6 +90,9 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
     }
   }
 
+  abstract CompletableFuture<ZoneAccount> startReplacement(
+      ZoneOperator operator, DeploymentKeyStore keys, @Nullable NodeId lost);
+
   private void prepareKey(DeploymentKeyStore keys, int generation) {
     List<String> files = keys.listKeyFiles(generation).stream().map(Path::toString).toList();
     output.printResult(
@@ -85,7 +103,7 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
 
   private void replaceKey(Connection connection, ZoneOperator operator, DeploymentKeyStore keys) {
     NodeId lost = lostWatchtower == null ? null : NodeId.parse(lostWatchtower);
-    ZoneAccount account = connection.await(() -> operator.replaceKey(keys, lost, timeout));
+    ZoneAccount account = connection.await(() -> startReplacement(operator, keys, lost));
     int generation = account.getGeneration();
     if (!noWait) {
       output.printProgress("Waiting for the replicas to load " + keys.listKeyFiles(generation));

@@ -13,6 +13,7 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
@@ -32,6 +33,9 @@ public final class ZoneOperator {
     /** Returns the key of {@code generation}, having created and durably stored it if absent. */
     PublicKey prepareKey(int generation);
   }
+
+  /** A healthy zone answers a countdown within about 6 blocks. */
+  private static final int ANSWER_TIMEOUT_BLOCKS = 10;
 
   private final NetworkClient network;
   private final LedgerHttpClient ledger;
@@ -101,6 +105,35 @@ public final class ZoneOperator {
             });
   }
 
+  /**
+   * Like {@link #replaceKey}, for a running zone. The zone cannot answer a seal countdown until it
+   * has rebuilt, so this retires no key unless three quarters of the challenge window remain.
+   */
+  public CompletableFuture<ZoneAccount> rotateKey(
+      KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    Duration answerTimeout =
+        Duration.ofMillis(
+            (long) ANSWER_TIMEOUT_BLOCKS * network.getGenesis().blockIntervalMillis());
+    return ledger
+        .pollUntilFound(
+            remaining ->
+                ledger.getHead(remaining).thenApply(it -> Optional.of(it).filter(this::canRotate)),
+            Deadline.after(network.getLoop(), deadline.clamp(answerTimeout)))
+        .thenCompose(_ -> ledger.getHead(deadline.getRemaining()))
+        .thenCompose(
+            head -> {
+              if (!canRotate(head)) {
+                throw new ClusterException(
+                    ("zone %d is sealed at ledger block %d unless it answers first, and the ledger is at"
+                            + " block %d. A rotation would stop it, so no key was retired. Repeat the"
+                            + " command once it has answered; if it cannot, use 'operator rebuild'.")
+                        .formatted(zone, computeSealHeight(head), head.getHeight()));
+              }
+              return replaceKey(keys, lostWatchtower, deadline.getRemaining());
+            });
+  }
+
   /** Completes once a replica leads the zone with the key of {@code generation} or a later one. */
   public CompletableFuture<ReplicaStatus> waitForLeader(int generation, Duration timeout) {
     Deadline deadline = Deadline.after(network.getLoop(), timeout);
@@ -114,6 +147,19 @@ public final class ZoneOperator {
                             ("the key of generation %d is registered, but zone %d has no leader yet;"
                                     + " all three replicas must run and hold that key")
                                 .formatted(generation, zone))));
+  }
+
+  /** Once the key is retired, only finishing the rotation stops the countdown. */
+  private boolean canRotate(LedgerHead head) {
+    ZoneAccount account = head.getZone(zone);
+    return account.unacknowledgedSince() == 0
+        || account.keys().getLast().retired()
+        || head.getHeight() - account.unacknowledgedSince()
+            <= network.getGenesis().challengeWindow() / 4;
+  }
+
+  private long computeSealHeight(LedgerHead head) {
+    return head.getZone(zone).unacknowledgedSince() + network.getGenesis().challengeWindow();
   }
 
   private CompletableFuture<Optional<ReplicaStatus>> findLeader(int generation) {

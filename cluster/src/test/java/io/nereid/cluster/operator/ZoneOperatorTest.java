@@ -24,6 +24,7 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Cancellable;
@@ -77,6 +78,52 @@ class ZoneOperatorTest {
     assertThatThrownBy(() -> replaceKey(null))
         .hasMessageContaining(watchtower.getNodeId() + " has not seen ledger block");
     assertZoneServes(0);
+  }
+
+  @Test
+  void rotationLateInASealCountdownWaitsForTheZonesAnswer() {
+    pauseZoneDuringCountdown(cluster.getGenesis().challengeWindow() - 2);
+    CompletableFuture<ZoneAccount> rotation = operator.rotateKey(this::prepareKey, null, TIMEOUT);
+    simulation.runFor(Duration.ofMillis(100));
+    cluster.listReplicas(0).forEach(Host::resume);
+    assertThat(cluster.await(rotation).isSealed()).isFalse();
+    assertZoneServes(1);
+  }
+
+  @Test
+  void rotationIsRefusedWhileTheCountdownGoesOnButARebuildIsNot() {
+    pauseZoneDuringCountdown(cluster.getGenesis().challengeWindow() / 2);
+    assertThatThrownBy(() -> cluster.await(operator.rotateKey(this::prepareKey, null, TIMEOUT)))
+        .hasMessageContainingAll("is sealed at ledger block", "no key was retired");
+    assertThat(cluster.await(operator.readAccount(TIMEOUT)).keys().getLast().retired()).isFalse();
+
+    replaceKey(null);
+    cluster.listReplicas(0).forEach(Host::resume);
+    assertZoneServes(1);
+  }
+
+  @Test
+  void interruptedRotationResumesLateInItsOwnCountdown() {
+    cluster.submitClaim(
+        new OperatorOrder(network.getNetworkId(), 0, new OperatorOrder.RetireKey(0))
+            .sign(cluster.getOperatorKey()));
+    runBlocks(cluster.getGenesis().challengeWindow() / 2);
+    cluster.await(operator.rotateKey(this::prepareKey, null, TIMEOUT));
+    assertZoneServes(1);
+  }
+
+  /** Starts a countdown by a close request, which the paused zone leaves for {@code blockCount}. */
+  private void pauseZoneDuringCountdown(int blockCount) {
+    cluster.listReplicas(0).forEach(Host::pause);
+    Payment refund = new Payment(alice.getAddress(), 1, "refund");
+    PaymentResult pending = cluster.await(carol.pay(refund, Duration.ofSeconds(3)));
+    paymentCount--;
+    cluster.submitClaim(new Claim.Close(pending.debit()));
+    runBlocks(blockCount);
+  }
+
+  private void runBlocks(long blockCount) {
+    simulation.runFor(Duration.ofMillis(blockCount * cluster.getGenesis().blockIntervalMillis()));
   }
 
   @Test

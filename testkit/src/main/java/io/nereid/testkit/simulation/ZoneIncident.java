@@ -7,6 +7,7 @@ import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Carries out one {@link Scenario.Incident}, including the operator's part. */
 final class ZoneIncident {
@@ -257,24 +259,27 @@ final class ZoneIncident {
         });
   }
 
-  /** A rotation stops a zone that may be about to answer, so its start counts as a fault. */
   private void rotateKey(Runnable onDone) {
-    scheduleRepair(SealMonitor.PERIOD, () -> {});
-    replaceKey(onDone);
+    newKeys.add(SigningKey.generate(context.getRandom()));
+    runOperatorCommand(true, onDone);
   }
 
   private void replaceKey(Runnable onDone) {
     newKeys.add(SigningKey.generate(context.getRandom()));
-    runOperatorCommand(onDone);
+    runOperatorCommand(false, onDone);
   }
 
   /** Repeats the command until the newest key is registered, or the zone is sealed. */
-  private void runOperatorCommand(Runnable onDone) {
+  private void runOperatorCommand(boolean isRotation, Runnable onDone) {
     openStepCount++;
     ZoneOperator operator =
         new ZoneOperator(
             operatorClient, context.cluster().getOperatorKey(), zone, context::traceEvent);
     NodeId lost = disks.findLostWatchtower(zone).orElse(null);
+    Supplier<CompletableFuture<ZoneAccount>> command =
+        isRotation
+            ? () -> operator.rotateKey(this::installKey, lost, OPERATOR_TIMEOUT)
+            : () -> operator.replaceKey(this::installKey, lost, OPERATOR_TIMEOUT);
     isCommandRunning = true;
     isLossDeclared = lost != null;
     Futures.observe(
@@ -285,7 +290,7 @@ final class ZoneIncident {
                 account ->
                     account.isSealed() || account.getGeneration() == newKeys.size()
                         ? CompletableFuture.completedFuture(account)
-                        : operator.replaceKey(this::installKey, lost, OPERATOR_TIMEOUT)),
+                        : command.get()),
         _ -> {
           openStepCount--;
           isCommandRunning = false;
@@ -298,7 +303,7 @@ final class ZoneIncident {
             context.requireApiError("replaceKey", failure);
           }
           disks.replaceWatchtower();
-          scheduleStep(POLL_PERIOD, () -> runOperatorCommand(onDone));
+          scheduleStep(POLL_PERIOD, () -> runOperatorCommand(isRotation, onDone));
         });
   }
 
