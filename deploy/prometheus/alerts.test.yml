@@ -112,3 +112,15 @@ tests:
           - { value: 1, labels: '{alertname="DiskFilling"}' }
           - { value: 1, labels: '{alertname="HeapNearlyFull"}' }
           - { value: 1, labels: '{alertname="CertificateExpiring"}' }
+
+  - name: the net debit cap is still watched while the ledger is down
+    interval: 1m
+    input_series:
+      - { values: 1000 1000 stale, series: 'nereid_ledger_zone_bond{instance="ledger", zone="0"}' }
+      - { values: 1+0x30, series: 'nereid_zone_serving{instance="zone-0-0", zone="0"}' }
+      - { values: 0+40x30, series: 'nereid_zone_unsettled_outflow{instance="zone-0-0", zone="0"}' }
+    promql_expr_test:
+      - expr: group by (zone) (ALERTS{alertname="DebitCapNearlyReached", alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { value: 1, labels: '{zone="0"}' }

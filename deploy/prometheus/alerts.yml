@@ -62,10 +62,11 @@ groups:
           summary: "Zone {{ $labels.zone }} uses {{ $value | humanizePercentage }} of its bond."
           runbook: docs/runbooks.md#bondinuse
 
+      # The cap fills while the ledger is down, so this uses the last bond that it reported.
       - alert: DebitCapNearlyReached
         expr: |
           max by (zone) (nereid_zone_unsettled_outflow and nereid_zone_serving == 1)
-          / max by (zone) (nereid_ledger_zone_bond) > 0.8
+          / max by (zone) (last_over_time(nereid_ledger_zone_bond[1d])) > 0.8
         for: 1m
         labels: { severity: warning }
         annotations:

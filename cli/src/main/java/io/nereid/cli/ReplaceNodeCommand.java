@@ -44,8 +44,9 @@ final class ReplaceNodeCommand implements Callable<Integer> {
           connection.await(() -> NodeReplacement.listUnreadyPeers(connection.getNetwork(), node));
       if (!unready.isEmpty() && !force) {
         throw new CommandException(
-            ("a new %s copies its data from peers, but %s are not ready. Restore them first. If a"
-                    + " zone has lost two replicas, pass --force and then rebuild the zone.")
+            ("a new %s copies its data from peers, but %s are not ready. Start them first."
+                    + " Pass --force if they run and wait for this node. If a zone has lost two"
+                    + " replicas' disks, pass --force and then rebuild the zone.")
                 .formatted(node, unready));
       }
     }

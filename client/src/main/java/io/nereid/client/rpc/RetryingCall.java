@@ -44,6 +44,7 @@ final class RetryingCall<T> {
   private int failureCount;
   private boolean receivedData;
   private String lastFailure = "no response";
+  private @Nullable String lastServerError;
 
   /** {@code readerFactory} receives the headers of each successful response. */
   RetryingCall(
@@ -79,7 +80,14 @@ final class RetryingCall<T> {
         new ApiException(
             ErrorCode.UNAVAILABLE,
             "%s did not answer within %d ms: %s"
-                .formatted(servers, timeout.toMillis(), lastFailure)));
+                .formatted(servers, timeout.toMillis(), describeFailures())));
+  }
+
+  /** A server's own explanation is kept, even if an unreachable one was tried after it. */
+  private String describeFailures() {
+    return lastServerError == null || lastServerError.equals(lastFailure)
+        ? lastFailure
+        : lastServerError + "; " + lastFailure;
   }
 
   private void sendAttempt() {
@@ -171,10 +179,19 @@ final class RetryingCall<T> {
 
     private void handleError(ApiError error) {
       if (servers.reportError(url, error)) {
-        scheduleRetry(url, error.message(), error.retryAfterMillis());
+        scheduleRetry(url, describeError(error), error.retryAfterMillis());
+        lastServerError = lastFailure;
       } else {
         result.completeExceptionally(new ApiException(error));
       }
+    }
+
+    private String describeError(ApiError error) {
+      return error.leaderUrl() == null || servers.getUrls().contains(error.leaderUrl())
+          ? error.message()
+          : "the leader is "
+              + error.leaderUrl()
+              + ", which client.json does not list. Get the operator's current client.json";
     }
 
     private void rejectResponse(MalformedException cause) {

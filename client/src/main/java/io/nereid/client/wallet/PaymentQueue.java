@@ -33,6 +33,7 @@ final class PaymentQueue implements Pipeline.Listener {
   static final int MAX_OPEN_CALLS = 16_384;
 
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final String NO_ANSWER = "the zone did not answer";
 
   private final EventLoop loop;
   private final Amounts amounts;
@@ -46,6 +47,7 @@ final class PaymentQueue implements Pipeline.Listener {
   private long startedRefreshCount;
   private long lastCompletedRefresh;
   private boolean reading;
+  private String lastReadFailure = NO_ANSWER;
   private boolean drainScheduled;
 
   PaymentQueue(
@@ -211,9 +213,7 @@ final class PaymentQueue implements Pipeline.Listener {
                 ? PaymentResult.ofUnknown(
                     call.payment, "the search of the history for the reference is incomplete")
                 : PaymentResult.ofAbandonment(
-                    call.payment,
-                    AbandonReason.TIMEOUT,
-                    reading ? "the zone did not answer" : null);
+                    call.payment, AbandonReason.TIMEOUT, reading ? lastReadFailure : null);
       }
     }
     if (call.decision != null) {
@@ -265,11 +265,13 @@ final class PaymentQueue implements Pipeline.Listener {
         read,
         value -> {
           reading = false;
+          lastReadFailure = NO_ANSWER;
           onSuccess.accept(value);
           onProgress();
         },
         failure -> {
           reading = false;
+          lastReadFailure = Futures.describeFailure(failure);
           if (!Futures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
             failWaiters(failure);
           }
