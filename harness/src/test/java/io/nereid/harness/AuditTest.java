@@ -140,11 +140,17 @@ class AuditTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void failsAfterAnExitThatNobodyChallenged(boolean zoneSeesPayout) {
+  @CsvSource({
+    "0, false, overpaid by 600",
+    "0, true, the sum tree of zone 0",
+    // The money has left the zone, so its titles are negative after the payout.
+    "1, false, overpaid by 600"
+  })
+  void failsAfterAnExitThatNobodyChallenged(
+      int recipientZone, boolean zoneSeesPayout, String expectedMessage) {
     Account maliciousOwner = accounts.getFirst();
     Claim.Exit staleExit = ledger.signExit(maliciousOwner);
-    maliciousOwner.submit(maliciousOwner.sign(new Account(cluster, 0, 1_000), 600));
+    maliciousOwner.submit(maliciousOwner.sign(new Account(cluster, recipientZone, 1_000), 600));
     simulation
         .getNetwork()
         .dropMessages(
@@ -162,7 +168,7 @@ class AuditTest {
 
     assertThatThrownBy(() -> ledger.verifyNextCut(4))
         .isInstanceOf(VerificationException.class)
-        .hasMessageContaining(zoneSeesPayout ? "the sum tree of zone 0" : "overpaid by 600");
+        .hasMessageContaining(expectedMessage);
     Host watchtower = simulation.getHost(NodeId.ofWatchtower(4));
     simulation.runUntil(
         () -> watchtower.getMetrics().getValue("nereid_audit_failed") == 1, Duration.ofSeconds(11));

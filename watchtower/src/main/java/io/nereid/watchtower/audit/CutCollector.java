@@ -132,6 +132,9 @@ final class CutCollector {
       callback.accept(new Complete(ledger, statements));
     } else if (roundCount < MAX_ROUNDS) {
       startRound(List.copyOf(deficits.keySet()));
+    } else if (statements.stream().anyMatch(it -> it.exits().overpaidTotal().signum() > 0)) {
+      // No later block removes this deficit, and an older cut would hide it.
+      callback.accept(new Complete(ledger, statements));
     } else {
       callback.accept(new Incomplete(List.copyOf(deficits.values()), deficitEpoch));
     }

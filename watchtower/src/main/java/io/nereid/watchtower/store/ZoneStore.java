@@ -50,6 +50,7 @@ final class ZoneStore {
   private boolean forkSuspected;
   private int comparisonCount;
   private long rejectedCount;
+  private String lastRejectionReason = "";
 
   ZoneStore(StoreContext context, int zone, BlockInbox.Budget inboxBudget) {
     this.context = context;
@@ -182,7 +183,8 @@ final class ZoneStore {
     ZoneFence fence = tracker.getFence();
     PublicKey key = fence == null ? null : fence.findKey(header);
     if (key == null) {
-      rejectedCount++;
+      rejectBlock(
+          header, "the key of its generation " + header.generation() + " is unknown or retired");
     } else if (header.height() <= chain.getLastHeight()) {
       compareBlock(signed, payload, key, source);
     } else if (source != Source.LEADER || tracker.isAccepting()) {
@@ -190,6 +192,18 @@ final class ZoneStore {
       if (slot != null) {
         context.verifier().verify(payload, key, block -> fillSlot(slot, block));
       }
+    }
+  }
+
+  /**
+   * Logs a reason once until it changes or a block is stored, since the sender retransmits its
+   * blocks.
+   */
+  private void rejectBlock(BlockHeader header, String reason) {
+    rejectedCount++;
+    if (!reason.equals(lastRejectionReason)) {
+      lastRejectionReason = reason;
+      LOG.warn("Dropped block {} of zone {}: {}", header.height(), zone, reason);
     }
   }
 
@@ -232,17 +246,17 @@ final class ZoneStore {
       return;
     }
     if (fence.isVoid(header, block.id()) || !chain.isExtendedBy(header)) {
-      rejectedCount++;
+      rejectBlock(header, "it is above a key change's cut, or does not extend the stored chain");
       forkSuspected = true;
       return;
     }
     try {
       store.appendBlock(chain, block);
     } catch (MalformedException | VerificationException | ArithmeticException e) {
-      LOG.warn("Dropped block {} of zone {}: {}", header.height(), zone, e.getMessage());
-      rejectedCount++;
+      rejectBlock(header, String.valueOf(e.getMessage()));
       return;
     }
+    lastRejectionReason = "";
     if (source != Source.LEADER) {
       repairedHeight = header.height();
     }
@@ -317,7 +331,7 @@ final class ZoneStore {
     if (fence == null || fence.findKey(block.proven().getHeader()) == null) {
       return;
     }
-    rejectedCount++;
+    rejectBlock(block.proven().getHeader(), "it conflicts with the stored block of that height");
     if (fence.findKey(stored.header()) != null) {
       archive.publishEquivocation(stored, block.getSignedHeader());
     }
