@@ -17,6 +17,16 @@ import java.util.stream.Collectors;
 
 /** Prepares the files and the command line of each node of a local cluster. */
 final class LaunchPlan {
+  /**
+   * A watchtower then serves so many zones that, with an equal share of the CPU, it would wait
+   * behind their replicas, and every payment with it (journal/many-zones.md).
+   */
+  private static final int MIN_ZONES_FOR_LOW_PRIORITY = 12;
+
+  /** Nice values for a replica's Java threads and its compiler. */
+  private static final List<String> LOW_PRIORITY_OPTIONS =
+      List.of("-XX:JavaPriority5_To_OSPriority=8", "-XX:CompilerThreadPriority=11");
+
   /** The launcher script sets these, so that nodes run from its jars and their class archive. */
   private static final String CLASS_PATH_VARIABLE = "NEREID_CLASS_PATH";
 
@@ -43,6 +53,9 @@ final class LaunchPlan {
       String classArchive = System.getenv(CLASS_ARCHIVE_VARIABLE);
       if (classArchive != null) {
         command.addAll(List.of("-XX:SharedArchiveFile=" + classArchive, "-Xlog:cds=off"));
+      }
+      if (name.role() == NodeId.Role.ZONE && options.zoneCount() >= MIN_ZONES_FOR_LOW_PRIORITY) {
+        command.addAll(LOW_PRIORITY_OPTIONS);
       }
       command.addAll(options.jvmOptions().apply(name));
       command.addAll(

@@ -52,8 +52,11 @@ public interface ReplicatedLog {
    */
   void setPreferredLeader(NodeId peer);
 
-  /** Tells the leader that this replica's state machine could serve if it led. */
-  void reportReadyToLead();
+  /**
+   * Reports that this replica's state machine could serve if it led. A leader hands over if its
+   * {@code stealPercent}, the CPU time that the hypervisor withholds, is far above a follower's.
+   */
+  void reportReadyToLead(int stealPercent);
 
   /** If this replica leads, hands over to a peer that has lately been ready to, if there is one. */
   void reportUnableToLead();

@@ -41,6 +41,7 @@ final class Replicator {
   private int silentTickCount;
   private int stableTickCount;
   private int remainingReadyTicks;
+  private int stealPercent;
   private long indexAtLastCheck;
   private @Nullable SnapshotFile offeredSnapshot;
 
@@ -79,7 +80,12 @@ final class Replicator {
     return stableTickCount;
   }
 
-  void onReadyToLead() {
+  int getStealPercent() {
+    return stealPercent;
+  }
+
+  void onReadyToLead(Message.ReadyToLead report) {
+    stealPercent = report.stealPercent();
     remainingReadyTicks = READY_TIMEOUT_TICKS;
   }
 

@@ -21,6 +21,9 @@ final class Pacer {
   /** A batch of this size has amortized its fixed cost, and a larger one only adds latency. */
   private static final int FULL_BATCH_SIGNATURES = 280;
 
+  /** A batch also costs a message, a header and a proof on each link, which need amortizing too. */
+  private static final int FULL_BATCH_SIGNATURES_PER_LINK = 24;
+
   /**
    * The interval grows by this for each signature a second. A busy zone thus trades up to 13 ms for
    * fewer batches even when CPU is plentiful (journal/payment-cost.md).
@@ -29,12 +32,15 @@ final class Pacer {
 
   private static final double MAX_RATE_INTERVAL_NANOS = 13e6;
 
+  private final int fullBatchSignatures;
   private double averageIntervalNanos = MAX_INTERVAL_NANOS;
   private double averageSignatureCount;
   private long averageLatenessNanos;
   private long lastStartNanos;
 
-  Pacer(long now) {
+  Pacer(long now, int zoneCount) {
+    fullBatchSignatures =
+        Math.max(FULL_BATCH_SIGNATURES, FULL_BATCH_SIGNATURES_PER_LINK * (zoneCount - 1));
     lastStartNanos = now - MAX_INTERVAL_NANOS;
   }
 
@@ -48,7 +54,7 @@ final class Pacer {
             + Math.max(
                 rateNanos, INTERVAL_PER_LATENESS * (averageLatenessNanos - IDLE_LATENESS_NANOS));
     long fillNanos =
-        (long) (FULL_BATCH_SIGNATURES * averageIntervalNanos / Math.max(1, averageSignatureCount));
+        (long) (fullBatchSignatures * averageIntervalNanos / Math.max(1, averageSignatureCount));
     return lastStartNanos
         + Math.clamp(Math.min(interval, fillNanos), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
         - now;

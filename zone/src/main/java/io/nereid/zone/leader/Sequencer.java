@@ -61,7 +61,7 @@ final class Sequencer {
     this.releases = releases;
     this.log = log;
     lastStartNanos = loop.nanoTime();
-    pacer = new Pacer(lastStartNanos);
+    pacer = new Pacer(lastStartNanos, context.getZoneCount());
     loop.scheduleRepeating(Duration.ofNanos(CONFIRMATION_DELAY_NANOS), this::wake);
   }
 

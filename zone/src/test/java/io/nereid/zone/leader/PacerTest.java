@@ -1,0 +1,33 @@
+package io.nereid.zone.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PacerTest {
+  @ParameterizedTest
+  @CsvSource({
+    // zones, signatures a second, lateness in microseconds, expected interval in milliseconds
+    "48, 1000,  300,  3.3",
+    "48, 1000,  1400, 13",
+    "4,  25000, 0,    10",
+    "4,  28000, 5000, 10",
+    "48, 28000, 5000, 40",
+  })
+  void spacesBatches(int zoneCount, int signatureRate, int latenessMicros, double expectedMillis) {
+    Pacer pacer = new Pacer(0, zoneCount);
+    long now = 0;
+    long intervalNanos = 0;
+    for (int batch = 0; batch < 500; batch++) {
+      intervalNanos = Math.max(0, pacer.getDelayNanos(now));
+      now += intervalNanos;
+      pacer.onStarted(
+          now - 1_000L * latenessMicros,
+          now,
+          (int) Math.round(signatureRate * intervalNanos / 1e9));
+    }
+    assertThat(intervalNanos / 1e6).isCloseTo(expectedMillis, withinPercentage(5));
+  }
+}
