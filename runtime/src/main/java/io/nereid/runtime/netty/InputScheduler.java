@@ -148,7 +148,10 @@ final class InputScheduler {
 
     /** One held buffer does not pause, which spares a typical request two epoll_ctl calls. */
     private void updateAutoRead() {
-      channel.config().setAutoRead(!isPaused && input.size() < 2);
+      // Netty removes a paused socket from epoll at its end of input, and then fails to resume it.
+      if (!hasInputEnded) {
+        channel.config().setAutoRead(!isPaused && input.size() < 2);
+      }
     }
   }
 }

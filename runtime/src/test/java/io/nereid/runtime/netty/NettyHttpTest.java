@@ -209,8 +209,10 @@ class NettyHttpTest {
     }
   }
 
-  @Test
-  void answersAHalfClosedConnectionWhoseInputAwaitsItsTurn() throws Exception {
+  /** A padded request takes several reads, which pauses the socket before its end is read. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12_000})
+  void answersAHalfClosedConnectionWhoseInputAwaitsItsTurn(int paddingBytes) throws Exception {
     router.addRoute(
         "GET",
         "/slow",
@@ -221,7 +223,9 @@ class NettyHttpTest {
     startServer(null, HttpLimits.DEFAULT);
     List<Socket> sockets = new ArrayList<>();
     for (int i = 0; i < 8; i++) {
-      sockets.add(sendRaw("GET /slow HTTP/1.1\nconnection: close\n\n"));
+      sockets.add(
+          sendRaw(
+              "GET /slow HTTP/1.1\nconnection: close\nx: " + "x".repeat(paddingBytes) + "\n\n"));
       sockets.getLast().shutdownOutput();
     }
     for (Socket socket : sockets) {
