@@ -114,11 +114,8 @@ states, after `FinalReads` had listed the channels to read. It now repeats until
 One `random` run failed because a paused replica had exited. The kernel sends SIGHUP to an orphaned process group with a stopped member, and
 the shell that had started the run in the background had ended. Start a long run with `setsid`.
 
-## `wallet-exit` reported two transfers as both final and reclaimed (open)
+## `wallet-exit` reported two transfers as both final and reclaimed (fixed in the ledger)
 
-One run of `ExitScenariosIT` on commit 4860cbe failed `Finality` in this scenario, which destroys a zone and all its watchtowers under load. Its logs
-were not kept, and it has not been reproduced. The test was not changed.
-
-The likely cause, unconfirmed: the zone released two credits to a reader, and was destroyed before its credit segment reached the senders' zone.
-With no watchtower left, nobody could deliver that segment or file the last books, so the senders' watchtowers reclaimed both transfers. That
-would be the case that [the fault model](../docs/security.md#fault-model) leaves to the bond. The next step is a directed test on the simulator.
+One run of `ExitScenariosIT` on commit 4860cbe failed `Finality` in this scenario, which destroys a zone and all its watchtowers under load. A payee can read
+a credit whose countersignature reached neither the payer's zone nor the ledger's books, and the payer's watchtowers then reclaimed it. The new scenario
+`lost-credits` forces that schedule. [Receipt claims](receipt-claims.md) has the fix, the runs, and a second hole that the reproduction found.

@@ -59,12 +59,18 @@ One wrong guess: the wait for [last blocks](last-blocks.md) in `PayoutComparison
 keep the audit from reporting an overpayment. With a timeout the cut was still incomplete, because it needs the block of those books
 anyway. The timeout was dropped, and the limit is documented.
 
+## A leader without watchtowers did not resign
+
+A leader that reached its followers but not its watchtowers stalled the zone until the partition healed. One that alone lost the ledger let an exit seal
+the zone. It now hands over after 3 s to a follower that has been ready for 2 s and has said so in the last 1.5 s. The last two conditions are there so that
+the start and the end of a shared outage cause no election. A released block counts as contact, since an overloaded leader's queries can time out.
+`ResignationTest` covers both cases, which failed before, and 20 shared outages. The review also found that a healthy leader would hand over to such a
+replica, which is [fixed](tail-latency.md#changes).
+
 ## Open
 
 - Channels cost one minor unit to open, and are never removed. The [channel limit](channel-limit.md) bounds the memory, but dust can
   still fill it.
-- A leader that reaches its followers but not its watchtowers does not resign, so the zone stalls until the partition heals or the replica is
-  stopped. The review also found that a healthy leader would hand over to such a replica, which is [fixed](tail-latency.md#changes).
 - Books that a thief settles above the watchtowers' head keep every later audit cut incomplete, for all zones.
 - The ledger's head gives the height of a zone's books but not the block's hash. A watchtower that
   holds a thief's fork, and is cut off from the zone and its peers, would release that fork.

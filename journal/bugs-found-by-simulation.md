@@ -157,7 +157,8 @@ and `blockDownloadResumesAfterAPartitionDespiteALostWatchtower`.
     command began. Only those two states count as a fault, and only while the zone needs the command. A first version counted any lost watchtower during a rebuild,
     which would have hidden a stall with two healthy ones, and it missed the key rotations.
   - In 3034550, 3053694 and 3054863, the operator rotated the key again within a second of the new leader's first block, before its books reached the ledger. The start of
-    a rotation now counts as a fault of 50 ms. The command does not refuse a rotation during a countdown, since a rebuild needs the same steps.
+    a rotation was first counted as a fault of 50 ms, which excused a real bug. That exemption is gone: `rotate-key` now retires no key while a countdown is
+    more than `W/4` blocks old. `rebuild` still does, since its zone cannot answer. Test: `ZoneOperatorTest.rotationLateInASealCountdownWaitsForTheZonesAnswer`.
 - **A stale read in a check.** Seed 1070054 failed `WalletVerdicts` for eight final payments. The check read each chain from any one watchtower, 1.3 s after
   the heal. For the first wallet that one had 34 states and the other two had all 38, which is what a release requires. The check now reads from the zone, whose reads
   are linearizable, and from watchtowers only after a seal. That is stricter too: a stale read could hide a payment that was made twice or reported as abandoned.

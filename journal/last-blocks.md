@@ -52,6 +52,11 @@ now withholds an overpayment until it has released the blocks up to the ledger's
   of three watchtowers, one of them outside the fault model. No rule can do better: the holder's disk is the same as in the third row above,
   where acting pays twice. A holder that knows of the release still acts late, because receipts exist, and the bond pays.
 
+## On real processes
+
+The scenario `last-books` runs the table's first row under load, with the full history checker. In one run, 5 blocks were on one watchtower, its peers fetched
+them from the ledger, and all 66 exits were paid exactly. With that download disabled, the peers never released them and the scenario failed.
+
 ## Changed checks
 
 `StoreThenRelease` now counts the ledger's disk as a copy. It searches for the block's signature, which the ledger's own log does not hold, so

@@ -82,11 +82,18 @@ class ZoneOperatorTest {
 
   @Test
   void rotationLateInASealCountdownWaitsForTheZonesAnswer() {
-    pauseZoneDuringCountdown(cluster.getGenesis().challengeWindow() - 2);
-    CompletableFuture<ZoneAccount> rotation = operator.rotateKey(this::prepareKey, null, TIMEOUT);
-    simulation.runFor(Duration.ofMillis(100));
+    pauseZoneDuringCountdown(cluster.getGenesis().challengeWindow() - 8);
+    SigningKey key = SigningKey.generate(simulation.getRandom());
+    CompletableFuture<ZoneAccount> rotation =
+        operator.rotateKey(_ -> key.getPublicKey(), null, TIMEOUT);
+    runBlocks(3);
     cluster.listReplicas(0).forEach(Host::resume);
-    assertThat(cluster.await(rotation).isSealed()).isFalse();
+    cluster.await(rotation);
+
+    // The replicas get the key late, so the rebuild outlasts what remained of the countdown.
+    runBlocks(10);
+    assertThat(cluster.await(operator.readAccount(TIMEOUT)).isSealed()).isFalse();
+    cluster.installZoneKey(0, 1, key);
     assertZoneServes(1);
   }
 

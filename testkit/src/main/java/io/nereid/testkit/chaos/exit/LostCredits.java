@@ -1,20 +1,20 @@
 package io.nereid.testkit.chaos.exit;
 
 import io.nereid.client.Wallet;
+import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
-import io.nereid.testkit.chaos.ScenarioFailure;
 import io.nereid.testkit.chaos.Waits;
 import io.nereid.testkit.chaos.exit.CrowdWorkload.Crowd;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Destroys a zone and all its watchtowers after it has shown a payee a credit whose
@@ -25,7 +25,6 @@ final class LostCredits extends CrowdScenario {
   private static final int PAYER_ZONE = ZONE + 1;
   private static final long DEPOSIT = 100_000;
   private static final long PAYMENT = 2_500;
-  private static final Duration PAYMENT_TIMEOUT = Duration.ofSeconds(2);
 
   private final ExitOptions options;
 
@@ -61,16 +60,7 @@ final class LostCredits extends CrowdScenario {
       var _ = run.beginFault("destroy-zone-and-watchtowers", "zone " + ZONE);
       List<NodeId> lostNodes = new ArrayList<>(NodeId.listReplicas(ZONE));
       lostNodes.addAll(Zones.listWatchtowers(run, ZONE));
-      run.getProxies().blockTraffic(lostNodes, Zones.listOtherNodes(run, lostNodes));
-      payer.setTimeout(PAYMENT_TIMEOUT);
-      PaymentResult payment = payer.pay(payee.getAddress(), PAYMENT, "order");
-      payer.setTimeout(Waits.RECOVERY_TIMEOUT);
-      if (payment.status() != PaymentResult.Status.PENDING
-          && payment.status() != PaymentResult.Status.UNKNOWN) {
-        throw new ScenarioFailure(
-            "the payment ended with " + payment.status() + ", expected PENDING");
-      }
-      Waits.waitUntil("the payee's credit", () -> payee.getBalance().balance() == PAYMENT);
+      Waits.waitUntil("a credit in the cut-off zone", () -> tryPay(run, lostNodes, payer, payee));
       Zones.destroyNodes(run, lostNodes);
       silenceZone(ZONE);
 
@@ -98,6 +88,20 @@ final class LostCredits extends CrowdScenario {
           "the payer and the payee have " + balances + ", expected " + expected);
       run.recordMeasurement("reclaims", ledger.getReclaimCount());
     }
+  }
+
+  /** Returns false, after a heal, if the payer's zone found the link down before it signed. */
+  private static boolean tryPay(ChaosRun run, List<NodeId> lostNodes, Wallet payer, Wallet payee) {
+    run.getProxies().blockTraffic(lostNodes, Zones.listOtherNodes(run, lostNodes));
+    CompletableFuture<PaymentResult> payment =
+        payer.payAsync(new Payment(payee.getAddress(), PAYMENT, "order"));
+    Waits.waitUntil(
+        "a credit or a refusal", () -> payment.isDone() || payee.getBalance().balance() == PAYMENT);
+    if (payment.isDone()) {
+      run.getProxies().healAll();
+      run.waitUntilHealthy();
+    }
+    return !payment.isDone();
   }
 
   private static Wallet createWallet(ChaosRun run, int zone) {

@@ -105,7 +105,7 @@ final class Zones {
         "zone " + zone + " confirmed a payment " + reason);
   }
 
-  /** Files the receipts that the probes have read as payees, as {@code watch --challenge} does. */
+  /** Files the receipts that the probes have read as payees, as their wallets would on exit. */
   static void filePayeeReceipts(ChaosRun run, int zone) {
     List<Receipt> receipts = run.getChecker().listPayeeReceipts(zone);
     boolean isFiled =
