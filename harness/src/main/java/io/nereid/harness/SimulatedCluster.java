@@ -77,8 +77,6 @@ public final class SimulatedCluster {
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
   private final List<Map<Integer, SigningKey>> zoneKeys = new ArrayList<>();
 
-  private final Map<NodeId, Integer> stealPercents = new HashMap<>();
-
   /** Starts every node, without waiting for leaders. */
   public SimulatedCluster(Simulation simulation, Options options) {
     this(simulation, options, ZoneOptions.DEFAULT, StoreOptions.DEFAULT);
@@ -121,21 +119,11 @@ public final class SimulatedCluster {
               case WATCHTOWER -> WatchtowerNode.start(env, genesis, topology, storeOptions);
               case ZONE ->
                   ZoneNode.start(
-                      env,
-                      genesis,
-                      topology,
-                      zoneOptions,
-                      zoneKeys.get(node.name().zone())::get,
-                      () -> stealPercents.getOrDefault(node.name(), 0));
+                      env, genesis, topology, zoneOptions, zoneKeys.get(node.name().zone())::get);
             }
           });
     }
     client = simulation.addClient("harness", _ -> {});
-  }
-
-  /** Sets the CPU steal that {@code replica} measures on its host. It slows nothing. */
-  public void setStealPercent(NodeId replica, int percent) {
-    stealPercents.put(replica, percent);
   }
 
   public Simulation getSimulation() {

@@ -60,16 +60,6 @@ class ResignationTest extends ZoneFixture {
     assertThat(readTerm()).isEqualTo(term);
   }
 
-  @Test
-  void leaderOnASlowHostHandsOver() {
-    simulation.runFor(Duration.ofSeconds(35));
-    assertThat(waitForLeader(0)).isSameAs(leader);
-    cluster.setStealPercent(leader.getNodeId(), 50);
-    simulation.runFor(RESIGN_BOUND);
-    assertThat(waitForLeader(0)).isNotSameAs(leader);
-    pay(alice, carol, 5);
-  }
-
   private long readTerm() {
     return leader.getMetrics().getValue("nereid_raft_term");
   }

@@ -111,12 +111,9 @@ final class Leadership {
     advance();
   }
 
-  /** Returns the followers that have kept up for long enough to be trusted with leading. */
-  List<LeaderPlacement.Candidate> listStableFollowers() {
-    return replicators.values().stream()
-        .filter(it -> it.getStableTickCount() >= MIN_STABLE_TICKS)
-        .map(it -> new LeaderPlacement.Candidate(it.getFollower(), it.getStealPercent()))
-        .toList();
+  /** Returns whether {@code follower} has kept up for long enough to be trusted with leading. */
+  boolean isStable(NodeId follower) {
+    return getReplicator(follower).getStableTickCount() >= MIN_STABLE_TICKS;
   }
 
   /** Returns the followers that could serve now, and for longer than a report can be delayed. */
@@ -145,7 +142,7 @@ final class Leadership {
         replicator.onReject(reject);
       }
       case Message.ChunkRequest request -> replicator.onChunkRequest(request);
-      case Message.ReadyToLead report -> replicator.onReadyToLead(report);
+      case Message.ReadyToLead _ -> replicator.onReadyToLead();
       default -> {} // A response from an earlier term.
     }
   }

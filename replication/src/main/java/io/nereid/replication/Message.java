@@ -54,7 +54,7 @@ sealed interface Message {
 
   /** The sender reaches everything that a leader needs besides this group. */
   @Variant(13)
-  record ReadyToLead(int stealPercent) implements Message {}
+  record ReadyToLead() implements Message {}
 
   /** A log entry. An empty {@code command} is the first entry of a leader's term. */
   record Entry(int term, Bytes command) {}

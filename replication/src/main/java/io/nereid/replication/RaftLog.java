@@ -140,20 +140,10 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void reportReadyToLead(int stealPercent) {
+  public void reportReadyToLead() {
     NodeId leader = getLeader();
     if (leader != null && !leader.equals(localNode)) {
-      sessions.send(leader, new Message.ReadyToLead(stealPercent));
-    } else if (leadership != null && transferCallbacks.isEmpty()) {
-      LeaderPlacement.Candidate successor =
-          LeaderPlacement.selectSuccessor(
-              stealPercent, preferredLeader, leadership.listStableFollowers());
-      if (successor != null) {
-        LOG.info(
-            "{} hands over to {}; their hosts' CPU steal is {}% and {}%",
-            localNode, successor.node(), stealPercent, successor.stealPercent());
-        transferLeadership(List.of(successor.node()), () -> {});
-      }
+      sessions.send(leader, new Message.ReadyToLead());
     }
   }
 
@@ -216,6 +206,10 @@ public final class RaftLog implements ReplicatedLog {
       leadership.tick();
       if (leadership.isDiskLagging()) {
         transferLeadership(() -> {});
+      } else if (preferredLeader != null
+          && transferCallbacks.isEmpty()
+          && leadership.isStable(preferredLeader)) {
+        transferLeadership(List.of(preferredLeader), () -> {});
       }
     }
     advance();

@@ -52,11 +52,8 @@ public interface ReplicatedLog {
    */
   void setPreferredLeader(NodeId peer);
 
-  /**
-   * Reports that this replica's state machine could serve if it led. A leader hands over if its
-   * {@code stealPercent}, the CPU time that the hypervisor withholds, is far above a follower's.
-   */
-  void reportReadyToLead(int stealPercent);
+  /** Tells the leader that this replica's state machine could serve if it led. */
+  void reportReadyToLead();
 
   /** If this replica leads, hands over to a peer that has lately been ready to, if there is one. */
   void reportUnableToLead();

@@ -41,7 +41,6 @@ final class Replicator {
   private int silentTickCount;
   private int stableTickCount;
   private int remainingReadyTicks;
-  private int stealPercent;
   private long indexAtLastCheck;
   private @Nullable SnapshotFile offeredSnapshot;
 
@@ -80,12 +79,7 @@ final class Replicator {
     return stableTickCount;
   }
 
-  int getStealPercent() {
-    return stealPercent;
-  }
-
-  void onReadyToLead(Message.ReadyToLead report) {
-    stealPercent = report.stealPercent();
+  void onReadyToLead() {
     remainingReadyTicks = READY_TIMEOUT_TICKS;
   }
 

@@ -213,22 +213,6 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
-  void leavesASlowHostAndReturnsToItOnlyOnceItHasRecovered() {
-    group.readyToLead = true;
-    group.getReplica(otherFollower).log.setPreferredLeader(leader.getNodeId());
-    group.stealPercents.putAll(Map.of(leader.getNodeId(), 40, follower.getNodeId(), 25));
-    runMillis(35_000);
-    assertThat(group.waitForLeader()).isSameAs(otherFollower);
-    group.stealPercents.put(leader.getNodeId(), 20);
-    runMillis(35_000);
-    assertThat(group.waitForLeader()).isSameAs(otherFollower);
-    group.stealPercents.put(leader.getNodeId(), 5);
-    runMillis(3_000);
-    assertThat(group.waitForLeader()).isSameAs(leader);
-    group.waitForProgress(10);
-  }
-
-  @Test
   void neverHandsOverToAPreferredLeaderWhoseDiskStalls() {
     group.readyToLead = true;
     group.getReplica(leader).log.setPreferredLeader(otherFollower.getNodeId());

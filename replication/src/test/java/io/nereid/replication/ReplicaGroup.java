@@ -15,10 +15,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Three simulated replicas whose state is a hash chain, and the safety checks on what they do. */
@@ -39,7 +37,6 @@ final class ReplicaGroup {
   Duration proposalInterval = Duration.ofMillis(10);
   boolean loadEnabled = true;
   boolean readyToLead;
-  final Map<NodeId, Integer> stealPercents = new HashMap<>();
 
   ReplicaGroup(long seed, SnapshotPolicy policy) {
     this(seed, policy, UnaryOperator.identity());
@@ -133,8 +130,7 @@ final class ReplicaGroup {
               Duration.ofSeconds(1),
               () -> {
                 if (readyToLead) {
-                  log.reportReadyToLead(
-                      stealPercents.getOrDefault(env.network().getLocalNode(), 0));
+                  log.reportReadyToLead();
                 }
               });
     }

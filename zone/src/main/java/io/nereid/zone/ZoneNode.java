@@ -25,7 +25,6 @@ import io.nereid.zone.replica.Replica;
 import java.util.HashMap;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,15 +50,13 @@ public final class ZoneNode {
    *
    * @param keyOfGeneration returns null for a key that this node does not hold; it is asked again
    *     at every ledger block, so a new key needs no restart
-   * @param stealPercent the share of its CPU demand that this host loses to other virtual machines
    */
   public static ZoneNode start(
       Environment env,
       Genesis genesis,
       Topology topology,
       ZoneOptions options,
-      IntFunction<@Nullable SigningKey> keyOfGeneration,
-      IntSupplier stealPercent) {
+      IntFunction<@Nullable SigningKey> keyOfGeneration) {
     ZoneContext context =
         new ZoneContext(
             env,
@@ -72,7 +69,7 @@ public final class ZoneNode {
             new HashMap<>());
     ZoneNode node = new ZoneNode(context, keyOfGeneration);
     new ZoneApi(context, () -> node.replica).addRoutes();
-    ReadinessProbe.start(context, () -> node.replica, stealPercent);
+    ReadinessProbe.start(context, () -> node.replica);
     RecoveryProbe.start(context, () -> node.replica);
     env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     int generation = node.readGeneration();

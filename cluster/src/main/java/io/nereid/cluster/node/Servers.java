@@ -37,23 +37,14 @@ final class Servers {
         WatchtowerNode.start(environment, genesis, topology, settings.resolveStoreOptions());
         yield Runnable::run;
       }
-      case ZONE -> {
-        CpuSteal steal = CpuSteal.start(environment.loop());
-        environment
-            .metrics()
-            .registerGauge(
-                "nereid_host_steal_percent",
-                "Share of the host's CPU demand that its hypervisor withholds.",
-                steal::getPercent);
-        yield ZoneNode.start(
-                environment,
-                genesis,
-                topology,
-                requireHeap(settings.resolveZoneOptions()),
-                config::findSigningKey,
-                steal::getPercent)
-            ::prepareShutdown;
-      }
+      case ZONE ->
+          ZoneNode.start(
+                  environment,
+                  genesis,
+                  topology,
+                  requireHeap(settings.resolveZoneOptions()),
+                  config::findSigningKey)
+              ::prepareShutdown;
     };
   }
 

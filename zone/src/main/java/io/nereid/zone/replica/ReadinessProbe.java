@@ -4,7 +4,6 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import java.time.Duration;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +20,12 @@ public final class ReadinessProbe {
   private final ZoneContext context;
   private final EventLoop loop;
   private final Supplier<@Nullable Replica> currentReplica;
-  private final IntSupplier stealPercent;
   private final long ledgerTimeoutNanos;
   private long lastHeadNanos;
   private long lastQuorumNanos;
   private long releasedHeight;
 
-  private ReadinessProbe(
-      ZoneContext context, Supplier<@Nullable Replica> currentReplica, IntSupplier stealPercent) {
-    this.stealPercent = stealPercent;
+  private ReadinessProbe(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     this.context = context;
     this.loop = context.env().loop();
     this.currentReplica = currentReplica;
@@ -38,9 +34,8 @@ public final class ReadinessProbe {
     lastQuorumNanos = lastHeadNanos;
   }
 
-  public static void start(
-      ZoneContext context, Supplier<@Nullable Replica> currentReplica, IntSupplier stealPercent) {
-    ReadinessProbe probe = new ReadinessProbe(context, currentReplica, stealPercent);
+  public static void start(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+    ReadinessProbe probe = new ReadinessProbe(context, currentReplica);
     context.ledger().followHead(_ -> probe.lastHeadNanos = probe.loop.nanoTime());
     probe.loop.scheduleRepeating(PERIOD, probe::queryWatchtowers);
   }
@@ -70,7 +65,7 @@ public final class ReadinessProbe {
     }
     long ledgerOverdueNanos = now - lastHeadNanos - ledgerTimeoutNanos;
     if (hasQuorum && ledgerOverdueNanos < 0) {
-      replica.getLog().reportReadyToLead(stealPercent.getAsInt());
+      replica.getLog().reportReadyToLead();
     } else if (Math.max(now - lastQuorumNanos, ledgerOverdueNanos) >= RESIGN_TIMEOUT_NANOS) {
       replica.getLog().reportUnableToLead();
     }
