@@ -62,6 +62,12 @@ public final class WorkloadOptions {
   private double hotSendRate;
 
   @Option(
+      names = "--skew",
+      paramLabel = "EXPONENT",
+      description = "The merchants' Zipf exponent (default: 1). 0 makes them equally busy.")
+  private double skew = GeneratedWorkload.DEFAULT_SKEW;
+
+  @Option(
       names = "--warmup-seconds",
       paramLabel = "N",
       description = "Unmeasured load before the measured interval (default: 0).")
@@ -107,6 +113,7 @@ public final class WorkloadOptions {
           rate,
           hotRate,
           hotSendRate,
+          skew,
           toDuration("--warmup-seconds", warmupSeconds, 0),
           toDuration("--seconds", seconds, 0.001),
           seed);

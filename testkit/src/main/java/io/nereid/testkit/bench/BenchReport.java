@@ -65,6 +65,7 @@ public record BenchReport(
       @Nullable Double rate,
       @Nullable Double hotRate,
       @Nullable Double hotSendRate,
+      @Nullable Double skew,
       double seconds,
       double warmupSeconds,
       long shopperInitialBalance,

@@ -236,6 +236,7 @@ public final class Benchmark {
         generated == null ? null : generated.rate(),
         generated == null ? null : generated.hotRate(),
         generated == null ? null : generated.hotSendRate(),
+        generated == null ? null : generated.skew(),
         workload.getDuration().toNanos() / 1e9,
         workload.getWarmUp().toNanos() / 1e9,
         workload.getInitialBalance(0),

@@ -30,6 +30,7 @@ final class ControlledWorkload implements Workload {
             it.rate(),
             it.hotRate(),
             it.hotSendRate(),
+            it.skew(),
             Duration.ZERO,
             it.duration().plus(EXTENSION),
             it.seed())

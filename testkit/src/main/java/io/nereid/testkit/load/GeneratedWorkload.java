@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param rate payments per second, including {@code hotRate} and {@code hotSendRate}
  * @param hotRate payments per second to the hot merchant, from shoppers of all zones
  * @param hotSendRate payments per second from the hot merchant, to shoppers of all zones
+ * @param skew the Zipf exponent of the merchants; 0 makes them equally busy
  */
 public record GeneratedWorkload(
     int zones,
@@ -23,10 +24,13 @@ public record GeneratedWorkload(
     double rate,
     double hotRate,
     double hotSendRate,
+    double skew,
     Duration warmUp,
     Duration duration,
     long seed)
     implements Workload {
+  public static final double DEFAULT_SKEW = 1;
+
   private static final double CROSS_ZONE_SHARE = 0.7;
   private static final double MEDIAN_AMOUNT = 500;
   private static final double MEAN_AMOUNT = MEDIAN_AMOUNT * Math.exp(0.5);
@@ -41,6 +45,9 @@ public record GeneratedWorkload(
     requireRate("rate", rate, 0.001, MAX_RATE);
     requireRate("hot-rate", hotRate, 0, rate);
     requireRate("hot-send-rate", hotSendRate, 0, rate - hotRate);
+    if (!(skew >= 0 && skew <= 2)) {
+      throw new IllegalArgumentException("skew is " + skew + ", expected 0 to 2");
+    }
     Ranges.require("warm-up in milliseconds", warmUp.toMillis(), 0, Integer.MAX_VALUE);
     Ranges.require("duration in milliseconds", duration.toMillis(), 1, Integer.MAX_VALUE);
   }
@@ -99,7 +106,7 @@ public record GeneratedWorkload(
     private final GeneratedWorkload workload;
     private final SplittableRandom random;
 
-    /** Element {@code i} is the sum of the weights 1/rank of the merchants 0 to {@code i}. */
+    /** Element {@code i} is the sum of the Zipf weights of the merchants 0 to {@code i}. */
     private final double[] cumulativeWeights;
 
     private double offsetNanos;
@@ -110,7 +117,7 @@ public record GeneratedWorkload(
       this.random = new SplittableRandom(workload.seed);
       this.offsetNanos = -(double) workload.warmUp.toNanos();
       this.cumulativeWeights = new double[workload.merchants];
-      Arrays.setAll(cumulativeWeights, merchant -> 1.0 / (merchant + 1));
+      Arrays.setAll(cumulativeWeights, merchant -> StrictMath.pow(merchant + 1, -workload.skew));
       for (int i = 1; i < cumulativeWeights.length; i++) {
         cumulativeWeights[i] += cumulativeWeights[i - 1];
       }

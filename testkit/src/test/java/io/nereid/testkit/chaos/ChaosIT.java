@@ -101,7 +101,16 @@ class ChaosIT {
   private ChaosReport runScenario(String name, Scenario scenario) {
     Workload workload =
         new GeneratedWorkload(
-            ZONE_COUNT, 200, 20, 100, 0, 0, Duration.ZERO, Duration.ofSeconds(1), 1);
+            ZONE_COUNT,
+            200,
+            20,
+            100,
+            0,
+            0,
+            GeneratedWorkload.DEFAULT_SKEW,
+            Duration.ZERO,
+            Duration.ofSeconds(1),
+            1);
     Path clusterDirectory = directory.resolve("cluster");
     return ChaosRun.execute(
         name,

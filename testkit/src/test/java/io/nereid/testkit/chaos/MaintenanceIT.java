@@ -266,7 +266,16 @@ class MaintenanceIT {
   private void runUnderLoad(int zoneCount, Scenario procedure) {
     Workload workload =
         new GeneratedWorkload(
-            zoneCount, 200, 10, 40, 0, 0, Duration.ZERO, Duration.ofSeconds(1), 1);
+            zoneCount,
+            200,
+            10,
+            40,
+            0,
+            0,
+            GeneratedWorkload.DEFAULT_SKEW,
+            Duration.ZERO,
+            Duration.ofSeconds(1),
+            1);
     Path clusterDirectory = directory.resolve("cluster");
     List<PaymentMonitor> monitors = new ArrayList<>();
     ChaosReport report =

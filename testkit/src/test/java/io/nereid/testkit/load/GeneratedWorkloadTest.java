@@ -41,6 +41,14 @@ class GeneratedWorkloadTest {
   }
 
   @Test
+  void makesMerchantsEquallyBusyWithoutSkew() {
+    List<Payment> payments = listPayments(createWorkload(0, 0, 0), Shard.ALL);
+
+    assertThat(countPayments(payments, payment -> payment.recipient() == SHOPPERS))
+        .isCloseTo(110_000 / 50, withinPercentage(8));
+  }
+
+  @Test
   void takesTheHotRatesOutOfTheTotalRate() {
     List<Payment> payments = listPayments(createWorkload(5_000, 1_000), Shard.ALL);
 
@@ -69,6 +77,10 @@ class GeneratedWorkloadTest {
   }
 
   private static Workload createWorkload(double hotRate, double hotSendRate) {
+    return createWorkload(hotRate, hotSendRate, GeneratedWorkload.DEFAULT_SKEW);
+  }
+
+  private static Workload createWorkload(double hotRate, double hotSendRate, double skew) {
     return new GeneratedWorkload(
         4,
         SHOPPERS,
@@ -76,6 +88,7 @@ class GeneratedWorkloadTest {
         10_000,
         hotRate,
         hotSendRate,
+        skew,
         Duration.ofSeconds(1),
         Duration.ofSeconds(10),
         1);

@@ -34,7 +34,17 @@ class LoadEngineTest {
   private static final int ZONES = 2;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
   private static final Workload WORKLOAD =
-      new GeneratedWorkload(ZONES, 40, 6, 150, 40, 40, Duration.ZERO, Duration.ofSeconds(3), 1);
+      new GeneratedWorkload(
+          ZONES,
+          40,
+          6,
+          150,
+          40,
+          40,
+          GeneratedWorkload.DEFAULT_SKEW,
+          Duration.ZERO,
+          Duration.ofSeconds(3),
+          1);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =

@@ -10,13 +10,17 @@ import java.time.Duration;
 final class Pacer {
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
-  private static final int INTERVAL_PER_LATENESS = 10;
 
-  /** Waking an idle virtual CPU takes up to this long, which is no sign of scarcity. */
-  private static final long IDLE_LATENESS_NANOS = 400_000;
+  /** A batch can cost a message on every link, so a zone with many spaces its batches further. */
+  private static final long INTERVAL_NANOS_PER_LINK = 40_000;
+
+  private static final int INTERVAL_PER_LATENESS = 20;
+
+  /** Waking a virtual CPU on a busy host takes this long, and fewer batches do not help that. */
+  private static final long IDLE_LATENESS_NANOS = 1_000_000;
 
   /** Keeps one long pause from slowing the batches that follow it. */
-  private static final long MAX_LATENESS_NANOS = MAX_INTERVAL_NANOS / INTERVAL_PER_LATENESS * 2;
+  private static final long MAX_LATENESS_NANOS = Duration.ofMillis(12).toNanos();
 
   /** A batch of this size has amortized its fixed cost, and a larger one only adds latency. */
   private static final int FULL_BATCH_SIGNATURES = 280;
@@ -32,6 +36,7 @@ final class Pacer {
 
   private static final double MAX_RATE_INTERVAL_NANOS = 13e6;
 
+  private final long baseIntervalNanos;
   private final int fullBatchSignatures;
   private double averageIntervalNanos = MAX_INTERVAL_NANOS;
   private double averageSignatureCount;
@@ -39,6 +44,7 @@ final class Pacer {
   private long lastStartNanos;
 
   Pacer(long now, int zoneCount) {
+    baseIntervalNanos = MIN_INTERVAL_NANOS + INTERVAL_NANOS_PER_LINK * (zoneCount - 1);
     fullBatchSignatures =
         Math.max(FULL_BATCH_SIGNATURES, FULL_BATCH_SIGNATURES_PER_LINK * (zoneCount - 1));
     lastStartNanos = now - MAX_INTERVAL_NANOS;
@@ -50,7 +56,7 @@ final class Pacer {
     long rateNanos =
         (long) Math.min(INTERVAL_NANOS_PER_RATE * signaturesPerSecond, MAX_RATE_INTERVAL_NANOS);
     long interval =
-        MIN_INTERVAL_NANOS
+        baseIntervalNanos
             + Math.max(
                 rateNanos, INTERVAL_PER_LATENESS * (averageLatenessNanos - IDLE_LATENESS_NANOS));
     long fillNanos =

@@ -10,8 +10,9 @@ class PacerTest {
   @ParameterizedTest
   @CsvSource({
     // zones, signatures a second, lateness in microseconds, expected interval in milliseconds
-    "48, 1000,  300,  3.3",
-    "48, 1000,  1400, 13",
+    "4,  1000,  900,  3.4",
+    "48, 1000,  900,  5.2",
+    "48, 1000,  1400, 12.9",
     "4,  25000, 0,    10",
     "4,  28000, 5000, 10",
     "48, 28000, 5000, 40",

@@ -76,7 +76,16 @@ class ExitScenariosIT {
   private ChaosReport runScenario(Case test) {
     Workload workload =
         new GeneratedWorkload(
-            test.zoneCount, 120, 12, 150, 0, 0, Duration.ZERO, Duration.ofSeconds(1), 1);
+            test.zoneCount,
+            120,
+            12,
+            150,
+            0,
+            0,
+            GeneratedWorkload.DEFAULT_SKEW,
+            Duration.ZERO,
+            Duration.ofSeconds(1),
+            1);
     ExitOptions options = new ExitOptions(1_000, 0.1, BLOCK_INTERVAL, test.window, false);
     Path clusterDirectory = directory.resolve(test.name);
     return ChaosRun.execute(
