@@ -38,4 +38,5 @@ syncs on the busiest hosts went from about 3 ms to 7-10 ms.
 
 - An interval proportional to 1/sqrt(rate), the classic optimum for a fixed cost per batch. It would shorten the hot zone's interval, which
   was 31 ms on a contended host and set the tail of the whole network.
-- Preferring a zone's first replica as leader. Elections left up to three leaders on one host, and the hot zone's was one of them.
+
+Later changes are in [tail latency](tail-latency.md#pacing-with-48-zones) and [many zones](many-zones.md#larger-batches-for-more-links).

@@ -76,8 +76,6 @@ and 7% class loading. A successor that had led before took about 100 ms instead 
 
 ## Not built
 
-- Moving a leader off a slow host. One of 48 leaders, on a host with a quarter of its time stolen, had 3 to 12% of its payments above 50 ms, and
-  the others under 1%. Sync times would reveal it, but each move starts cold code, and the slow hosts changed within minutes.
 - Followers that rehearse a leader's work, to compile it. Every replica would pay the leader's compile time and code size.
 
 ## Later runs at 48 zones
@@ -89,9 +87,39 @@ and 7% class loading. A successor that had led before took about 100 ms instead 
 | 41020f5 | 600 s, after replacing the two slowest hosts; three machines were lost during it | 28 | 68 | 106 |
 
 The second run refutes the guess above that slow hosts soon change. Two hosts lost 18% and 27% of their time for all ten minutes, and the generators
-of their zones had a p99 of 94 and 126 ms, against 68 to 76 ms for the rest. Moving a leader off such a host is the next step. It needs a measure
-of the host that the leader's own load does not raise, or an overloaded zone would change leaders every 30 s. It would not be enough: in the
-third run, the median p99 of each half minute still moved between 45 and 80 ms on all generators together.
+of their zones had a p99 of 94 and 126 ms, against 68 to 76 ms for the rest. In the third run, the median p99 of each half minute
+still moved between 45 and 80 ms on all generators together.
 
 All 48 zones on one machine start slowly for another reason. While the cold processes starve, connections look unresponsive after 1.2 s and are
 dialled again: one replica completed 1,038 handshakes with 147 peers. It stops by itself once the code is compiled, and was left alone.
+
+## Moving a leader off a slow host (built, not kept)
+
+In a 12-zone run, one host lost 29% of its time for a minute, and 12% of its zone's payments took over 50 ms. Hosts that lost up to 15% stayed
+below 1.5%. A round trip or a sync time would also rise with the leader's own load, so commit 32873a0 used the hypervisor's steal time, as a share of the
+host's CPU demand over 8 s. A leader left at 30% for a follower with half of that, and a preferred replica took over again at 15%.
+
+| 48 zones, one run | Median of the per-second p99, by generator, ms | Handovers |
+| --- | --- | --- |
+| Off, for the first 150 s | 62 to 84 | 0 |
+| On, for the next 270 s | 60 to 71 | 29 |
+
+The second half also had warmer code, so that is no evidence of a gain, and the costs were plain. Steal comes in bursts, and one zone changed its
+leader seven times. Three leaders gathered on one quiet host, where they were as slow as on a contended one.
+The zone with the hot merchant, which decides the p99, had all three hosts above 25%.
+
+## Pacing with 48 zones
+
+Two runs changed the rule every 6 or 8 s. Median of the per-second p99, in ms, averaged over the generators:
+
+| Setting | 8 generators, 12.4 million accounts | 16 generators, 480,000 accounts |
+| --- | --- | --- |
+| 3 ms + 10 x the lateness above 0.4 ms | 66 | 54.3 |
+| 3 ms | 67 | |
+| 5 ms | | 51.6 |
+| 8 ms | | 55.9 |
+| Receipts verified on the client's event loop | 65 | |
+| A quarter of the gateway's spacing | 63; 73 in the run's first part, against 69 | |
+
+Only 5 ms was consistently better, for 13 of 16 generators, and most for the one with a slow host (93 to 78 ms). The interval now grows by 40 µs a
+link, and lateness counts only above 1 ms, at 20 times.
