@@ -71,6 +71,7 @@ class WalletCommandsIT {
             "listen -w @shop --url http://127.0.0.1:" + endpoint.getAddress().getPort() + "/hooks");
     NodeId leader = cluster.waitForLeader(1);
     try {
+      runCommand(1, "wallet pay -w @alice " + invoice);
       runCommand(1, "wallet pay -w @alice " + invoice + " 12");
       runCommand(0, "wallet pay -w @alice " + invoice + " 12.50 --receipt @receipt.json");
       assertThat(events.take().data().reference()).isEqualTo("order-1");

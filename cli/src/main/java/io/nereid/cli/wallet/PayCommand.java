@@ -74,6 +74,11 @@ final class PayCommand implements Callable<Integer> {
       throw new CommandException("--reference does not apply to an invoice, which has its own");
     }
     if (amountText == null) {
+      if (Terminal.findConsole().isEmpty()) {
+        throw new CommandException(
+            "the invoice is for %s; without a terminal to confirm that, pass the expected AMOUNT after it"
+                .formatted(amounts.format(terms.amount())));
+      }
       Terminal.confirm(
           Terminal.sanitize(
               "Pay %s to %s for '%s'?"

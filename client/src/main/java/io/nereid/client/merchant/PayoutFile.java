@@ -150,6 +150,9 @@ public final class PayoutFile {
       checkTotal(parseAmount(cells));
       return;
     }
+    if (recipientText.isEmpty()) {
+      throw new MalformedException("recipient is empty; delete the row if it is not a payout");
+    }
     Address recipient = Address.parse(recipientText);
     Payment payment =
         new Payment(
@@ -182,7 +185,14 @@ public final class PayoutFile {
   }
 
   private long parseAmount(List<String> cells) {
-    return options.amounts.parse(header.getCell(cells, Column.AMOUNT), options.decimalSeparator);
+    String cell = header.getCell(cells, Column.AMOUNT);
+    if (SCIENTIFIC_NOTATION.matcher(cell).matches()) {
+      throw new MalformedException(
+          "amount '"
+              + cell
+              + "' may have been rounded by a spreadsheet; format the column as a number with all its decimals");
+    }
+    return options.amounts.parse(cell, options.decimalSeparator);
   }
 
   private String chooseReference(String cell, Address recipient) {

@@ -165,7 +165,8 @@ final class PaymentQueue implements Pipeline.Listener {
     if (pipeline.getUnconfirmedCount() > 0) {
       return false;
     }
-    PaymentResult result = PaymentResult.ofAbandonment(call.payment, violation, null);
+    PaymentResult result =
+        PaymentResult.ofAbandonment(call.payment, violation, describeViolation(call, violation));
     call.decision = result;
     loop.execute(() -> call.result.complete(result));
     return true;
@@ -176,10 +177,10 @@ final class PaymentQueue implements Pipeline.Listener {
     if (clock.getTimeMillis() > call.limits.notAfter()) {
       return AbandonReason.INVOICE_EXPIRED;
     }
-    Optional<RefundReference> refund = RefundReference.parse(payment.reference());
-    if (refund.isPresent()
-        && pipeline
-            .sumRefunds(payment.recipient(), refund.get().paymentId())
+    Optional<Int128> refunded = sumEarlierRefunds(payment);
+    if (refunded.isPresent()
+        && refunded
+            .get()
             .add(payment.amount())
             .isGreaterThan(Int128.of(call.limits.refundableAmount()))) {
       return AbandonReason.REFUND_EXCEEDS_PAYMENT;
@@ -188,6 +189,21 @@ final class PaymentQueue implements Pipeline.Listener {
       return AbandonReason.INSUFFICIENT_FUNDS;
     }
     return null;
+  }
+
+  /** Returns nothing unless {@code payment} is a refund. */
+  private Optional<Int128> sumEarlierRefunds(Payment payment) {
+    return RefundReference.parse(payment.reference())
+        .map(refund -> pipeline.sumRefunds(payment.recipient(), refund.paymentId()));
+  }
+
+  private @Nullable String describeViolation(PaymentCall call, AbandonReason violation) {
+    return violation != AbandonReason.REFUND_EXCEEDS_PAYMENT
+        ? null
+        : "%s of %s is refunded already"
+            .formatted(
+                amounts.format(sumEarlierRefunds(call.payment).orElseThrow()),
+                amounts.format(call.limits.refundableAmount()));
   }
 
   private boolean attachToEarlierTransfer(PaymentCall call) {

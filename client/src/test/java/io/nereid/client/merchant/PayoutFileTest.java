@@ -83,6 +83,8 @@ class PayoutFileTest {
         "recipient,amount,reference/nrd1x,1,a             # line 2: address is 'nrd1x'",
         "recipient,amount,reference/@1,-5,a               # line 2: amount is '-5'",
         "recipient,amount,reference/@1,5,1.23457E+15      # rounded by a spreadsheet",
+        "recipient,amount,reference/@1,1.00125E+03,a      # rounded by a spreadsheet",
+        "recipient,amount,reference/,USD,                 # recipient is empty",
         "recipient,amount,reference,currency/@1,5,a,USD   # currency is 'USD'",
         "recipient,amount,reference/@1,5,a/Total,6,       # the total is 6.00 EUR",
         "recipient,amount,amount,reference/@1,5,6,a       # more than one column could be the amount",
