@@ -113,7 +113,9 @@ final class PayoutsCommand implements Callable<Integer> {
         List<RowResult> results =
             wallet.await(core -> PayoutRun.start(core, rows, plan, options.timeout, bar::update));
         bar.finish();
-        PayoutRun.writeCsv(results, amounts, out);
+        if (resultsFile != null) {
+          PayoutRun.writeCsv(results, amounts, out);
+        }
         return printSummary(rows.size(), results);
       }
     }

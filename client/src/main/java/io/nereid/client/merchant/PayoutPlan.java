@@ -6,23 +6,20 @@ import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.Payment;
-import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a run of a payout file would do, given the wallet's whole history. Amounts are minor units.
  *
  * @param problems why the run must not start; empty if it may
- * @param finalTransferIds for each row, the id of its payment if that is final already
+ * @param steps what the run does with each row
  */
 public record PayoutPlan(
     int rowCount,
@@ -30,48 +27,99 @@ public record PayoutPlan(
     Int128 unpaidAmount,
     long balance,
     List<String> problems,
-    @JsonIgnore List<@Nullable Hash> finalTransferIds) {
+    @JsonIgnore List<Step> steps) {
   private static final int MAX_PROBLEMS = 20;
+  private static final int ROWS_PER_TASK = 2_048;
+
+  /** The plan of one row. */
+  public sealed interface Step {}
+
+  /** The row is unpaid, or its payment is not final yet. */
+  record Pay(AsyncWallet.ValidPayment payment) implements Step {}
+
+  /** An earlier run's payment is final. */
+  record Skip(Hash transferId) implements Step {}
+
+  record Reject(String problem) implements Step {}
 
   /** Synchronizes {@code wallet} with its zone, and checks {@code rows}. It signs nothing. */
   public static CompletableFuture<PayoutPlan> compute(
       AsyncWallet wallet, List<PayoutRow> rows, Duration timeout) {
-    return wallet.synchronize(timeout).thenApply(balance -> checkRows(wallet, rows, balance));
+    Step[] steps = new Step[rows.size()];
+    return wallet
+        .synchronize(timeout)
+        .thenCombine(
+            validateRows(wallet, rows, steps),
+            (balance, _) -> checkRows(wallet, rows, steps, balance));
   }
 
-  private static PayoutPlan checkRows(AsyncWallet wallet, List<PayoutRow> rows, Balance balance) {
+  /** Fills {@code steps} on worker threads, since each recipient's key takes a curve operation. */
+  private static CompletableFuture<Void> validateRows(
+      AsyncWallet wallet, List<PayoutRow> rows, Step[] steps) {
+    CompletableFuture<?>[] tasks =
+        new CompletableFuture<?>[Math.ceilDiv(rows.size(), ROWS_PER_TASK)];
+    for (int i = 0; i < tasks.length; i++) {
+      int from = i * ROWS_PER_TASK;
+      List<PayoutRow> slice = rows.subList(from, Math.min(rows.size(), from + ROWS_PER_TASK));
+      CompletableFuture<Void> task = new CompletableFuture<>();
+      tasks[i] = task;
+      wallet
+          .getNetwork()
+          .getLoop()
+          .compute(
+              () ->
+                  slice.stream()
+                      .map(row -> validatePayment(wallet, row.payment()))
+                      .toArray(Step[]::new),
+              result -> {
+                System.arraycopy(result, 0, steps, from, result.length);
+                task.complete(null);
+              });
+    }
+    return CompletableFuture.allOf(tasks);
+  }
+
+  private static Step validatePayment(AsyncWallet wallet, Payment payment) {
     Genesis genesis = wallet.getNetwork().getGenesis();
-    Amounts amounts = new Amounts(genesis.currency());
+    if (payment.recipient().isLedgerAccount() && payment.amount() < genesis.minimumWithdrawal()) {
+      return new Reject(
+          "a payout to a ledger account must be at least "
+              + new Amounts(genesis.currency()).format(genesis.minimumWithdrawal()));
+    }
+    try {
+      return new Pay(wallet.validatePayment(payment));
+    } catch (MalformedException e) {
+      return new Reject(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static PayoutPlan checkRows(
+      AsyncWallet wallet, List<PayoutRow> rows, Step[] steps, Balance balance) {
+    Amounts amounts = new Amounts(wallet.getNetwork().getGenesis().currency());
     List<String> problems = new ArrayList<>();
-    List<@Nullable Hash> finalTransferIds = new ArrayList<>();
     int paidCount = 0;
     Int128 unpaidAmount = Int128.ZERO;
-    for (PayoutRow row : rows) {
-      Payment payment = row.payment();
+    for (int i = 0; i < steps.length; i++) {
+      Payment payment = rows.get(i).payment();
       AsyncWallet.StoredTransfer stored = wallet.findTransfer(payment.toKey()).orElse(null);
-      Transfer earlier = stored == null ? null : stored.transfer().terms();
-      finalTransferIds.add(
-          stored != null
-                  && stored.isFinal()
-                  && stored.transfer().terms().amount() == payment.amount()
-              ? stored.transfer().id()
-              : null);
-      String problem = null;
-      if (earlier == null) {
+      if (stored == null) {
         unpaidAmount = unpaidAmount.add(payment.amount());
-        problem = findProblem(wallet, payment, amounts);
-      } else if (earlier.amount() == payment.amount()) {
+      } else if (stored.transfer().terms().amount() == payment.amount()) {
         paidCount++;
+        if (stored.isFinal()) {
+          steps[i] = new Skip(stored.transfer().id());
+        }
       } else {
-        problem =
-            "reference '%s' was already paid with %s, not %s"
-                .formatted(
-                    payment.reference(),
-                    amounts.format(earlier.amount()),
-                    amounts.format(payment.amount()));
+        steps[i] =
+            new Reject(
+                "reference '%s' was already paid with %s, not %s"
+                    .formatted(
+                        payment.reference(),
+                        amounts.format(stored.transfer().terms().amount()),
+                        amounts.format(payment.amount())));
       }
-      if (problem != null && problems.size() < MAX_PROBLEMS) {
-        problems.add("line " + row.line() + ": " + problem);
+      if (steps[i] instanceof Reject(String problem) && problems.size() < MAX_PROBLEMS) {
+        problems.add("line " + rows.get(i).line() + ": " + problem);
       }
     }
     if (unpaidAmount.signum() > 0 && balance.exiting()) {
@@ -87,20 +135,6 @@ public record PayoutPlan(
         unpaidAmount,
         balance.balance(),
         List.copyOf(problems),
-        Collections.unmodifiableList(finalTransferIds));
-  }
-
-  private static @Nullable String findProblem(
-      AsyncWallet wallet, Payment payment, Amounts amounts) {
-    long minimum = wallet.getNetwork().getGenesis().minimumWithdrawal();
-    if (payment.recipient().isLedgerAccount() && payment.amount() < minimum) {
-      return "a payout to a ledger account must be at least " + amounts.format(minimum);
-    }
-    try {
-      wallet.requireValidRecipient(payment.recipient());
-      return null;
-    } catch (MalformedException e) {
-      return e.getMessage();
-    }
+        List.of(steps));
   }
 }

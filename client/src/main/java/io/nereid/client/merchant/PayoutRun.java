@@ -107,24 +107,31 @@ public final class PayoutRun {
         && startedCount < rows.size()
         && startedCount - finishedCount < MAX_OPEN_PAYMENTS) {
       int index = startedCount++;
-      Hash transferId = plan.finalTransferIds().get(index);
-      if (transferId != null) {
-        results[index] = new RowResult(rows.get(index), Status.FINAL, true, transferId, "");
-        progress.accept(++finishedCount);
-        continue;
-      }
-      try {
-        Futures.observe(
-            wallet.getNetwork().getLoop(),
-            wallet.pay(rows.get(index).payment(), timeout),
-            result -> finishRow(index, result),
-            done::completeExceptionally);
-      } catch (MalformedException | ApiException e) {
-        done.completeExceptionally(e);
+      switch (plan.steps().get(index)) {
+        case PayoutPlan.Pay(AsyncWallet.ValidPayment payment) -> startPayment(index, payment);
+        case PayoutPlan.Skip(Hash transferId) -> {
+          results[index] = new RowResult(rows.get(index), Status.FINAL, true, transferId, "");
+          progress.accept(++finishedCount);
+        }
+        case PayoutPlan.Reject(String problem) ->
+            done.completeExceptionally(
+                new MalformedException("line " + rows.get(index).line() + ": " + problem));
       }
     }
     if (finishedCount == startedCount) {
       done.complete(Arrays.asList(results).subList(0, finishedCount));
+    }
+  }
+
+  private void startPayment(int index, AsyncWallet.ValidPayment payment) {
+    try {
+      Futures.observe(
+          wallet.getNetwork().getLoop(),
+          wallet.pay(payment, timeout),
+          result -> finishRow(index, result),
+          done::completeExceptionally);
+    } catch (ApiException e) {
+      done.completeExceptionally(e);
     }
   }
 

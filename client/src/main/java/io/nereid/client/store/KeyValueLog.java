@@ -1,5 +1,8 @@
 package io.nereid.client.store;
 
+import static io.nereid.client.store.TrieNode.KEY_BITS;
+import static io.nereid.client.store.TrieNode.NO_POSITION;
+
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
@@ -11,9 +14,8 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.RecordLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class KeyValueLog implements AutoCloseable {
   private static final int CHECKPOINT_INTERVAL_BYTES = 256 << 10;
 
-  /** About 60 MB: the references of as many payments, and the upper levels of a larger trie. */
-  private static final int MAX_CACHED_NAMED_NODES = 1 << 18;
+  /** About 75 MB: the references of as many payments, and the upper levels of a larger trie. */
+  private static final int MAX_CACHED_NAMED_NODES = 1 << 19;
 
   /** Sequences are used in order, so only the neighbors of the last ones are needed again. */
   private static final int MAX_CACHED_SEQUENCE_NODES = 1 << 13;
 
-  private static final int KEY_BITS = Hash.BYTES * Byte.SIZE;
   private static final Codec<LogRecord> RECORD_CODEC = Codec.of(LogRecord.class).withVersion(2);
   private static final Codec<Long> CHECKPOINT_CODEC = Codec.of(Long.class).withVersion(1);
 
@@ -70,45 +71,12 @@ public final class KeyValueLog implements AutoCloseable {
 
   record Branch(int bitIndex, long position) {}
 
-  /** A {@link Node} in memory, with each branch in one word: the position, then the bit index. */
-  private static final class CachedNode {
-    final Hash keyBits;
-    final long[] branches;
-
-    CachedNode(Node node) {
-      keyBits = node.keyBits;
-      branches = new long[node.branches.size()];
-      for (int i = 0; i < branches.length; i++) {
-        Branch branch = node.branches.get(i);
-        branches[i] = branch.position << Byte.SIZE | branch.bitIndex;
-      }
-    }
-
-    int getBitIndex(int branch) {
-      return (int) (branches[branch] & (KEY_BITS - 1));
-    }
-
-    long getPosition(int branch) {
-      return branches[branch] >>> Byte.SIZE;
-    }
-
-    @Nullable Long findBranch(int bitIndex) {
-      for (int i = 0; i < branches.length; i++) {
-        if (getBitIndex(i) == bitIndex) {
-          return getPosition(i);
-        }
-      }
-      return null;
-    }
-  }
-
   private final EventLoop loop;
   private final RecordLog log;
   private final AtomicFile checkpointFile;
-  private final SequencedMap<Long, CachedNode> namedNodes = new LinkedHashMap<>(1_024, 0.75f, true);
-  private final SequencedMap<Long, CachedNode> sequenceNodes =
-      new LinkedHashMap<>(1_024, 0.75f, true);
-  private @Nullable Long rootPosition;
+  private final TrieNodeCache namedNodes = new TrieNodeCache(MAX_CACHED_NAMED_NODES);
+  private final TrieNodeCache sequenceNodes = new TrieNodeCache(MAX_CACHED_SEQUENCE_NODES);
+  private long rootPosition = NO_POSITION;
   private boolean dirty;
   private long checkpointPosition;
   private boolean checkpointInProgress;
@@ -123,16 +91,16 @@ public final class KeyValueLog implements AutoCloseable {
         checkpointPosition,
         (_, bytes) -> {
           if (RECORD_CODEC.decode(bytes) instanceof Commit commit) {
-            rootPosition = commit.rootPosition;
+            rootPosition = Objects.requireNonNullElse(commit.rootPosition, NO_POSITION);
           }
         });
   }
 
   public <T> @Nullable T get(TrieKey key, Class<T> type) {
     Hash keyBits = key.bits;
-    for (Long position = rootPosition; position != null; ) {
-      CachedNode node = getNode(position);
-      int bitIndex = findFirstDifference(keyBits, node.keyBits);
+    for (long position = rootPosition; position != NO_POSITION; ) {
+      TrieNode node = getNode(position);
+      int bitIndex = node.findFirstDifference(keyBits);
       if (bitIndex == KEY_BITS) {
         return Codec.of(type).decode(readEntry(position).value.array());
       }
@@ -146,10 +114,10 @@ public final class KeyValueLog implements AutoCloseable {
     Hash keyBits = key.bits;
     List<Branch> branches = new ArrayList<>();
     int firstUnvisitedBit = 0;
-    for (Long position = rootPosition; position != null; ) {
-      CachedNode node = getNode(position);
-      int bitIndex = findFirstDifference(keyBits, node.keyBits);
-      for (int i = 0; i < node.branches.length && node.getBitIndex(i) < bitIndex; i++) {
+    for (long position = rootPosition; position != NO_POSITION; ) {
+      TrieNode node = getNode(position);
+      int bitIndex = node.findFirstDifference(keyBits);
+      for (int i = 0; i < node.getBranchCount() && node.getBitIndex(i) < bitIndex; i++) {
         if (node.getBitIndex(i) >= firstUnvisitedBit) {
           branches.add(new Branch(node.getBitIndex(i), node.getPosition(i)));
         }
@@ -196,42 +164,21 @@ public final class KeyValueLog implements AutoCloseable {
                 () -> checkpointInProgress = false));
   }
 
-  private CachedNode getNode(long position) {
-    CachedNode node = namedNodes.get(position);
+  private TrieNode getNode(long position) {
+    TrieNode node = sequenceNodes.findNode(position);
     if (node == null) {
-      node = sequenceNodes.get(position);
+      node = namedNodes.findNode(position);
     }
     return node != null ? node : cacheNode(position, readEntry(position).node);
   }
 
-  private CachedNode cacheNode(long position, Node node) {
-    CachedNode cached = new CachedNode(node);
-    boolean isNamed = node.keyBits.word0() < 0;
-    SequencedMap<Long, CachedNode> cache = isNamed ? namedNodes : sequenceNodes;
-    cache.put(position, cached);
-    if (cache.size() > (isNamed ? MAX_CACHED_NAMED_NODES : MAX_CACHED_SEQUENCE_NODES)) {
-      cache.pollFirstEntry();
-    }
+  private TrieNode cacheNode(long position, Node node) {
+    TrieNode cached = new TrieNode(node);
+    (node.keyBits.word0() < 0 ? namedNodes : sequenceNodes).addNode(position, cached);
     return cached;
   }
 
   private Put readEntry(long position) {
     return (Put) RECORD_CODEC.decode(log.read(position));
-  }
-
-  /** Returns the index of the first bit that differs, or {@link #KEY_BITS} if none does. */
-  private static int findFirstDifference(Hash left, Hash right) {
-    long[] differences = {
-      left.word0() ^ right.word0(),
-      left.word1() ^ right.word1(),
-      left.word2() ^ right.word2(),
-      left.word3() ^ right.word3()
-    };
-    for (int i = 0; i < differences.length; i++) {
-      if (differences[i] != 0) {
-        return i * Long.SIZE + Long.numberOfLeadingZeros(differences[i]);
-      }
-    }
-    return KEY_BITS;
   }
 }

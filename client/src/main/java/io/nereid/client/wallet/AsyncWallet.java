@@ -33,6 +33,17 @@ public final class AsyncWallet implements AutoCloseable {
   /** A transfer that the wallet has signed. {@code isFinal} means that it holds the receipt. */
   public record StoredTransfer(SignedTransfer transfer, boolean isFinal) {}
 
+  /**
+   * A payment that {@link #validatePayment} has accepted, so that paying it checks nothing again.
+   */
+  public static final class ValidPayment {
+    private final Payment payment;
+
+    private ValidPayment(Payment payment) {
+      this.payment = payment;
+    }
+  }
+
   private final NetworkClient network;
   private final ReadCredentials owner;
   private final WalletStore store;
@@ -81,9 +92,22 @@ public final class AsyncWallet implements AutoCloseable {
    * once the ledger has paid it.
    */
   public CompletableFuture<PaymentResult> pay(Payment payment, Duration timeout) {
+    return pay(validatePayment(payment), timeout);
+  }
+
+  /** Throws if this wallet could never make {@code payment}. Any thread may call it. */
+  public ValidPayment validatePayment(Payment payment) {
     RefundReference.requireUnreserved(payment.reference());
+    requireValidRecipient(payment.recipient());
+    return new ValidPayment(payment);
+  }
+
+  /** Like {@link #pay(Payment, Duration)}, for a payment that this wallet has validated. */
+  public CompletableFuture<PaymentResult> pay(ValidPayment valid, Duration timeout) {
+    Payment payment = valid.payment;
     Deadline deadline = createDeadline(timeout);
-    CompletableFuture<PaymentResult> result = enqueue(payment, PaymentCall.Limits.NONE, timeout);
+    CompletableFuture<PaymentResult> result =
+        payments.add(payment, PaymentCall.Limits.NONE, timeout);
     return payment.recipient().isLedgerAccount()
         ? result.thenCompose(signed -> ledgerOperations.waitForWithdrawal(signed, deadline))
         : result;
@@ -213,7 +237,7 @@ public final class AsyncWallet implements AutoCloseable {
   }
 
   /** Checks that a zone could accept a transfer from this wallet to {@code recipient}. */
-  public void requireValidRecipient(Address recipient) {
+  private void requireValidRecipient(Address recipient) {
     if (recipient.equals(getAddress())) {
       throw new MalformedException("recipient " + recipient + " is this wallet's own address");
     }

@@ -9,7 +9,6 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.codec.Writable;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import org.apache.commons.codec.binary.Base32;
 
 /**
  * A channel, or a ledger account if {@code zone} is {@link #LEDGER_ZONE}. Its text is {@code nrd1}
@@ -23,9 +22,6 @@ public record Address(int zone, PublicKey key) implements Comparable<Address>, W
   private static final String PREFIX = "nrd1";
   private static final Pattern TEXT = Pattern.compile(PREFIX + "[a-z2-7]{64}");
   private static final int CHECKSUM_BYTES = 6;
-
-  /** Not BouncyCastle's: verifying its signed jar would stall a node's first request. */
-  private static final Base32 BASE32 = new Base32();
 
   public Address {
     if (zone < 0 || zone > LEDGER_ZONE) {
@@ -48,7 +44,7 @@ public record Address(int zone, PublicKey key) implements Comparable<Address>, W
       throw new MalformedException(
           "address is '" + text + "', expected " + PREFIX + " and 64 Base32 characters");
     }
-    byte[] bytes = BASE32.decode(normalized.substring(PREFIX.length()).toUpperCase(Locale.ROOT));
+    byte[] bytes = Base32.decode(normalized.substring(PREFIX.length()));
     Address address = CUSTOM_CODEC.read(new Decoder(bytes));
     if (!address.toString().equals(normalized)) {
       throw new MalformedException("address '" + text + "' has a wrong checksum");
@@ -76,6 +72,6 @@ public record Address(int zone, PublicKey key) implements Comparable<Address>, W
     Encoder out = new Encoder();
     CUSTOM_CODEC.write(out, this);
     out.writeRaw(Domain.ADDRESS_CHECKSUM.hash(this).toBytes(), 0, CHECKSUM_BYTES);
-    return PREFIX + BASE32.encodeToString(out.toByteArray()).toLowerCase(Locale.ROOT);
+    return PREFIX + Base32.encode(out.toByteArray());
   }
 }
