@@ -46,6 +46,15 @@ machine now takes CPU from the replicas first. A deployment never puts a watchto
 
 The wrong guesses were the ones aimed at CPU per message: fewer writes, fewer wake-ups and applying the log in bulk each saved at most 3%.
 
+With priority, the half-size copy had a p99 of 215 ms, and the generator's share had grown to 2.7 of the 16 cores. Three changes to the SDK's gateway
+were measured together, with 12 zones on 8 cores, one run each: spacing that grows with the cube of the open requests instead of their number,
+verifying one or two receipts without a worker, and no search for another leader while this one answers.
+
+| Gateway | Requests | Generator, µs a payment | Servers, µs | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 259,000 | 159 | 782 | 66 | 163 |
+| After | 166,000 | 134 | 785 | 61 | 156 |
+
 ## Separate machines
 
 ### The busiest merchant

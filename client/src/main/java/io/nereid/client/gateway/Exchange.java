@@ -54,6 +54,9 @@ final class Exchange implements HttpClient.Listener {
 
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
+  /** Verifying this many outcomes costs less than the two thread wake-ups of a worker. */
+  private static final int MAX_INLINE_FRAMES = 2;
+
   final String url;
   final List<QueuedTransfer> transfers;
   private final Context context;
@@ -145,10 +148,15 @@ final class Exchange implements HttpClient.Listener {
   private void verifyFrames(List<byte[]> encoded) {
     EvidenceVerifier verifier = context.network().getVerifier().getCurrent();
     runningChecks++;
-    loop.compute(() -> checkFrames(encoded, verifier), this::acceptFrames);
+    if (encoded.size() <= MAX_INLINE_FRAMES) {
+      CheckedFrames checked = checkFrames(encoded, verifier);
+      loop.execute(() -> acceptFrames(checked));
+    } else {
+      loop.compute(() -> checkFrames(encoded, verifier), this::acceptFrames);
+    }
   }
 
-  /** Runs on a worker thread, and reads only immutable fields. */
+  /** May run on a worker thread, so it reads only immutable fields. */
   private CheckedFrames checkFrames(List<byte[]> encoded, EvidenceVerifier verifier) {
     List<CheckedOutcome> outcomes = new ArrayList<>(encoded.size());
     try {

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** The queue and the open requests for one zone. Owned by the event loop. */
 final class ZoneSubmitter implements Exchange.Owner {
   /**
-   * Each open request delays the next by this much. An idle zone gets a transfer at once; a busy
-   * one gets batches whose delay grows with the square root of its latency.
+   * The next request waits this long times the cube of the open requests. An idle zone gets a
+   * transfer at once, and a busy one about ten batches within its latency (journal/many-zones.md).
    */
-  private static final long SPACING_PER_REQUEST_NANOS = 200_000;
+  private static final long SPACING_UNIT_NANOS = 4_000;
 
   private static final long MAX_SPACING_NANOS = 10_000_000;
 
@@ -68,6 +68,7 @@ final class ZoneSubmitter implements Exchange.Owner {
   private int inFlightCount;
   private int failureCount;
   private long lastSendTime;
+  private long lastOutcomeTime;
   private long resumeTime;
   private long earliestDeadline;
   private String lastFailure = "no response";
@@ -89,6 +90,7 @@ final class ZoneSubmitter implements Exchange.Owner {
     this.context = new Exchange.Context(network, zone, options.format(), observer, this);
     this.window = options.maxInFlight();
     this.lastSendTime = loop.nanoTime();
+    this.lastOutcomeTime = lastSendTime;
     this.resumeTime = lastSendTime;
   }
 
@@ -120,6 +122,7 @@ final class ZoneSubmitter implements Exchange.Owner {
       return;
     }
     failureCount = 0;
+    lastOutcomeTime = loop.nanoTime();
     window = Math.min(options.maxInFlight(), window + WINDOW_GROWTH_PER_OUTCOME);
     if (outcome instanceof Outcome.Pending pending) {
       lastFailure = "the transfer is pending";
@@ -209,7 +212,8 @@ final class ZoneSubmitter implements Exchange.Owner {
     long spacing =
         countQueued() >= options.format().getMaxItems()
             ? 0
-            : Math.min(MAX_SPACING_NANOS, exchanges.size() * SPACING_PER_REQUEST_NANOS);
+            : Math.min(
+                MAX_SPACING_NANOS, Math.powExact((long) exchanges.size(), 3) * SPACING_UNIT_NANOS);
     return Math.max(resumeTime - now, lastSendTime + spacing - now);
   }
 
@@ -245,14 +249,16 @@ final class ZoneSubmitter implements Exchange.Owner {
     if (unfinishedCount > 0 && loop.nanoTime() - earliestDeadline >= 0) {
       expireTransfers();
     }
+    // A leader that has just answered another request is slow at worst, and needs no probe.
+    boolean isSilent = loop.nanoTime() - lastOutcomeTime >= SLOW_NANOS;
     for (Exchange exchange : List.copyOf(exchanges)) {
       if (exchange.getSilenceNanos() < SLOW_NANOS) {
         continue;
       }
-      if (exchange.url.equals(leader.getUrl())) {
-        leader.reportSlow(exchange.url);
-      } else {
+      if (!exchange.url.equals(leader.getUrl())) {
         exchange.abort("the replica is silent, and another one is selected");
+      } else if (isSilent) {
+        leader.reportSlow(exchange.url);
       }
     }
     requestFlush();
