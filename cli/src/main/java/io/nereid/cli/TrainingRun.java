@@ -27,7 +27,7 @@ public final class TrainingRun {
           System.err.println(failure);
           Runtime.getRuntime().halt(1);
         });
-    ClusterOptions options = ClusterOptions.ofZones(2).withBlockInterval(BLOCK_INTERVAL);
+    ClusterOptions options = ClusterOptions.ofZones(1).withBlockInterval(BLOCK_INTERVAL);
     Deployment deployment =
         Deployment.create(directory, options.createSpec(), Placement.Isolation.SHARED_HOST);
     ClientConfig network = deployment.readNetwork();
@@ -50,7 +50,6 @@ public final class TrainingRun {
     runCommand("wallet", "pay", "-w", payer.path(), payee.readKeyFile().address(), 1);
     runCommand("wallet", "balance", "-w", payee.path(), "--json");
     runCommand("wallet", "history", "-w", payee.path());
-    runCommand("bench", "--client", deployment.getClientFile(), "--treasury-key", deployment.getTreasuryKeyFile(), "--shoppers=1000", "--merchants=100", "--rate=200", "--seconds=" + Integer.getInteger("seconds", 15));
     runCommand("audit", "--cluster", directory);
     System.exit(0);
   }

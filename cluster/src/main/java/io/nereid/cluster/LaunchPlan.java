@@ -52,7 +52,7 @@ final class LaunchPlan {
       command.add("@" + config.getJvmOptionsFile());
       String classArchive = System.getenv(CLASS_ARCHIVE_VARIABLE);
       if (classArchive != null) {
-        command.addAll(List.of("-XX:AOTCache=" + classArchive));
+        command.addAll(List.of("-XX:SharedArchiveFile=" + classArchive, "-Xlog:cds=off"));
       }
       if (name.role() == NodeId.Role.ZONE && options.zoneCount() >= MIN_ZONES_FOR_LOW_PRIORITY) {
         command.addAll(LOW_PRIORITY_OPTIONS);

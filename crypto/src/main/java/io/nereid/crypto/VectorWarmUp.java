@@ -12,11 +12,6 @@ import java.util.function.BooleanSupplier;
  * releases a {@link VectorVerifier} only after measuring that it is faster than the provider.
  */
 final class VectorWarmUp {
-  private static final String VECTOR_MODULE = "jdk.incubator.vector";
-
-  /** A training run sets this, because the JVM cannot cache the classes of a module loaded late. */
-  private static final String NO_MODULE_PROPERTY = "nereid.crypto.noVectorModule";
-
   private static final int MIN_LANES = 4;
   private static final int CALLS_PER_ATTEMPT = 400;
   private static final int SAMPLE_SIZE = 32;
@@ -47,12 +42,12 @@ final class VectorWarmUp {
 
   /** Blocks until the vector verifier is fast, or returns empty if it will not be. */
   static Optional<Verifier> run(SignatureProvider provider) throws InterruptedException {
+    if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) {
+      return reportUnavailable("the JVM runs without --add-modules=jdk.incubator.vector");
+    }
     // HotSpot describes -XX:TieredStopAtLevel=1 in this way.
     if (System.getProperty("java.vm.info", "").contains("emulated-client")) {
       return reportUnavailable("the JVM runs without its optimizing compiler");
-    }
-    if (!loadVectorModule()) {
-      return reportUnavailable("the JVM runs without --add-modules=" + VECTOR_MODULE);
     }
     if (FieldKernels.LANES < MIN_LANES) {
       return reportUnavailable("vectors hold " + FieldKernels.LANES + " doubles");
@@ -65,27 +60,6 @@ final class VectorWarmUp {
     return retryUntil(() -> warmUp.isFasterThanProvider(candidate))
         ? Optional.of(candidate)
         : reportUnavailable("it is slower than " + provider.getName());
-  }
-
-  /**
-   * Returns whether the Vector API is present. JDK 25 cannot use an ahead-of-time cache's profiles
-   * if an incubator module is in the boot layer, so a JVM with a cache loads the module here. That
-   * needs {@code --add-exports=java.base/jdk.internal.module=ALL-UNNAMED} (journal/idle-latency.md).
-   */
-  private static boolean loadVectorModule() {
-    if (ModuleLayer.boot().findModule(VECTOR_MODULE).isPresent()) {
-      return true;
-    } else if (Boolean.getBoolean(NO_MODULE_PROPERTY)) {
-      return false;
-    }
-    try {
-      Class.forName("jdk.internal.module.Modules")
-          .getMethod("loadModule", String.class)
-          .invoke(null, VECTOR_MODULE);
-      return true;
-    } catch (ReflectiveOperationException e) {
-      return false;
-    }
   }
 
   /** Calls the kernels directly: a whole uncompiled verification would take a second. */

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 final class JvmOptions {
   private static final List<String> COMMON_OPTIONS =
       List.of(
-          "--add-exports=java.base/jdk.internal.module=ALL-UNNAMED",
+          "--add-modules=jdk.incubator.vector",
           "--enable-native-access=ALL-UNNAMED",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseCompactObjectHeaders",
