@@ -36,22 +36,36 @@ final class Pacer {
 
   private static final double MAX_RATE_INTERVAL_NANOS = 13e6;
 
+  /**
+   * Below 100 signatures a second, spacing would merge almost no batches. A leaky bucket measures
+   * that rate, because the averages below remember a burst for as long as few batches follow it.
+   */
+  private static final long BUCKET_NANOS_PER_SIGNATURE = Duration.ofMillis(10).toNanos();
+
+  private static final long IDLE_BUCKET_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_BUCKET_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final long baseIntervalNanos;
   private final int fullBatchSignatures;
   private double averageIntervalNanos = MAX_INTERVAL_NANOS;
   private double averageSignatureCount;
   private long averageLatenessNanos;
   private long lastStartNanos;
+  private long bucketEmptyNanos;
 
   Pacer(long now, int zoneCount) {
     baseIntervalNanos = MIN_INTERVAL_NANOS + INTERVAL_NANOS_PER_LINK * (zoneCount - 1);
     fullBatchSignatures =
         Math.max(FULL_BATCH_SIGNATURES, FULL_BATCH_SIGNATURES_PER_LINK * (zoneCount - 1));
     lastStartNanos = now - MAX_INTERVAL_NANOS;
+    bucketEmptyNanos = now;
   }
 
   /** Returns how long the next batch must wait; zero or less means that it may start. */
   long getDelayNanos(long now) {
+    if (bucketEmptyNanos - now < IDLE_BUCKET_NANOS) {
+      return 0;
+    }
     double signaturesPerSecond = averageSignatureCount * 1e9 / averageIntervalNanos;
     long rateNanos =
         (long) Math.min(INTERVAL_NANOS_PER_RATE * signaturesPerSecond, MAX_RATE_INTERVAL_NANOS);
@@ -73,6 +87,10 @@ final class Pacer {
     averageSignatureCount += (signatureCount - averageSignatureCount) / 16;
     averageLatenessNanos +=
         (Math.min(now - dueNanos, MAX_LATENESS_NANOS) - averageLatenessNanos) / 16;
+    long bucketNanos =
+        Math.max(0, bucketEmptyNanos - now)
+            + Math.max(1, signatureCount) * BUCKET_NANOS_PER_SIGNATURE;
+    bucketEmptyNanos = now + Math.min(bucketNanos, MAX_BUCKET_NANOS);
     lastStartNanos = now;
   }
 }

@@ -31,4 +31,24 @@ class PacerTest {
     }
     assertThat(intervalNanos / 1e6).isCloseTo(expectedMillis, withinPercentage(5));
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    // milliseconds between batches, signatures in each, whether an immediate successor waits
+    "50, 2, false",
+    "25, 2, false",
+    "25, 3, true",
+    "5,  0, true",
+  })
+  void spacesBatchesAfterBurstOnlyAboveIdleRate(
+      int intervalMillis, int signatureCount, boolean expectedDelay) {
+    Pacer pacer = new Pacer(0, 2);
+    pacer.onStarted(0, 0, 1_000);
+    long now = 0;
+    for (int batch = 0; batch < 200; batch++) {
+      now += intervalMillis * 1_000_000L;
+      pacer.onStarted(now - 5_000_000, now, signatureCount);
+    }
+    assertThat(pacer.getDelayNanos(now) > 0).isEqualTo(expectedDelay);
+  }
 }
