@@ -11,8 +11,11 @@ import io.nereid.testkit.bench.BenchOptions;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.bench.Benchmark;
+import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.ProgressPrinter;
 import io.nereid.testkit.load.Shard;
+import io.nereid.testkit.load.TraceWorkload;
+import io.nereid.testkit.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -41,6 +44,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   private static final int ZONES_PER_LOOP = 12;
   private static final int PROCESSORS_PER_LOOP = 4;
+  private static final int MAX_LIGHT_RATE = 500;
+
+  /** One loop would slow the funding of more accounts. */
+  private static final int MAX_LIGHT_ACCOUNTS = 100_000;
 
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private TargetOptions targetOptions;
@@ -89,7 +96,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--event-loops",
       paramLabel = "N",
-      description = "The generator's event loops (default: by zones and processors).")
+      description = "The generator's event loops (default: by load, zones and processors).")
   private @Nullable Integer loopCount;
 
   @Option(
@@ -158,10 +165,11 @@ public final class BenchCommand implements Callable<Integer> {
       checkShardOptions(target);
     }
     int zoneCount = target == null ? workloadOptions.getZoneCount() : target.getZoneCount();
-    int loops = Objects.requireNonNullElse(loopCount, chooseLoopCount(zoneCount));
+    Workload workload = workloadOptions.createWorkload(zoneCount);
+    int loops = Objects.requireNonNullElse(loopCount, chooseLoopCount(zoneCount, workload));
     GatewayOptions gateway = GatewayOptions.DEFAULT.withFormat(api);
     return new BenchOptions(
-        workloadOptions.createWorkload(zoneCount),
+        workload,
         workloadOptions.getSeed(),
         noBackoff ? gateway.withoutBackoff() : gateway,
         shard,
@@ -173,11 +181,25 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** One loop keeps the accounts, and the others carry the zones' requests. */
-  private static int chooseLoopCount(int zoneCount) {
+  private static int chooseLoopCount(int zoneCount, Workload workload) {
+    if (isLight(workload)) {
+      return 1;
+    }
     return Math.clamp(
         Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_LOOP,
         1,
         1 + Math.ceilDiv(zoneCount, ZONES_PER_LOOP));
+  }
+
+  /** Returns whether a second loop would only add two thread wake-ups to each payment. */
+  private static boolean isLight(Workload workload) {
+    double rate =
+        switch (workload) {
+          case GeneratedWorkload generated -> generated.rate();
+          case TraceWorkload trace -> trace.computeMeanRate();
+          default -> Double.POSITIVE_INFINITY;
+        };
+    return rate <= MAX_LIGHT_RATE && workload.getAccountCount() <= MAX_LIGHT_ACCOUNTS;
   }
 
   private void checkShardOptions(@Nullable BenchTarget target) {

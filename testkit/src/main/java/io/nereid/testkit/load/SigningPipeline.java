@@ -79,6 +79,12 @@ final class SigningPipeline {
     }
     nextTask = new Task();
     runningTasks.add(task);
+    if (runningTasks.size() == 1 && task.attempts.size() == 1) {
+      // Waking a worker and then the loop takes longer than one signature.
+      task.submissions = List.of(signTransfer(task.attempts.getFirst()));
+      submitSignedTasks();
+      return;
+    }
     loop.compute(
         () -> task.attempts.stream().map(this::signTransfer).toList(),
         submissions -> {

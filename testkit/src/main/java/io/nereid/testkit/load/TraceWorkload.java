@@ -29,6 +29,11 @@ public final class TraceWorkload implements Workload {
     this.payments = replayPayments(schedulePayments(rows));
   }
 
+  /** Returns the payments a second. A trace that is shorter than a second counts as one second. */
+  public double computeMeanRate() {
+    return (double) payments.size() / Math.max(1, getDuration().toSeconds());
+  }
+
   @Override
   public int getAccountCount() {
     return accountCount;
