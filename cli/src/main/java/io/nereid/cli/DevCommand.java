@@ -95,7 +95,8 @@ public final class DevCommand implements Callable<Integer> {
         ClusterOptions.ofZones(zoneCount)
             .withWatchtowers(watchtowerCount)
             .withBasePort(basePort)
-            .withBlockInterval(blockInterval);
+            .withBlockInterval(blockInterval)
+            .withEagerCompilation(Runtime.getRuntime().availableProcessors());
     long twoMinutesOfBlocks = Duration.ofMinutes(2).dividedBy(blockInterval);
     options =
         options.withChallengeWindow(

@@ -43,6 +43,28 @@ public record ClusterOptions(
    */
   private static final int MIN_CORES_FOR_OPTIMIZING_COMPILER = 4;
 
+  /**
+   * C1 compiles a method after 8 calls and C2 after 24, however long their queues are. That halves
+   * the latency of a new, idle cluster. It is not the default because it doubles the CPU time of a
+   * start and delays a restart by over a second (journal/idle-latency.md). The launcher script has
+   * the same options for the load generator.
+   */
+  private static final List<String> EAGER_COMPILER_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=2",
+          "-XX:Tier3InvocationThreshold=8",
+          "-XX:Tier3MinInvocationThreshold=4",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier3InvokeNotifyFreqLog=3",
+          "-XX:Tier3DelayOn=1000",
+          "-XX:Tier4InvocationThreshold=24",
+          "-XX:Tier4MinInvocationThreshold=16",
+          "-XX:Tier4CompileThreshold=1000",
+          "-XX:Tier4LoadFeedback=1000");
+
+  /** Each node has two C2 threads, which are then busy for its first seconds. */
+  private static final int MIN_CORES_PER_NODE_FOR_EAGER_COMPILER = 2;
+
   /** Gives each node its own view of the topology, for example through TCP proxies. */
   public interface PeerRouter {
     /**
@@ -135,6 +157,17 @@ public record ClusterOptions(
         peerRouter);
   }
 
+  /**
+   * Selects eager JIT compilation if {@code coreCount} is enough for the nodes. It suits a cluster
+   * whose traffic is too light to reach the usual thresholds.
+   */
+  public ClusterOptions withEagerCompilation(int coreCount) {
+    return coreCount
+            < MIN_CORES_PER_NODE_FOR_EAGER_COMPILER * countNodes(zoneCount, watchtowerCount)
+        ? this
+        : withJvmOptions(_ -> EAGER_COMPILER_OPTIONS);
+  }
+
   public ClusterOptions withPeerRouter(PeerRouter router) {
     return new ClusterOptions(
         zoneCount,
@@ -175,6 +208,10 @@ public record ClusterOptions(
   }
 
   private static int countPorts(int zoneCount, int watchtowerCount) {
-    return 2 * (1 + watchtowerCount + NodeId.REPLICAS_PER_ZONE * zoneCount);
+    return 2 * countNodes(zoneCount, watchtowerCount);
+  }
+
+  private static int countNodes(int zoneCount, int watchtowerCount) {
+    return 1 + watchtowerCount + NodeId.REPLICAS_PER_ZONE * zoneCount;
   }
 }
