@@ -65,3 +65,28 @@ entry offsets, about 112 bytes an entry, and entries are decoded on demand. The 
 
 Blocks enter the cache only when they are read. Caching every new block would make each young collection copy the whole cache;
 that was reasoned, not measured.
+
+## A stored outline
+
+That cache helped only a second read. A page with one entry in each of 100 blocks of about 1 MB took 400 to 570 ms, and a cross-zone
+credit also rebuilt the tree of its whole arrival.
+
+| Option | Verdict |
+| --- | --- |
+| Hash faster, or in parallel | Still reads and decodes 100 MB a page |
+| Store each entry's path | 12 hashes an entry would double the log |
+| Store the offset, checksum and subtree root of each 16 entries | Chosen. The watchtower has the tree already, from checking the block |
+| Store subtree roots of each arrival too | Rejected: ingestion would have to rebuild that tree, an estimated 0.7 us a payment |
+| Take an arrival's path from the sender zone's block | Chosen, and for confirmations too. Segments are large when zones are few, and then a watchtower usually stores both |
+
+The outline is a note right after its block, and the block's index record holds the distance, so it costs no index record. A block whose
+outline is missing or corrupt is read as a whole, and so is one whose group fails its checksum, which finds the replacement or starts the repair. The
+checksum is needed because a leaf covers neither the signature nor the opening.
+
+| Block | Outline | Time to build and encode it, median of 21 |
+| --- | --- | --- |
+| 2,000 payments, 824,015 bytes | 9,466 bytes, 1.1% | 0.024 us a payment |
+| 48 payments, 19,477 bytes, about the smallest that has one | 499 bytes, 2.6% | 0.044 us a payment |
+
+Decoding a whole block with and without it differed by less than the noise (1.4 to 2.9 against 1.8 to 2.5 us a payment). The outlines replace the cache
+of trees above. The page now takes [39 to 59 ms](user-calls.md#the-two-worst-gaps); `StoreBenchmark`'s reads were not timed again.

@@ -81,13 +81,48 @@ the merchant could not exit with them.
 
 Only the last credit of a poll is written, since its totals cover the earlier ones: two syncs a poll.
 
+## The two worst gaps
+
+Both were timed on 4 cores of a busy machine (load average 21 to 44), in three alternating runs of one commit with and without the
+changes. Each run had a new cluster and a chain of 600,000 credits.
+
+| Call | Before | After |
+| --- | --- | --- |
+| Page of 100 with one entry in each large block, median of 3 unread pages | 401, 567 and 495 ms | 39, 42 and 59 ms |
+| The first of those pages, with cold code | 473, 567 and 567 ms | 94, 99 and 97 ms |
+| Page of 100 in a dense chain | 14, 13 and 15 ms | 12, 10 and 12 ms |
+| Stream catch-up of 60,000 credits | 2.3, 2.7 and 2.8 s | 2.7, 2.1 and 2.7 s |
+| Payout of 100,000 rows | 18.3, 17.6 and 19.1 s | 13.3, 10.5 and 13.9 s |
+| Its CPU time | 23.6, 22.5 and 23.3 s | 18.3, 14.9 and 18.7 s |
+| The same file again | 6.0, 7.0 and 7.4 s | 5.3, 5.2 and 6.1 s |
+
+**The page.** [The history index](history-index.md#a-stored-outline) has the design. The floor is about 20 ms (computed): the 10 ms of a dense page,
+and 0.1 ms an entry to open one or two outlines and hash 16 entries of each.
+
+**The payout.** I had blamed the window of 1,024 transfers. A profile showed 10.3 s of CPU on the wallet's one event loop. Its samples, before and
+after, come from two runs with different stores, and the changes were not timed apart:
+
+| On the event loop, for 100,000 rows | Before | After | Change |
+| --- | --- | --- | --- |
+| Trie lookups and appends | 3.9 s | 1.7 s | A set-associative cache of compact nodes instead of a `LinkedHashMap<Long, ...>` |
+| Curve checks of recipients | 1.8 s | 0 | Once a row instead of twice, on worker threads |
+| Signing | 1.3 s | 1.4 s | |
+| All | 10.3 s | 5.9 s | |
+| Collections, off the loop | 1.5 s | 0.5 s | Commons Codec allocated 8 KiB for each address; results are formatted only with `--results` |
+
+The single curve check had gained nothing by itself earlier. A payout now takes 35 CPU-s in all, 15 of them in the nodes, so 4 shared cores cannot finish it
+in under 8.7 s. The wallet's own floor is its signatures, 1.4 s. It spends 3 s on start-up, parsing and the plan, and 3 CPU-s on compilation.
+
+Single runs of what was not kept, against 13.5 s:
+
+| Variant | Wall time | Why not |
+| --- | --- | --- |
+| Sign 128 transfers a task, so that sending overlaps signing | 13.1 and 11.7 s | Within the noise |
+| A window of 2,048 | 10.9 s | One wallet would hold twice what a slow zone is sure to admit |
+| A window of 4,096, signed 256 a task | 10.5 s | The same, for little more |
+
 ## Gaps that remain
 
-- **A channel with one entry in each large block** pays 5 to 6 ms an entry, against 0.1 ms in a
-  dense chain, because the watchtower decodes and hashes a whole block for a Merkle path. These
-  blocks come from a saturated closed loop; the same page took 0.9 ms an entry when the channel had
-  several entries in each. Storing the roots of 32-entry subtrees with each block would bound it.
-  A cross-zone credit would need the same for its arrival's tree. That changes the stored format and the write path, and was not built.
-- **A statement** uses 50 CPU-s and under 2 cores for 1,000,000 rows. A deeper read-ahead was not
+- **A statement** uses 40 CPU-s and under 2 cores for 1,000,000 rows. A deeper read-ahead was not
   tried: three pages of each chain already take most of a zone's read budget of 8,192 records.
-- **The first run of a payout file** is bound by the window of 1,024 transfers and the time of a cross-zone payment.
+- **A payout** signs and indexes on one thread, about 60 us a row.
