@@ -1,7 +1,7 @@
 import 'fake-indexeddb/auto';
 import assert from 'node:assert/strict';
 import { spawnSync } from 'node:child_process';
-import { mkdtemp, rm, stat, writeFile } from 'node:fs/promises';
+import { mkdtemp, rename, rm, stat, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
@@ -27,9 +27,10 @@ for (const Store of [FileStore, IndexedDbStore]) {
 }
 
 test('FileStore has one owner, and takes over from a dead one', async () => {
-  await writeFile(join(directory, 'lock'), String(process.ppid));
+  const liveLock = join(directory, `lock-${process.ppid}`);
+  await writeFile(liveLock, '');
   await assert.rejects(FileStore.open(directory), /is held by process/);
-  await writeFile(join(directory, 'lock'), String(spawnSync(process.execPath, ['--version']).pid));
+  await rename(liveLock, join(directory, `lock-${spawnSync(process.execPath, ['--version']).pid}`));
   const store = await FileStore.open(directory);
   await assert.rejects(FileStore.open(directory), /already open in this process/);
   await store.save('private');

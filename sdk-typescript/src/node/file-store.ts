@@ -1,7 +1,9 @@
-import { mkdir, open, readFile, realpath, rename, rm, writeFile } from 'node:fs/promises';
+import { mkdir, open, readdir, readFile, realpath, rename, rm, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
 import { NereidError } from '../errors.js';
 import type { WalletStore } from '../wallet/store.js';
+
+const LOCK_NAME = `lock-${process.pid}`;
 
 const lockedDirectories = new Set<string>();
 
@@ -24,7 +26,7 @@ export class FileStore implements WalletStore {
       throw new NereidError(`${directory} is already open in this process`);
     lockedDirectories.add(directory);
     try {
-      await acquireLock(join(directory, 'lock'));
+      await acquireLock(directory);
     } catch (error) {
       lockedDirectories.delete(directory);
       throw error;
@@ -47,7 +49,7 @@ export class FileStore implements WalletStore {
   async close(): Promise<void> {
     if (this.#isClosed) return;
     this.#isClosed = true;
-    await rm(join(this.directory, 'lock'), { force: true });
+    await rm(join(this.directory, LOCK_NAME), { force: true });
     lockedDirectories.delete(this.directory);
   }
 }
@@ -72,18 +74,22 @@ async function syncDirectory(directory: string): Promise<void> {
   }
 }
 
-/** Node has no advisory locks, so the file holds its owner's process id. */
-async function acquireLock(file: string): Promise<void> {
-  const content = await readFileIfPresent(file);
-  if (content !== undefined) {
-    const ownerPid = Number(content);
-    // A restarted container reuses its process id.
-    if (ownerPid > 0 && ownerPid !== process.pid && isRunning(ownerPid)) {
-      throw new NereidError(`${file} is held by process ${ownerPid}`);
+/**
+ * Node has no advisory locks. Each process creates a file named by its id before it looks for the
+ * others', so of two that race, at least one sees the other.
+ */
+async function acquireLock(directory: string): Promise<void> {
+  // A restarted container reuses its process id, so this file may exist.
+  await writeFile(join(directory, LOCK_NAME), '');
+  for (const name of await readdir(directory)) {
+    const ownerPid = /^lock-([1-9]\d*)$/.exec(name)?.[1];
+    if (ownerPid === undefined || name === LOCK_NAME) continue;
+    if (isRunning(Number(ownerPid))) {
+      await rm(join(directory, LOCK_NAME));
+      throw new NereidError(`${directory} is held by process ${ownerPid}`);
     }
-    await rm(file, { force: true });
+    await rm(join(directory, name), { force: true });
   }
-  await writeFile(file, String(process.pid), { flag: 'wx' });
 }
 
 function isRunning(pid: number): boolean {
