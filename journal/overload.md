@@ -110,3 +110,28 @@ options include the survivor sizes of [payment-cost.md](payment-cost.md).
 
 A pause is up to 5 ms longer, and their total is about half. With 260,000 channels at 625 payments a second, replicas peaked at 421 MiB. With 995,000
 they peaked at 711 MiB, with about 360 MB live; a heap that has outgrown `-Xms` is tight, and that leader marked 20 times in two minutes.
+
+## Recovery, counted from the fall of the offered rate
+
+The scenario started its 10 s of recovery once the clients' backlog was gone. Counted from the fall of the offered rate, p99 was 23.7 s at that time
+(one run of commit 9a1dcc1). The servers' queues hold 500 ms of work. The rest is in the clients, which sign every payment and retry it until it expires.
+No server can remove 20 s of a threefold load in 10 s, and it cannot serve the newest first, because a sender's transfers form a chain.
+
+So the excess has to be declined before it is signed. `Gateway.isBacklogged` tells a caller when an overloaded zone's backlog exceeds 3 s of work. It counts
+transfers rather than their age: at three times capacity, a queue whose head is 3 s old holds about 9 s of work. It is advice, and `bench` ignores it, since a
+burst in a trace should wait rather than miss.
+
+The scenario keeps its first overload, with the same clients and limits. A second one follows with clients that obey the signal, and its recovery counts from
+the fall of the rate. A model-labelled review noted that declining every payment would look like recovery, so both measurements now also require no miss, and
+95% of the offered payments final. Only the last run below had that check. All ran on 4 or 6 CPUs of a shared 32-core AMD EPYC VM under other heavy load.
+
+| CPUs, seconds | Capacity | p99 before, ms | First: goodput, drain, p99 after | Second: goodput, p99 after | Result |
+| --- | --- | --- | --- | --- | --- |
+| 4, 30 | 12,584 | 109 | 94%, 30 s, 441 ms | 109%, 216 ms | The first failed `Recovery`, and the generator offered only 1.8 times capacity |
+| 6, 20 | 5,021 | 435 | 47%, 33 s, 166 ms | 213%, 196 ms | The first failed `Goodput` |
+| 6, 20 | 8,588 | 197 | 60%, 39 s, 257 ms | 147%, 142 ms | The first failed `Goodput`. It had one election |
+| 6, 20, with later changes of the same day | 8,925 | 239 | 93%, 40 s, 213 ms | 175%, 156 ms | Passed |
+
+**The two `Goodput` failures are unexplained.** The run of 9a1dcc1 had 103%, but of a capacity of 4,123 that was probably measured cold, so it does not show a
+regression. In the last run the compiler threads took 14% of the two CPUs during the first overload, and less during the second. The second also has warmer
+code and fewer retries, so its goodput is not the gain of backpressure alone.

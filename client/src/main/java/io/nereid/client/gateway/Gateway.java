@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class Gateway {
   private final GatewayOptions options;
   private final GatewayObserver observer;
   private final @Nullable ZoneSubmitter[] submitters;
+  private final List<BacklogMonitor> backlogs;
 
   public Gateway(
       NetworkClient network, HttpClient http, GatewayOptions options, GatewayObserver observer) {
@@ -39,10 +41,22 @@ public final class Gateway {
     this.options = options;
     this.observer = observer;
     this.submitters = new ZoneSubmitter[network.getGenesis().zones().size()];
+    long now = network.getLoop().nanoTime();
+    this.backlogs =
+        Stream.generate(() -> new BacklogMonitor(now)).limit(submitters.length).toList();
   }
 
   public NetworkClient getNetwork() {
     return network;
+  }
+
+  /**
+   * Returns whether {@code zone} is overloaded and this gateway holds over 3 s of work for it. A
+   * caller that needs low latency should then decline new payments before it signs them, since a
+   * signed transfer blocks its sender's later ones until it has an outcome. Thread-safe.
+   */
+  public boolean isBacklogged(int zone) {
+    return backlogs.get(network.requireZone(zone)).isBacklogged();
   }
 
   /**
@@ -53,7 +67,7 @@ public final class Gateway {
     int zone = network.requireZone(submission.terms().sender().zone());
     ZoneSubmitter submitter = submitters[zone];
     if (submitter == null) {
-      submitter = new ZoneSubmitter(network, http, zone, options, observer);
+      submitter = new ZoneSubmitter(network, http, zone, options, backlogs.get(zone), observer);
       submitters[zone] = submitter;
     }
     return submitter.submit(submission, timeout, listener);

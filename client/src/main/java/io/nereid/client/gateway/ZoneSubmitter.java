@@ -47,6 +47,7 @@ final class ZoneSubmitter implements Exchange.Owner {
   private final HttpClient http;
   private final LeaderFinder leader;
   private final GatewayOptions options;
+  private final BacklogMonitor backlog;
   private final Exchange.Context context;
   private final Runnable onFinish = this::countFinished;
 
@@ -82,11 +83,13 @@ final class ZoneSubmitter implements Exchange.Owner {
       HttpClient http,
       int zone,
       GatewayOptions options,
+      BacklogMonitor backlog,
       GatewayObserver observer) {
     this.loop = network.getLoop();
     this.http = http;
     this.leader = network.getZone(zone).getLeaderFinder();
     this.options = options;
+    this.backlog = backlog;
     this.context = new Exchange.Context(network, zone, options.format(), observer, this);
     this.window = options.maxInFlight();
     this.lastSendTime = loop.nanoTime();
@@ -152,6 +155,9 @@ final class ZoneSubmitter implements Exchange.Owner {
 
   private void handleError(Exchange exchange, QueuedTransfer transfer, ApiError error) {
     lastFailure = error.message();
+    if (error.code() == ErrorCode.OVERLOADED) {
+      backlog.recordOverload(loop.nanoTime());
+    }
     switch (error.code()) {
       case OVERLOADED, NOT_LEADER, UNAVAILABLE -> {
         retries.add(transfer);
@@ -249,6 +255,7 @@ final class ZoneSubmitter implements Exchange.Owner {
     if (unfinishedCount > 0 && loop.nanoTime() - earliestDeadline >= 0) {
       expireTransfers();
     }
+    backlog.update(loop.nanoTime(), unfinishedCount);
     // A leader that has just answered another request is slow at worst, and needs no probe.
     boolean isSilent = loop.nanoTime() - lastOutcomeTime >= SLOW_NANOS;
     for (Exchange exchange : List.copyOf(exchanges)) {
@@ -292,5 +299,6 @@ final class ZoneSubmitter implements Exchange.Owner {
 
   private void countFinished() {
     unfinishedCount--;
+    backlog.countFinished();
   }
 }

@@ -133,6 +133,11 @@ public final class Clients implements AutoCloseable {
     workload.setSpeed(factor);
   }
 
+  /** From now on, the load declines a payment whose gateway is backlogged. */
+  public void enableBackpressure() {
+    workload.enableBackpressure();
+  }
+
   /** Waits until the workload has ended by itself and every payment has a result. */
   public void waitForLoad() {
     runtime.await(load);

@@ -15,6 +15,7 @@ final class ControlledWorkload implements Workload {
   private final Workload delegate;
   private volatile double speed = 1;
   private volatile boolean isStopped;
+  private volatile boolean obeysBackpressure;
 
   ControlledWorkload(Workload delegate) {
     this.delegate = delegate;
@@ -40,6 +41,15 @@ final class ControlledWorkload implements Workload {
   /** Multiplies the rate of the later payments by {@code factor}. */
   void setSpeed(double factor) {
     speed = factor;
+  }
+
+  void enableBackpressure() {
+    obeysBackpressure = true;
+  }
+
+  @Override
+  public boolean obeysBackpressure() {
+    return obeysBackpressure;
   }
 
   void stop() {

@@ -24,6 +24,16 @@ record LoadContext(
     return gateways.size() == 1 ? gateways : gateways.subList(1, gateways.size());
   }
 
+  /** Returns the index, in {@link #listSubmittingGateways}, of the gateway for {@code zone}. */
+  int getGatewayIndex(int zone) {
+    return zone % Math.max(1, gateways.size() - 1);
+  }
+
+  boolean isBacklogged(int account) {
+    int zone = keys.getZone(account);
+    return listSubmittingGateways().get(getGatewayIndex(zone)).isBacklogged(zone);
+  }
+
   int getZoneCount() {
     return getNetwork().getGenesis().zones().size();
   }

@@ -51,7 +51,11 @@ final class OpenLoopRun {
     long offset = loop.nanoTime() - startTime;
     int count = 0;
     while (next != null && next.offsetNanos() <= offset && count < MAX_PAYMENTS_PER_TICK) {
-      driver.offer(next);
+      if (workload.obeysBackpressure() && context.isBacklogged(next.sender())) {
+        driver.decline(next);
+      } else {
+        driver.offer(next);
+      }
       next = pollPayment();
       count++;
     }

@@ -94,6 +94,13 @@ final class PaymentDriver {
     advanceSender(payment.sender());
   }
 
+  /** Counts {@code payment} as offered and missed, without signing it. */
+  void decline(Payment payment) {
+    context.observer().onOffered(payment, getAgeNanos(payment));
+    outstandingCount++;
+    finish(payment, Status.ABANDONED, "backpressure", null);
+  }
+
   /** Ends every outstanding payment, and returns those whose transfer may still take effect. */
   List<UnknownPayment> abort() {
     List<Attempt> attempts = new ArrayList<>(debitedAttempts);

@@ -132,6 +132,6 @@ final class SigningPipeline {
   }
 
   private Route getRoute(Attempt attempt) {
-    return routes.get(attempt.terms.sender().zone() % routes.size());
+    return routes.get(context.getGatewayIndex(attempt.terms.sender().zone()));
   }
 }

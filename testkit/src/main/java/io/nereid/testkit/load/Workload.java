@@ -16,6 +16,11 @@ public interface Workload {
     return true;
   }
 
+  /** Returns true if a payment is now a miss, unsigned, whenever its gateway is backlogged. */
+  default boolean obeysBackpressure() {
+    return false;
+  }
+
   /** Returns the length of the measured interval. */
   Duration getDuration();
 

@@ -12,10 +12,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Confines the cluster to two CPUs, measures its capacity there, and offers three times as much for
  * the workload's duration, from clients that retry and poll without backoff.
+ *
+ * <p>In the first overload the clients queue every payment, and prolong the overload until that
+ * backlog is gone. In the second they obey the gateway's backpressure, and recovery counts from the
+ * moment that the offered rate falls.
  */
 public final class Overload implements Scenario {
   static final long MAX_MEMORY_MIB = 1_024;
@@ -34,6 +39,7 @@ public final class Overload implements Scenario {
   private static final double MIN_STABLE_RATIO = 0.8;
   private static final double MIN_RATE = 100;
   private static final double NORMAL_UTILIZATION = 0.25;
+  private static final String BACKPRESSURE_PREFIX = "backpressure_";
 
   @Override
   public GatewayOptions getGatewayOptions() {
@@ -57,18 +63,43 @@ public final class Overload implements Scenario {
     long normalLatency = measureLatency(run, "p99_before_ms");
 
     try (var _ = run.beginFault("overload", 3 * capacity + " payments a second")) {
-      checkGoodput(run, capacity);
+      checkGoodput(run, capacity, "");
       // The clients' retries keep the cluster overloaded until their backlog is gone.
       setRate(run, capacity * NORMAL_UTILIZATION);
       run.recordMeasurement("backlog_drain_ms", waitForBacklog(run));
     }
+    checkRecovery(run, normalLatency, "");
+
+    run.getClients().enableBackpressure();
+    try (var _ =
+        run.beginFault("overload", 3 * capacity + " payments a second, with backpressure")) {
+      checkGoodput(run, capacity, BACKPRESSURE_PREFIX);
+      setRate(run, capacity * NORMAL_UTILIZATION);
+    }
+    checkRecovery(run, normalLatency, BACKPRESSURE_PREFIX);
+    requireBoundedMemory(run);
+  }
+
+  private static void checkRecovery(ChaosRun run, long normalLatency, String keyPrefix) {
     Waits.sleep(PHASE);
-    long latency = measureLatency(run, "p99_after_ms");
+    PaymentMonitor payments = run.getPayments();
+    Map<String, Long> priorMisses = payments.getMissCounts();
+    long offeredBefore = payments.getOfferedCount();
+    long finalBefore = payments.getFinalCount();
+    long latency = measureLatency(run, keyPrefix + "p99_after_ms");
+    // Only a final payment has a latency, so declining or stalling must not look like recovery.
+    Map<String, Long> misses = payments.getMissCounts();
+    long offeredCount = payments.getOfferedCount() - offeredBefore;
+    long finalCount = payments.getFinalCount() - finalBefore;
+    run.requireTiming(
+        misses.equals(priorMisses) && finalCount > 0.95 * offeredCount,
+        "Recovery",
+        "%d of %d payments became final 10 s after the overload, and the misses went from %s to %s"
+            .formatted(finalCount, offeredCount, priorMisses, misses));
     run.requireTiming(
         latency <= 2 * normalLatency + 50,
         "Recovery",
         "p99 is " + latency + " ms 10 s after the overload, and was " + normalLatency + " ms");
-    requireBoundedMemory(run);
   }
 
   static void requireBoundedMemory(ChaosRun run) {
@@ -83,7 +114,7 @@ public final class Overload implements Scenario {
     }
   }
 
-  private static void checkGoodput(ChaosRun run, long capacity) {
+  private static void checkGoodput(ChaosRun run, long capacity, String keyPrefix) {
     PaymentMonitor payments = run.getPayments();
     long startTime = System.nanoTime();
     long offeredBefore = payments.getOfferedCount();
@@ -100,8 +131,8 @@ public final class Overload implements Scenario {
     }
     long offered = computeRate(payments.getOfferedCount() - offeredBefore, startTime);
     long goodput = computeRate(payments.getFinalCount() - finalBefore, startTime);
-    run.recordMeasurement("overload_offered_per_second", offered);
-    run.recordMeasurement("goodput_per_second", goodput);
+    run.recordMeasurement(keyPrefix + "overload_offered_per_second", offered);
+    run.recordMeasurement(keyPrefix + "goodput_per_second", goodput);
     run.requireTiming(
         offered >= 2.8 * capacity,
         "LoadGenerator",
