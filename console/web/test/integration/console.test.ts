@@ -136,7 +136,7 @@ test('the command line pays the QR code', async () => {
   assert.ok(uri);
   await runWallet('create', '--zone', '0');
   await runWallet('deposit', '50');
-  await runWallet('pay', uri);
+  await runWallet('pay', uri, '12.50');
   await waitForText('Received by the shop');
 });
 
