@@ -70,6 +70,11 @@ final class HttpRequestReader {
     return part instanceof LastHttpContent ? finish(Objects.requireNonNull(head)) : null;
   }
 
+  /** Returns the bytes that the request in progress has reserved. */
+  int getBodySize() {
+    return bodySize;
+  }
+
   /** Drops the request in progress. */
   void discard() {
     server.releaseBodyBytes(bodySize);

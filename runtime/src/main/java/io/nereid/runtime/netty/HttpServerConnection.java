@@ -180,6 +180,19 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     return channel.isActive() ? channel.bytesBeforeWritable() : 0;
   }
 
+  /** Returns the reserved body bytes of the requests that are incomplete or waiting. */
+  long countBodyBytes() {
+    long byteCount = reader.getBodySize();
+    for (HttpRequestReader.Result waiting : waitingRequests) {
+      byteCount += waiting.request().body().size();
+    }
+    return byteCount;
+  }
+
+  long getWaitingSince() {
+    return waitingSince;
+  }
+
   long getUnwritableSince() {
     return unwritableSince;
   }

@@ -114,6 +114,28 @@ public final class NettyHttpServer {
         dropConnection(connection);
       }
     }
+    closeStalledUploads(now);
+  }
+
+  /**
+   * Frees half of the body budget, oldest upload first. Until their timeout, stalled uploads would
+   * otherwise lock out every batch of payments (journal/bugs-found-by-chaos.md).
+   */
+  private void closeStalledUploads(long now) {
+    long excessBytes = bufferedBodyBytes - limits.maxBufferedBytes() / 2;
+    if (excessBytes <= 0) {
+      return;
+    }
+    List<HttpServerConnection> stalled =
+        connections.stream()
+            .filter(it -> it.countBodyBytes() > SMALL_BODY_BYTES)
+            .filter(it -> now - it.getWaitingSince() >= SWEEP_PERIOD.toNanos())
+            .sorted(Comparator.comparingLong(it -> it.getWaitingSince() - now))
+            .toList();
+    for (int i = 0; i < stalled.size() && excessBytes > 0; i++) {
+      excessBytes -= stalled.get(i).countBodyBytes();
+      dropConnection(stalled.get(i));
+    }
   }
 
   void dropConnection(HttpServerConnection connection) {

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -295,6 +296,22 @@ class NettyHttpTest {
         size -> new HttpRequest("POST", "/echo/x", Map.of(), Map.of(), new Bytes(new byte[size]));
     assertThat(((HttpResponse) fetch(url, createPost.apply(5000), LONG)).status()).isEqualTo(429);
     assertThat(((HttpResponse) fetch(url, createPost.apply(1000), LONG)).status()).isEqualTo(200);
+  }
+
+  /** The second upload is complete, and waits behind a request that is never answered. */
+  @ParameterizedTest
+  @CsvSource({"false, 60001", "true, 60000"})
+  void stalledUploadLosesTheBodyBudget(boolean isPipelined, int contentLength) throws Exception {
+    Duration timeout = Duration.ofHours(1);
+    String url = startServer(null, new HttpLimits(10, 60_000, timeout, timeout, timeout));
+    String upload =
+        "POST /echo/x HTTP/1.1\ncontent-length: " + contentLength + "\n\n" + "x".repeat(60_000);
+    try (Socket _ = sendRaw((isPipelined ? "GET /hold HTTP/1.1\n\n" : "") + upload)) {
+      waitUntil(() -> getMetric("dropped_connections_total") == 1);
+      var post =
+          new HttpRequest("POST", "/echo/x", Map.of(), Map.of(), new Bytes(new byte[50_000]));
+      assertThat(((HttpResponse) fetch(url, post, LONG)).status()).isEqualTo(200);
+    }
   }
 
   @Test
