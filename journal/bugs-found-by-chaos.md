@@ -119,3 +119,14 @@ the shell that had started the run in the background had ended. Start a long run
 One run of `ExitScenariosIT` on commit 4860cbe failed `Finality` in this scenario, which destroys a zone and all its watchtowers under load. A payee can read
 a credit whose countersignature reached neither the payer's zone nor the ledger's books, and the payer's watchtowers then reclaimed it. The new scenario
 `lost-credits` forces that schedule. [Receipt claims](receipt-claims.md) has the fix, the runs, and a second hole that the reproduction found.
+
+## Stalled uploads locked out batches (fixed in the HTTP server)
+
+`slow-clients` stalled a zone for 11 to 14 s in some runs, and for 0.1 s in the others. Its unfinished uploads fill the budget for request bodies, and only
+bodies of up to 4 KiB were exempt. Once a gateway had ten payments queued, its batch was refused, its queue grew, and it stayed locked out until the uploads
+timed out after 15 s. A higher rate made that certain, which confirmed the cause. The server now closes the oldest stalled uploads while more than half of the budget is used.
+
+| Alternating runs on 8 cores | Before | After |
+| --- | --- | --- |
+| The default rate | 2 of 4 failed | 4 passed, in at most 0.2 s |
+| `--rate 4000` | 7 of 7 failed | 6 passed, in at most 1.4 s |
