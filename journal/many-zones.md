@@ -78,3 +78,33 @@ and each link message held under two transfers. The limit is now 24 signatures a
 
 Each figure is the median generator's, for one 10 s window of a run that alternated the settings. The first row shows only the busiest zone's growing
 backlog. In the second, the larger limit was better for all 16 generators in the first pair of windows and for 14 in the second.
+
+### Runs after these changes
+
+An earlier series, with a third of a watchtower machine a zone at 12 to 48 zones and saturated generators, had these p99 figures in ms:
+
+| Payments a second a zone | 6 zones | 12 | 24 | 48 |
+| --- | --- | --- | --- | --- |
+| 5,000 | 51 | 95 | 143 | 131 |
+| 7,500 | 66 | 137 | 129 | 268 |
+| 10,000 | 73 | 180 | 209 | Overloaded |
+| 15,000 | 99 | Overloaded | Overloaded | Not run |
+
+With machines in true proportion, commit f42122d was overloaded at 7,500 with 48 zones, and at 15,000 with 6. The 6-zone runs shared their machines with a
+large file copy. Since both were worse than before, the old and new builds then alternated on one set of new machines with 6 zones. These are each run's two generators' p99, in ms; balances were not read back.
+
+| Payments a second a zone | 9a1dcc1 | 588438a | Old client, new servers | New client, old servers |
+| --- | --- | --- | --- | --- |
+| 7,500 | 93/104 | 75/79 | | |
+| 15,000 | 205/230, 169/197, 163/188 | 1,024/1,452, 200/306, 291/318, 200/213, 1,845/362 | 215/226, 198/227 | 177/219, 231/252 |
+
+So the hosts explain most of the difference, but near saturation the new build was no better and twice much worse. In both of those runs one generator used a quarter more CPU
+than usual. Verifying receipts on the event loop of a JVM that has run for 6 s is a suspect, and was not tested. The two builds were not compared at 48 zones.
+
+Without skew, 48 zones at 12,000 each overloaded the zones of two generators, and one zone's clients saw no outcome for 5.1 s although no leader changed. That stall was not explained.
+
+## What remains on one machine
+
+At full size, priority brought the p99 from 593 ms to 293, 469 and 412. In a fourth run, with settings changed every 9 s, the mean sync time moved between 11 and 127 ms whatever
+the setting, including fewer snapshots, and the latency followed it. The disk took 330 to 390 MB a second. By estimate, snapshots and the logs' zero padding are over half of that. Reusing log segments
+instead of padding new ones is the next thing to try.

@@ -85,6 +85,7 @@ and 7% class loading. A successor that had led before took about 100 ms instead 
 | 31f580e | 150 s, by generator; balances not read back | 22 to 24 | 43 to 54 | 62 to 74 |
 | 2ed7bb9 | 600 s | 27 | 88 | 147 |
 | 41020f5 | 600 s, after replacing the two slowest hosts; three machines were lost during it | 28 | 68 | 106 |
+| f42122d | 600 s, with the [pacing below](#pacing-with-48-zones) and 24 watchtowers instead of 16; no host replaced | 30 | 57 | 79 |
 
 The second run refutes the guess above that slow hosts soon change. Two hosts lost 18% and 27% of their time for all ten minutes, and the generators
 of their zones had a p99 of 94 and 126 ms, against 68 to 76 ms for the rest. In the third run, the median p99 of each half minute
