@@ -105,6 +105,6 @@ Without skew, 48 zones at 12,000 each overloaded the zones of two generators, an
 
 ## What remains on one machine
 
-At full size, priority brought the p99 from 593 ms to 293, 469 and 412. In a fourth run, with settings changed every 9 s, the mean sync time moved between 11 and 127 ms whatever
+At full size, all these changes together brought the p99 from 593 ms on 30 cores to 293, 469 and 412 on 32. In a fourth run, with settings changed every 9 s, the mean sync time moved between 11 and 127 ms whatever
 the setting, including fewer snapshots, and the latency followed it. The disk took 330 to 390 MB a second. By estimate, snapshots and the logs' zero padding are over half of that. Reusing log segments
 instead of padding new ones is the next thing to try.

@@ -4,6 +4,7 @@ import io.nereid.client.Wallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.cluster.ClusterOptions;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.net.NodeId;
@@ -11,10 +12,12 @@ import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Waits;
 import io.nereid.testkit.chaos.exit.CrowdWorkload.Crowd;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Destroys a zone and all its watchtowers after it has shown a payee a credit whose
@@ -27,6 +30,8 @@ final class LostCredits extends CrowdScenario {
   private static final long PAYMENT = 2_500;
 
   private final ExitOptions options;
+  private int attemptCount;
+  private long paidAmount;
 
   LostCredits(ExitOptions options) {
     super(Crowd.NONE);
@@ -61,6 +66,7 @@ final class LostCredits extends CrowdScenario {
       List<NodeId> lostNodes = new ArrayList<>(NodeId.listReplicas(ZONE));
       lostNodes.addAll(Zones.listWatchtowers(run, ZONE));
       Waits.waitUntil("a credit in the cut-off zone", () -> tryPay(run, lostNodes, payer, payee));
+      run.recordMeasurement("attempts", attemptCount);
       Zones.destroyNodes(run, lostNodes);
       silenceZone(ZONE);
 
@@ -81,7 +87,7 @@ final class LostCredits extends CrowdScenario {
       ledger.waitForReclaims(ZONE);
       Zones.waitForOtherZones(run, ledger, ZONE);
       List<Long> balances = List.of(payer.getBalance().balance(), payee.getLedgerBalance());
-      List<Long> expected = List.of(DEPOSIT - PAYMENT, PAYMENT);
+      List<Long> expected = List.of(DEPOSIT - paidAmount, paidAmount);
       run.require(
           balances.equals(expected),
           "ExactExits",
@@ -90,18 +96,44 @@ final class LostCredits extends CrowdScenario {
     }
   }
 
-  /** Returns false, after a heal, if the payer's zone found the link down before it signed. */
-  private static boolean tryPay(ChaosRun run, List<NodeId> lostNodes, Wallet payer, Wallet payee) {
+  /**
+   * Returns false, after a heal, if the payer's zone found the link down before it signed, or the
+   * payee could not read its credit in time.
+   */
+  private boolean tryPay(ChaosRun run, List<NodeId> lostNodes, Wallet payer, Wallet payee) {
+    // Half a window without the ledger fences the watchtowers, and then no read is answered.
+    Genesis genesis = run.getCluster().getClientConfig().genesis();
+    Duration timeout =
+        Duration.ofMillis(genesis.blockIntervalMillis())
+            .multipliedBy(genesis.challengeWindow() / 3);
+    long expectedBalance = paidAmount + PAYMENT;
     run.getProxies().blockTraffic(lostNodes, Zones.listOtherNodes(run, lostNodes));
     CompletableFuture<PaymentResult> payment =
-        payer.payAsync(new Payment(payee.getAddress(), PAYMENT, "order"));
-    Waits.waitUntil(
-        "a credit or a refusal", () -> payment.isDone() || payee.getBalance().balance() == PAYMENT);
-    if (payment.isDone()) {
+        payer.payAsync(new Payment(payee.getAddress(), PAYMENT, "order-" + ++attemptCount));
+    BooleanSupplier hasResult =
+        () -> payment.isDone() || payee.getBalance().balance() == expectedBalance;
+    // A balance read blocks for longer than the timeout, so another thread makes it.
+    CompletableFuture<Boolean> read =
+        CompletableFuture.supplyAsync(
+            () -> Waits.tryWaitUntil(timeout, hasResult), Thread::startVirtualThread);
+    boolean isCredited =
+        Waits.tryWaitUntil(timeout, read::isDone)
+            && read.exceptionally(_ -> false).join()
+            && !payment.isDone();
+    if (!isCredited) {
       run.getProxies().healAll();
       run.waitUntilHealthy();
+      Waits.waitUntil("the payment and the read end", () -> payment.isDone() && read.isDone());
+      if (read.isCompletedExceptionally()) {
+        throw new ScenarioFailure("the payee's read failed: " + read.exceptionNow());
+      }
+      if (payment.join().status() == PaymentResult.Status.ABANDONED) {
+        return false;
+      }
+      Wallets.requireFinal("the payment", payment.join().status());
     }
-    return !payment.isDone();
+    paidAmount = expectedBalance;
+    return isCredited;
   }
 
   private static Wallet createWallet(ChaosRun run, int zone) {
