@@ -9,6 +9,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.ScenarioFailure;
 import io.nereid.testkit.chaos.Waits;
 import io.nereid.testkit.chaos.exit.CrowdWorkload.Crowd;
 import java.nio.file.Path;
