@@ -72,7 +72,7 @@ final class LostCredits extends CrowdScenario {
       silenceZone(ZONE);
 
       CreditRecord credit = Objects.requireNonNull(payee.exportEvidence().evidence().credit());
-      run.getChecker().recordCredits(payee.getAddress(), 1, List.of(credit));
+      run.getChecker().recordCredits(payee.getAddress(), paidAmount / PAYMENT, List.of(credit));
       long linkSequence = Objects.requireNonNull(credit.debit()).linkSequence();
       long booksCount = readReceivedCount(ledger);
       payee.exit();
