@@ -153,7 +153,7 @@ public final class ZoneOperator {
   private boolean canRotate(LedgerHead head) {
     ZoneAccount account = head.getZone(zone);
     return account.unacknowledgedSince() == 0
-        || account.keys().getLast().retired()
+        || account.isKeyRetired()
         || head.getHeight() - account.unacknowledgedSince()
             <= network.getGenesis().challengeWindow() / 4;
   }

@@ -2,6 +2,7 @@ package io.nereid.testkit.chaos.exit;
 
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.config.Topology;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ public record ExitOptions(
 
   Duration getBlockInterval(int defaultMillis) {
     return Objects.requireNonNullElse(blockInterval, Duration.ofMillis(defaultMillis));
+  }
+
+  /** For a fault of one zone's watchtowers: each zone gets its own, so that the others go on. */
+  ClusterOptions configureSeparateWatchtowers(ClusterOptions cluster) {
+    return configureLedger(cluster, 100, 80)
+        .withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount());
   }
 
   ClusterOptions configureLedger(ClusterOptions cluster, int defaultMillis, int defaultWindow) {

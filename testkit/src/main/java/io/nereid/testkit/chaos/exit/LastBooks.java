@@ -27,10 +27,9 @@ final class LastBooks extends CrowdScenario {
     this.options = options;
   }
 
-  /** The other zones' watchtowers take no part in the fault. */
   @Override
   public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
-    return options.configureLedger(cluster, 100, 80).withWatchtowers(3 * cluster.zoneCount());
+    return options.configureSeparateWatchtowers(cluster);
   }
 
   @Override

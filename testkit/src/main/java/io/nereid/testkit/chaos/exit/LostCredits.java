@@ -41,7 +41,7 @@ final class LostCredits extends CrowdScenario {
 
   @Override
   public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
-    return options.configureLedger(cluster, 100, 80).withWatchtowers(3 * cluster.zoneCount());
+    return options.configureSeparateWatchtowers(cluster);
   }
 
   @Override

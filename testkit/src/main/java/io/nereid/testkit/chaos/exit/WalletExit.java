@@ -24,10 +24,9 @@ final class WalletExit extends CrowdScenario {
     this.options = options;
   }
 
-  /** Each zone gets watchtowers of its own, so the others go on. */
   @Override
   public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
-    return options.configureLedger(cluster, 100, 80).withWatchtowers(3 * cluster.zoneCount());
+    return options.configureSeparateWatchtowers(cluster);
   }
 
   /** Nobody can read the lost zone's channels any more, or complete a new audit cut. */
