@@ -11,22 +11,22 @@
   <description>Nereid, a zoned payment network over one pooled ledger contract.</description>
 
   <modules>
-    <module>crypto</module>
-    <module>protocol</module>
-    <module>runtime</module>
-    <module>simulator</module>
-    <module>replication</module>
-    <module>peer</module>
-    <module>ledger</module>
-    <module>watchtower</module>
-    <module>zone</module>
-    <module>harness</module>
-    <module>client</module>
-    <module>cluster</module>
-    <module>testkit</module>
-    <module>console</module>
-    <module>cli</module>
-    <module>fuzz</module>
+    <module>core/crypto</module>
+    <module>core/protocol</module>
+    <module>core/runtime</module>
+    <module>server/peer</module>
+    <module>server/replication</module>
+    <module>server/ledger</module>
+    <module>server/watchtower</module>
+    <module>server/zone</module>
+    <module>sdk/java</module>
+    <module>apps/cluster</module>
+    <module>apps/console</module>
+    <module>apps/cli</module>
+    <module>tools/simulator</module>
+    <module>tools/harness</module>
+    <module>tools/testkit</module>
+    <module>tools/fuzz</module>
   </modules>
 
   <properties>

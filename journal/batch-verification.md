@@ -14,7 +14,7 @@ by a factor of two, so scenarios ran in rotation, and a pair "a / b" is the 5th 
 Microseconds per signature on 230-byte messages, with distinct keys unless stated. The AVX-512 columns are three consecutive
 runs; the AVX2 column is a separate run with `-XX:UseAVX=2`.
 
-    mvn -q -pl crypto test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+    mvn -q -pl core/crypto test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
     java --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED \
       -cp "crypto/target/classes:crypto/target/test-classes:$(cat crypto/target/classpath)" \
       io.nereid.crypto.VerificationBenchmark

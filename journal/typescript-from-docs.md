@@ -49,7 +49,7 @@ rule is checked. `test/audit.test.ts` therefore builds 7 valid cuts, and 12 inva
 
 ## Remaining gaps
 
-The shared vectors have no audit, title proof, invoice or webhook. `sdk-typescript/test/fixtures/dev-cluster.json` holds one of each, recorded
+The shared vectors have no audit, title proof, invoice or webhook. `sdk/typescript/test/fixtures/dev-cluster.json` holds one of each, recorded
 from the Java servers and CLI. The wallet key file's encrypted form is still unspecified, so the SDK cannot read it.
 
 ## Bugs that testing found in the SDK

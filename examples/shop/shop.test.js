@@ -6,8 +6,8 @@ import { createInterface } from 'node:readline';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { loadClient, loadKey } from '@nereid/sdk/node';
-import { DevCluster, waitUntil } from '../../sdk-typescript/dist/test/support/dev-cluster.js';
-import { openWallet } from '../../sdk-typescript/dist/test/support/test-wallets.js';
+import { DevCluster, waitUntil } from '../../sdk/typescript/dist/test/support/dev-cluster.js';
+import { openWallet } from '../../sdk/typescript/dist/test/support/test-wallets.js';
 
 const SHOP_ZONE = 1;
 const ADMIN_TOKEN = 'test-token';

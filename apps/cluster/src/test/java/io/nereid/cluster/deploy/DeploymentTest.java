@@ -1,0 +1,109 @@
+package io.nereid.cluster.deploy;
+
+import static io.nereid.cluster.deploy.Placement.Isolation.SEPARATE_HOSTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeploymentTest {
+  private static final NodeId REPLICA = NodeId.ofReplica(1, 2);
+  private static final NetworkSpec SPEC = Specs.create("x y z", "a b c", "a b c");
+
+  @TempDir private Path directory;
+  private Deployment deployment;
+
+  @BeforeEach
+  void createDeployment() throws IOException {
+    deployment = Deployment.create(directory.resolve("out"), SPEC, SEPARATE_HOSTS);
+  }
+
+  private X509Certificate readCertificate(NodeId node) throws IOException {
+    return deployment
+        .getNodeDirectory(node)
+        .readCredentials(deployment.readNetwork())
+        .certificate();
+  }
+
+  private List<String> findFilesContaining(Object secret) throws IOException {
+    List<String> matches = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(deployment.path())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file).contains(secret.toString())) {
+          matches.add(deployment.path().relativize(file).getParent().toString());
+        }
+      }
+    }
+    return matches;
+  }
+
+  @Test
+  void eachSecretIsOnlyWhereItIsNeeded() throws IOException {
+    SigningKey zoneKey = deployment.getNodeDirectory(REPLICA).findSigningKey(0);
+    assertThat(zoneKey.getPublicKey())
+        .isEqualTo(deployment.readNetwork().genesis().zones().get(1).key());
+    assertThat(findFilesContaining(zoneKey.getSeed()))
+        .containsExactlyInAnyOrder("nodes/zone-1-0", "nodes/zone-1-1", "nodes/zone-1-2");
+    assertThat(findFilesContaining(KeyFiles.read(deployment.getOperatorKeyFile()).getSeed()))
+        .containsExactly("operator");
+    assertThat(findFilesContaining(Files.readString(deployment.path().resolve("operator/ca.key"))))
+        .containsExactly("operator");
+  }
+
+  @Test
+  void neverOverwritesANetwork() {
+    assertThatThrownBy(() -> Deployment.create(deployment.path(), SPEC, SEPARATE_HOSTS))
+        .hasMessageContaining("already holds a network");
+  }
+
+  @Test
+  void reissueRevokesEveryEarlierCertificateButRenewalNone() throws IOException {
+    NodeDirectory ledger = deployment.getNodeDirectory(NodeId.LEDGER);
+    BigInteger original = readCertificate(REPLICA).getSerialNumber();
+    deployment.renewCertificates(List.of(REPLICA), Duration.ofDays(10));
+    BigInteger renewed = readCertificate(REPLICA).getSerialNumber();
+    assertThat(ledger.readRevokedSerials()).isEmpty();
+
+    deployment.reissueNode(REPLICA, Specs.parseMachine("d"), SEPARATE_HOSTS);
+    assertThat(ledger.readRevokedSerials())
+        .containsExactlyInAnyOrder(original, renewed)
+        .doesNotContain(readCertificate(REPLICA).getSerialNumber());
+    assertThat(ledger.readNetwork().topology().getNode(REPLICA).host()).isEqualTo("d");
+  }
+
+  @Test
+  void reissueOntoAWatchtowersHostChangesNothing() throws IOException {
+    X509Certificate original = readCertificate(REPLICA);
+    assertThatThrownBy(
+            () -> deployment.reissueNode(REPLICA, Specs.parseMachine("x"), SEPARATE_HOSTS))
+        .hasMessageContaining("cannot share host 'x'");
+    assertThat(readCertificate(REPLICA)).isEqualTo(original);
+  }
+
+  @Test
+  void readsTheExampleAndRejectsAMisspeltField() throws IOException {
+    Path example = Path.of("../../deploy/topology.example.json");
+    assertThat(Placement.createTopology(NetworkSpec.read(example), SEPARATE_HOSTS).nodes())
+        .hasSize(10);
+    Path misspelt =
+        Files.writeString(
+            directory.resolve("topology.json"),
+            Files.readString(example).replace("\"bond\"", "\"window\": 9, \"bond\""));
+    assertThatThrownBy(() -> NetworkSpec.read(misspelt))
+        .hasMessageContaining("unknown field 'window'");
+  }
+}

@@ -1,0 +1,142 @@
+package io.nereid.protocol.core;
+
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.codec.MalformedException;
+import java.security.DigestException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.function.Consumer;
+
+/**
+ * The type tag and version of each hashed or signed message. A message is its tag, its version,
+ * then its canonical encoding, so no message of one type is also a message of another.
+ *
+ * <p>Released hashes and signatures must verify for ever, so a constant never changes: a new layout
+ * of a type is a new constant with the same tag and the next version.
+ */
+public enum Domain {
+  GENESIS(0x01, 1),
+  TRANSFER(0x02, 1),
+  STATE(0x03, 1),
+  INITIAL_STATE(0x04, 1),
+  CREDIT_STATE(0x05, 1),
+  INITIAL_CREDIT_STATE(0x06, 1),
+  SALT(0x07, 1),
+  ADDRESS_CHECKSUM(0x08, 1),
+  BLOCK_HEADER(0x10, 1),
+  BOOKS(0x11, 1),
+  DEBIT_LEAF(0x12, 1),
+  CREDIT_LEAF(0x13, 1),
+  REFUSAL_LEAF(0x14, 1),
+  ENTRY_LEAF(0x15, 1),
+  MERKLE_NODE(0x16, 1),
+  TITLE_LEAF(0x17, 1),
+  TITLE_NODE(0x18, 1),
+  LEDGER_HEADER(0x20, 1),
+  LEDGER_SUMMARY(0x21, 1),
+  LEDGER_EVENTS(0x22, 1),
+  LEDGER_CLAIM(0x23, 1),
+  LEDGER_FRESHNESS(0x24, 1),
+  DEPOSIT_ORDER(0x25, 1),
+  EXIT_ORDER(0x26, 1),
+  OPERATOR_ORDER(0x27, 1),
+  READ_REQUEST(0x30, 1),
+  DELEGATION(0x31, 1),
+  INVOICE(0x32, 1);
+
+  private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
+
+  private final int tag;
+  private final int version;
+
+  Domain(int tag, int version) {
+    this.tag = tag;
+    this.version = version;
+  }
+
+  /** Returns the bytes that are signed or hashed for {@code value}. */
+  public byte[] encode(Record value) {
+    return Encoder.collectBytes(out -> writeMessage(out, value));
+  }
+
+  public Hash hash(Record value) {
+    Hasher hasher = HASHER.get();
+    return hasher.digest(writeMessage(hasher.input.reset(), value));
+  }
+
+  /** Hashes a message whose encoding {@code writer} appends. The writer must not hash. */
+  public Hash hashWith(Consumer<Encoder> writer) {
+    Hasher hasher = HASHER.get();
+    writer.accept(writePrefix(hasher.input.reset()));
+    return hasher.digest(hasher.input);
+  }
+
+  /** Returns the hash of {@code message}, which {@link #encode} produced. */
+  public static Hash hashEncoded(byte[] message) {
+    return HASHER.get().digest(message, message.length);
+  }
+
+  /** Returns the hash of what {@code writer} appends, without a tag: for local keys only. */
+  public static Hash hashUntagged(Consumer<Encoder> writer) {
+    Hasher hasher = HASHER.get();
+    writer.accept(hasher.input.reset());
+    return hasher.digest(hasher.input);
+  }
+
+  /** Consumes this domain's tag and version from {@code in}. */
+  public void readPrefix(Decoder in) {
+    int actualTag = in.readByte();
+    int actualVersion = in.readByte();
+    if (actualTag != tag || actualVersion != version) {
+      throw new MalformedException(
+          "tag and version are "
+              + actualTag
+              + " and "
+              + actualVersion
+              + ", expected "
+              + tag
+              + " and "
+              + version);
+    }
+  }
+
+  private Encoder writePrefix(Encoder out) {
+    return out.writeByte(tag).writeByte(version);
+  }
+
+  @SuppressWarnings("unchecked")
+  private Encoder writeMessage(Encoder out, Record value) {
+    Codec.of((Class<Record>) value.getClass()).write(writePrefix(out), value);
+    return out;
+  }
+
+  private static final class Hasher {
+    final Encoder input = new Encoder();
+    private final byte[] output = new byte[Hash.BYTES];
+    private final MessageDigest sha256;
+
+    Hasher() {
+      try {
+        sha256 = MessageDigest.getInstance("SHA-256");
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError("every JDK has SHA-256", e);
+      }
+    }
+
+    Hash digest(Encoder message) {
+      return digest(message.getBuffer(), message.size());
+    }
+
+    Hash digest(byte[] message, int length) {
+      sha256.update(message, 0, length);
+      try {
+        sha256.digest(output, 0, output.length);
+      } catch (DigestException e) {
+        throw new AssertionError("the output buffer holds a SHA-256 digest", e);
+      }
+      return Hash.read(new Decoder(output));
+    }
+  }
+}
