@@ -2,8 +2,8 @@ package io.nereid.cli.bench;
 
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
-import io.nereid.client.gateway.GatewayOptions;
-import io.nereid.client.gateway.WireFormat;
+import io.nereid.client.submit.SubmitterOptions;
+import io.nereid.client.submit.WireFormat;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.protocol.core.Ranges;
@@ -167,11 +167,11 @@ public final class BenchCommand implements Callable<Integer> {
     int zoneCount = target == null ? workloadOptions.getZoneCount() : target.getZoneCount();
     Workload workload = workloadOptions.createWorkload(zoneCount);
     int loops = Objects.requireNonNullElse(loopCount, chooseLoopCount(zoneCount, workload));
-    GatewayOptions gateway = GatewayOptions.DEFAULT.withFormat(api);
+    SubmitterOptions submitter = SubmitterOptions.DEFAULT.withFormat(api);
     return new BenchOptions(
         workload,
         workloadOptions.getSeed(),
-        noBackoff ? gateway.withoutBackoff() : gateway,
+        noBackoff ? submitter.withoutBackoff() : submitter,
         shard,
         startAtText == null ? null : parseStartTime(startAtText),
         (int) Ranges.require("--event-loops", loops, 1, zoneCount + 1L),

@@ -1,6 +1,6 @@
 package io.nereid.testkit.bench;
 
-import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.testkit.load.ExpectedAccounts;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadRuntime;
@@ -44,11 +44,11 @@ public final class BenchMerge {
       report.violations().forEach(recorder.violations::add);
     }
     try (LoadRuntime runtime =
-        new LoadRuntime(target.config(), 1, GatewayOptions.DEFAULT, recorder)) {
+        new LoadRuntime(target.config(), 1, SubmitterOptions.DEFAULT, recorder)) {
       Workload accountsOnly = new TraceWorkload(List.of(), settings.zones(), settings.accounts());
       LoadEngine engine =
           new LoadEngine(
-              runtime.getGateways(),
+              runtime.getSubmitters(),
               accountsOnly,
               Shard.ALL,
               target.treasuryKey(),

@@ -1,6 +1,6 @@
 package io.nereid.testkit.bench;
 
-import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.Workload;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record BenchOptions(
     Workload workload,
     long seed,
-    GatewayOptions gateway,
+    SubmitterOptions submitter,
     Shard shard,
     @Nullable Instant startAt,
     int loopCount,

@@ -1,6 +1,6 @@
 package io.nereid.testkit.bench;
 
-import io.nereid.client.gateway.GatewayObserver;
+import io.nereid.client.submit.SubmitterObserver;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Measures a run. Its {@link GatewayObserver} methods are called on several threads. */
-final class BenchRecorder implements LoadObserver, GatewayObserver {
+/** Measures a run. Its {@link SubmitterObserver} methods are called on several threads. */
+final class BenchRecorder implements LoadObserver, SubmitterObserver {
   final Tally tally = new Tally();
   final Violations violations = new Violations();
   final Histogram lateness = Histograms.create();

@@ -59,11 +59,11 @@ public final class Benchmark {
     Ed25519.startBatchWarmUp();
     LoadRuntime.reserveHeap(workload.getAccountCount());
     try (LoadRuntime runtime =
-        new LoadRuntime(target.config(), options.loopCount(), options.gateway(), recorder)) {
+        new LoadRuntime(target.config(), options.loopCount(), options.submitter(), recorder)) {
       long fundingStartTime = System.nanoTime();
       LoadEngine engine =
           new LoadEngine(
-              runtime.getGateways(),
+              runtime.getSubmitters(),
               workload,
               options.shard(),
               target.treasuryKey(),
@@ -241,8 +241,8 @@ public final class Benchmark {
         workload.getWarmUp().toNanos() / 1e9,
         workload.getInitialBalance(0),
         options.seed(),
-        options.gateway().format().name().toLowerCase(Locale.ROOT),
-        options.gateway().backoff(),
+        options.submitter().format().name().toLowerCase(Locale.ROOT),
+        options.submitter().backoff(),
         options.shard().count());
   }
 

@@ -5,8 +5,8 @@ import io.nereid.client.Connection;
 import io.nereid.client.Signer;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
-import io.nereid.client.gateway.GatewayObserver;
-import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.submit.SubmitterObserver;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.cluster.LocalCluster;
@@ -69,7 +69,7 @@ final class CallFixture implements AutoCloseable {
     this.payers =
         IntStream.range(0, PAYER_COUNT).mapToObj(i -> new Payer(networkId, i % zoneCount)).toList();
     this.connection = Connection.open(config);
-    this.runtime = new LoadRuntime(config, 1, GatewayOptions.DEFAULT, GatewayObserver.NONE);
+    this.runtime = new LoadRuntime(config, 1, SubmitterOptions.DEFAULT, SubmitterObserver.NONE);
   }
 
   /** Funds the payers, and leaves {@link Payer#BALANCE} in each of {@code accounts}. */

@@ -1,6 +1,6 @@
 package io.nereid.testkit.calls;
 
-import io.nereid.client.gateway.Gateway;
+import io.nereid.client.submit.Submitter;
 import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -63,18 +63,19 @@ final class Payer {
   /** Returns once all {@code payments} have verified receipts, and throws if one has none. */
   void payAll(LoadRuntime runtime, List<Payment> payments) {
     List<Submission> submissions = payments.stream().map(this::signPayment).toList();
-    Gateway gateway = runtime.getGateways().getFirst();
+    Submitter submitter = runtime.getSubmitters().getFirst();
     runtime.run(
         () ->
             CompletableFuture.allOf(
                 submissions.stream()
-                    .map(submission -> submitTransfer(gateway, submission))
+                    .map(submission -> submitTransfer(submitter, submission))
                     .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private static CompletableFuture<Void> submitTransfer(Gateway gateway, Submission submission) {
+  private static CompletableFuture<Void> submitTransfer(
+      Submitter submitter, Submission submission) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    gateway.submit(
+    submitter.submit(
         submission,
         CallFixture.TIMEOUT,
         outcome -> {

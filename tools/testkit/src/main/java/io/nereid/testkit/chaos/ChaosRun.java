@@ -91,7 +91,7 @@ public final class ChaosRun {
             new Clients(
                 BenchTarget.of(cluster),
                 scenario.createWorkload(options),
-                scenario.getGatewayOptions(),
+                scenario.getSubmitterOptions(),
                 options.seed(),
                 checker)) {
           return new ChaosRun(name, options, cluster, proxies, checker, clients, log)

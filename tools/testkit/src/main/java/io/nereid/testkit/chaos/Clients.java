@@ -1,9 +1,9 @@
 package io.nereid.testkit.chaos;
 
-import io.nereid.client.gateway.GatewayOptions;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
@@ -66,7 +66,7 @@ public final class Clients implements AutoCloseable {
   Clients(
       BenchTarget target,
       Workload source,
-      GatewayOptions gateway,
+      SubmitterOptions submitter,
       long seed,
       HistoryChecker checker) {
     this.treasuryKey = target.treasuryKey();
@@ -75,10 +75,10 @@ public final class Clients implements AutoCloseable {
     this.payments = new PaymentMonitor(checker, zoneCount);
     this.workload = new ControlledWorkload(source);
     // Retries without backoff need more than one loop to saturate a cluster.
-    int loopCount = gateway.backoff() ? 1 : zoneCount;
-    this.runtime = new LoadRuntime(target.config(), loopCount, gateway, payments);
+    int loopCount = submitter.backoff() ? 1 : zoneCount;
+    this.runtime = new LoadRuntime(target.config(), loopCount, submitter, payments);
     this.engine =
-        new LoadEngine(runtime.getGateways(), workload, Shard.ALL, treasuryKey, seed, payments);
+        new LoadEngine(runtime.getSubmitters(), workload, Shard.ALL, treasuryKey, seed, payments);
     this.network = runtime.startClient("probes");
     this.context = new ProbeContext(network, checker, this::getKey);
     this.reads = new ReadProbe(context);
@@ -133,7 +133,7 @@ public final class Clients implements AutoCloseable {
     workload.setSpeed(factor);
   }
 
-  /** From now on, the load declines a payment whose gateway is backlogged. */
+  /** From now on, the load declines a payment whose submitter is backlogged. */
   public void enableBackpressure() {
     workload.enableBackpressure();
   }
@@ -199,7 +199,7 @@ public final class Clients implements AutoCloseable {
       Waits.tryWaitUntil(DRAIN_TIMEOUT, () -> checker.getUnresolvedCount() == 0);
       runtime.await(
           CompletableFuture.runAsync(
-              engine::abortLoad, runtime.getGateways().getFirst().getNetwork().getLoop()));
+              engine::abortLoad, runtime.getSubmitters().getFirst().getNetwork().getLoop()));
     }
     waitForLoad();
     Waits.tryWaitUntil(DRAIN_TIMEOUT, () -> checker.getUnresolvedCount() == 0);

@@ -1,6 +1,6 @@
 package io.nereid.testkit.chaos;
 
-import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.Violation;
@@ -26,7 +26,7 @@ public final class ExternalFaults {
         new HistoryChecker(target.config().genesis(), () -> System.nanoTime() / 1_000_000);
     Workload workload = ControlledWorkload.extendDuration(options.workload());
     try (Clients clients =
-        new Clients(target, workload, GatewayOptions.DEFAULT, options.seed(), checker)) {
+        new Clients(target, workload, SubmitterOptions.DEFAULT, options.seed(), checker)) {
       log.accept("Funding the accounts");
       clients.start(new Random(options.seed()));
       Duration duration = options.workload().getDuration();

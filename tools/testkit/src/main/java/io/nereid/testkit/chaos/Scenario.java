@@ -1,6 +1,6 @@
 package io.nereid.testkit.chaos;
 
-import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.load.Workload;
@@ -13,8 +13,8 @@ public interface Scenario {
     return options;
   }
 
-  default GatewayOptions getGatewayOptions() {
-    return GatewayOptions.DEFAULT;
+  default SubmitterOptions getSubmitterOptions() {
+    return SubmitterOptions.DEFAULT;
   }
 
   /** Returns true to route the connection between two nodes through {@link ChaosRun#getProxies}. */

@@ -43,7 +43,7 @@ final class AccountReader {
         () -> Arrays.stream(accounts).mapToObj(account -> signToken(account, expiresAt)).toList(),
         tokens::complete);
     return tokens
-        .thenCompose(signed -> context.gateways().getFirst().readChannels(signed, TIMEOUT))
+        .thenCompose(signed -> context.submitters().getFirst().readChannels(signed, TIMEOUT))
         .thenAccept(
             views -> {
               for (int i = 0; i < accounts.length; i++) {

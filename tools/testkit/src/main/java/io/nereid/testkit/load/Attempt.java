@@ -23,7 +23,7 @@ final class Attempt {
   /** Whether the driver lists it as debited. Most transfers go straight to final and skip that. */
   boolean awaitsCountersignature;
 
-  /** Belongs to the gateway's loop. */
+  /** Belongs to the submitter's loop. */
   Cancellable retries = () -> {};
 
   Attempt(Payment payment, Transfer terms, StateOpening opening) {

@@ -1,37 +1,37 @@
 package io.nereid.testkit.load;
 
-import io.nereid.client.gateway.Gateway;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.submit.Submitter;
 import io.nereid.runtime.EventLoop;
 import java.util.List;
 
 /**
  * What the parts of a {@link LoadEngine} share.
  *
- * @param gateways see {@link LoadEngine#LoadEngine}
+ * @param submitters see {@link LoadEngine#LoadEngine}
  */
 record LoadContext(
-    List<Gateway> gateways, AccountKeys keys, AccountTable accounts, LoadObserver observer) {
+    List<Submitter> submitters, AccountKeys keys, AccountTable accounts, LoadObserver observer) {
   NetworkClient getNetwork() {
-    return gateways.getFirst().getNetwork();
+    return submitters.getFirst().getNetwork();
   }
 
   EventLoop getLoop() {
     return getNetwork().getLoop();
   }
 
-  List<Gateway> listSubmittingGateways() {
-    return gateways.size() == 1 ? gateways : gateways.subList(1, gateways.size());
+  List<Submitter> listLoadSubmitters() {
+    return submitters.size() == 1 ? submitters : submitters.subList(1, submitters.size());
   }
 
-  /** Returns the index, in {@link #listSubmittingGateways}, of the gateway for {@code zone}. */
-  int getGatewayIndex(int zone) {
-    return zone % Math.max(1, gateways.size() - 1);
+  /** Returns the index, in {@link #listLoadSubmitters}, of the submitter for {@code zone}. */
+  int getSubmitterIndex(int zone) {
+    return zone % Math.max(1, submitters.size() - 1);
   }
 
   boolean isBacklogged(int account) {
     int zone = keys.getZone(account);
-    return listSubmittingGateways().get(getGatewayIndex(zone)).isBacklogged(zone);
+    return listLoadSubmitters().get(getSubmitterIndex(zone)).isBacklogged(zone);
   }
 
   int getZoneCount() {

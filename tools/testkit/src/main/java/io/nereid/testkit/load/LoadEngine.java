@@ -1,6 +1,6 @@
 package io.nereid.testkit.load;
 
-import io.nereid.client.gateway.Gateway;
+import io.nereid.client.submit.Submitter;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Funds a workload's accounts, offers its payments in an open loop, and checks the accounts
- * afterwards. It runs on real sockets and under simulation alike. Owned by the first gateway's
+ * afterwards. It runs on real sockets and under simulation alike. Owned by the first submitter's
  * event loop: call it there, one step at a time, and its futures complete there.
  */
 public final class LoadEngine {
@@ -28,22 +28,22 @@ public final class LoadEngine {
   private @Nullable OpenLoopRun loadRun;
 
   /**
-   * @param gateways the first one's loop is the engine's. Any others, on their own loops, divide
+   * @param submitters the first one's loop is the engine's. Any others, on their own loops, divide
    *     the zones' transfers among them.
    * @param treasuryKey the ledger account that pays the deposits
    * @param seed selects the accounts' keys, together with {@code treasuryKey}
    */
   public LoadEngine(
-      List<Gateway> gateways,
+      List<Submitter> submitters,
       Workload workload,
       Shard shard,
       SigningKey treasuryKey,
       long seed,
       LoadObserver observer) {
-    int zoneCount = gateways.getFirst().getNetwork().getGenesis().zones().size();
+    int zoneCount = submitters.getFirst().getNetwork().getGenesis().zones().size();
     AccountKeys keys =
         new AccountKeys(treasuryKey, seed, zoneCount, workload.getAccountCount(), shard);
-    this.context = new LoadContext(gateways, keys, new AccountTable(keys.getSize()), observer);
+    this.context = new LoadContext(submitters, keys, new AccountTable(keys.getSize()), observer);
     this.workload = workload;
     this.shard = shard;
     this.treasuryKey = treasuryKey;

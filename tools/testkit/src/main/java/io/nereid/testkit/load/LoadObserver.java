@@ -5,8 +5,8 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.Transfer;
 
 /**
- * Sees the payments and reads of a {@link LoadEngine}, on its event loop. A {@link GatewayObserver}
- * sees the requests and responses that carry them.
+ * Sees the payments and reads of a {@link LoadEngine}, on its event loop. A {@link
+ * SubmitterObserver} sees the requests and responses that carry them.
  */
 public interface LoadObserver {
   /** The steps of a run, in order. */

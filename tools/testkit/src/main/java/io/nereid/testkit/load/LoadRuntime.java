@@ -1,10 +1,10 @@
 package io.nereid.testkit.load;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.nereid.client.gateway.Gateway;
-import io.nereid.client.gateway.GatewayObserver;
-import io.nereid.client.gateway.GatewayOptions;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.submit.Submitter;
+import io.nereid.client.submit.SubmitterObserver;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** The event loops and gateways of a load generator on real sockets. */
+/** The event loops and submitters of a load generator on real sockets. */
 public final class LoadRuntime implements AutoCloseable {
   private static final String SOFT_HEAP_LIMIT = "SoftMaxHeapSize";
 
@@ -25,18 +25,20 @@ public final class LoadRuntime implements AutoCloseable {
 
   private final ClientConfig config;
   private final List<NettyEventLoop> loops = new ArrayList<>();
-  private final List<Gateway> gateways = new ArrayList<>();
+  private final List<Submitter> submitters = new ArrayList<>();
   private final CompletableFuture<Void> loopFailure = new CompletableFuture<>();
 
-  /** Starts {@code loopCount} gateways, each with its own loop. The first loop runs the engine. */
+  /**
+   * Starts {@code loopCount} submitters, each with its own loop. The first loop runs the engine.
+   */
   public LoadRuntime(
-      ClientConfig config, int loopCount, GatewayOptions options, GatewayObserver observer) {
+      ClientConfig config, int loopCount, SubmitterOptions options, SubmitterObserver observer) {
     this.config = config;
     int cores = Runtime.getRuntime().availableProcessors();
     for (int i = 0; i < loopCount; i++) {
       // The first loop's workers derive keys and sign; the others' only verify.
       int workerCount = i == 0 ? cores : Math.ceilDiv(cores, 2 * (loopCount - 1));
-      gateways.add(startGateway("load-" + i, workerCount, options, observer));
+      submitters.add(startSubmitter("load-" + i, workerCount, options, observer));
     }
   }
 
@@ -53,13 +55,13 @@ public final class LoadRuntime implements AutoCloseable {
         SOFT_HEAP_LIMIT, String.valueOf(Math.min(limit, Runtime.getRuntime().maxMemory())));
   }
 
-  public List<Gateway> getGateways() {
-    return List.copyOf(gateways);
+  public List<Submitter> getSubmitters() {
+    return List.copyOf(submitters);
   }
 
   /** Returns a client on a new loop, for work that must not delay the load. */
   public NetworkClient startClient(String name) {
-    return startGateway(name, 1, GatewayOptions.DEFAULT, GatewayObserver.NONE).getNetwork();
+    return startSubmitter(name, 1, SubmitterOptions.DEFAULT, SubmitterObserver.NONE).getNetwork();
   }
 
   /** Starts {@code step} on the engine's loop. */
@@ -97,8 +99,8 @@ public final class LoadRuntime implements AutoCloseable {
     loops.forEach(NettyEventLoop::close);
   }
 
-  private Gateway startGateway(
-      String name, int workerCount, GatewayOptions options, GatewayObserver observer) {
+  private Submitter startSubmitter(
+      String name, int workerCount, SubmitterOptions options, SubmitterObserver observer) {
     NettyEventLoop loop =
         NettyEventLoop.start(name, workerCount, loopFailure::completeExceptionally);
     loops.add(loop);
@@ -107,7 +109,7 @@ public final class LoadRuntime implements AutoCloseable {
           NettyHttpClient http = new NettyHttpClient(loop, config.caCertificate());
           NetworkClient network =
               new NetworkClient(loop, http, config.genesis(), config.topology());
-          return new Gateway(network, http, options, observer);
+          return new Submitter(network, http, options, observer);
         });
   }
 }

@@ -1,7 +1,7 @@
 package io.nereid.testkit.load;
 
-import io.nereid.client.gateway.Gateway;
-import io.nereid.client.gateway.OutcomeListener;
+import io.nereid.client.submit.OutcomeListener;
+import io.nereid.client.submit.Submitter;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Signs transfers on worker threads, passes them to their zones' gateways in the order of {@link
+ * Signs transfers on worker threads, passes them to their zones' submitters in the order of {@link
  * #send}, and brings the outcomes back to the engine's loop.
  */
 final class SigningPipeline {
@@ -24,12 +24,13 @@ final class SigningPipeline {
   private static final int MAX_TASK_SIZE = 48;
 
   /** The driver decides when to give up, since an undecided transfer blocks its sender's chain. */
-  private static final Duration GATEWAY_TIMEOUT = Duration.ofDays(1);
+  private static final Duration SUBMITTER_TIMEOUT = Duration.ofDays(1);
 
   private record Delivery(Attempt attempt, Outcome outcome) {}
 
-  /** The mailboxes to and from one gateway. */
-  private record Route(Gateway gateway, Mailbox<Runnable> requests, Mailbox<Delivery> outcomes) {}
+  /** The mailboxes to and from one submitter. */
+  private record Route(
+      Submitter submitter, Mailbox<Runnable> requests, Mailbox<Delivery> outcomes) {}
 
   private static final class Task {
     final List<Attempt> attempts = new ArrayList<>();
@@ -46,14 +47,14 @@ final class SigningPipeline {
   SigningPipeline(LoadContext context, BiConsumer<Attempt, Outcome> receiver) {
     this.context = context;
     this.loop = context.getLoop();
-    for (Gateway gateway : context.listSubmittingGateways()) {
-      EventLoop gatewayLoop = gateway.getNetwork().getLoop();
+    for (Submitter submitter : context.listLoadSubmitters()) {
+      EventLoop submitterLoop = submitter.getNetwork().getLoop();
       routes.add(
           new Route(
-              gateway,
-              new Mailbox<>(loop, gatewayLoop, Runnable::run),
+              submitter,
+              new Mailbox<>(loop, submitterLoop, Runnable::run),
               new Mailbox<>(
-                  gatewayLoop, loop, item -> receiver.accept(item.attempt, item.outcome))));
+                  submitterLoop, loop, item -> receiver.accept(item.attempt, item.outcome))));
     }
   }
 
@@ -128,10 +129,10 @@ final class SigningPipeline {
           }
         };
     route.requests.post(
-        () -> attempt.retries = route.gateway.submit(submission, GATEWAY_TIMEOUT, listener));
+        () -> attempt.retries = route.submitter.submit(submission, SUBMITTER_TIMEOUT, listener));
   }
 
   private Route getRoute(Attempt attempt) {
-    return routes.get(context.getGatewayIndex(attempt.terms.sender().zone()));
+    return routes.get(context.getSubmitterIndex(attempt.terms.sender().zone()));
   }
 }

@@ -16,7 +16,7 @@ public interface Workload {
     return true;
   }
 
-  /** Returns true if a payment is now a miss, unsigned, whenever its gateway is backlogged. */
+  /** Returns true if a payment is now a miss, unsigned, whenever its submitter is backlogged. */
   default boolean obeysBackpressure() {
     return false;
   }

@@ -2,11 +2,11 @@ package io.nereid.testkit.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.client.gateway.Gateway;
-import io.nereid.client.gateway.GatewayObserver;
-import io.nereid.client.gateway.GatewayOptions;
-import io.nereid.client.gateway.WireFormat;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.submit.Submitter;
+import io.nereid.client.submit.SubmitterObserver;
+import io.nereid.client.submit.SubmitterOptions;
+import io.nereid.client.submit.WireFormat;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.Transfer;
@@ -70,7 +70,7 @@ class LoadEngineTest {
   @EnumSource(WireFormat.class)
   void finalizesEveryPayment(WireFormat format) {
     long[] balances =
-        runWorkload(fundEngine(WORKLOAD, Shard.ALL, GatewayOptions.DEFAULT.withFormat(format)));
+        runWorkload(fundEngine(WORKLOAD, Shard.ALL, SubmitterOptions.DEFAULT.withFormat(format)));
 
     assertThat(results.values())
         .hasSizeGreaterThan(400)
@@ -161,7 +161,7 @@ class LoadEngineTest {
   void addsUpTheExpectationsOfShards() throws IOException {
     List<LoadEngine> engines =
         IntStream.range(0, 3)
-            .mapToObj(index -> fundEngine(WORKLOAD, new Shard(index, 3), GatewayOptions.DEFAULT))
+            .mapToObj(index -> fundEngine(WORKLOAD, new Shard(index, 3), SubmitterOptions.DEFAULT))
             .toList();
     ExpectedAccounts sum = new ExpectedAccounts(WORKLOAD.getAccountCount());
     for (var load : engines.stream().map(engine -> startLoad(engine, DRAIN_TIMEOUT)).toList()) {
@@ -201,10 +201,10 @@ class LoadEngineTest {
   }
 
   private LoadEngine fundEngine(Workload workload) {
-    return fundEngine(workload, Shard.ALL, GatewayOptions.DEFAULT);
+    return fundEngine(workload, Shard.ALL, SubmitterOptions.DEFAULT);
   }
 
-  private LoadEngine fundEngine(Workload workload, Shard shard, GatewayOptions options) {
+  private LoadEngine fundEngine(Workload workload, Shard shard, SubmitterOptions options) {
     LoadObserver observer =
         new LoadObserver() {
           @Override
@@ -225,9 +225,10 @@ class LoadEngineTest {
     NetworkClient network =
         new NetworkClient(
             host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology());
-    Gateway gateway = new Gateway(network, host.getHttpClient(), options, GatewayObserver.NONE);
+    Submitter submitter =
+        new Submitter(network, host.getHttpClient(), options, SubmitterObserver.NONE);
     LoadEngine engine =
-        new LoadEngine(List.of(gateway), workload, shard, cluster.getTreasuryKey(), 1, observer);
+        new LoadEngine(List.of(submitter), workload, shard, cluster.getTreasuryKey(), 1, observer);
     cluster.await(engine.deriveKeys());
     cluster.await(engine.fundAccounts());
     results.clear();

@@ -123,7 +123,7 @@ final class Owners {
 
   private Claim signExit(
       Address channel, @Nullable StateRecord state, @Nullable CreditRecord credit) {
-    Hash networkId = clients.getRuntime().getGateways().getFirst().getNetwork().getNetworkId();
+    Hash networkId = clients.getRuntime().getSubmitters().getFirst().getNetwork().getNetworkId();
     return new ExitOrder(networkId, channel)
         .sign(
             clients.getKey(channel),

@@ -1,6 +1,6 @@
 package io.nereid.testkit.chaos.fault;
 
-import io.nereid.client.gateway.GatewayOptions;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.NodeProcesses;
@@ -19,8 +19,8 @@ import java.util.Map;
  * the workload's duration, from clients that retry and poll without backoff.
  *
  * <p>In the first overload the clients queue every payment, and prolong the overload until that
- * backlog is gone. In the second they obey the gateway's backpressure, and recovery counts from the
- * moment that the offered rate falls.
+ * backlog is gone. In the second they obey the submitter's backpressure, and recovery counts from
+ * the moment that the offered rate falls.
  */
 public final class Overload implements Scenario {
   static final long MAX_MEMORY_MIB = 1_024;
@@ -42,8 +42,8 @@ public final class Overload implements Scenario {
   private static final String BACKPRESSURE_PREFIX = "backpressure_";
 
   @Override
-  public GatewayOptions getGatewayOptions() {
-    return GatewayOptions.DEFAULT.withoutBackoff();
+  public SubmitterOptions getSubmitterOptions() {
+    return SubmitterOptions.DEFAULT.withoutBackoff();
   }
 
   @Override

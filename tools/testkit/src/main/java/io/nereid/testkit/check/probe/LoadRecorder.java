@@ -1,14 +1,14 @@
 package io.nereid.testkit.check.probe;
 
-import io.nereid.client.gateway.GatewayObserver;
+import io.nereid.client.submit.SubmitterObserver;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.load.LoadObserver;
 import io.nereid.testkit.load.Payment;
 
-/** Passes the traffic of a {@link LoadEngine} and its gateways to the checker. Thread-safe. */
-public class LoadRecorder implements LoadObserver, GatewayObserver {
+/** Passes the traffic of a {@link LoadEngine} and its submitters to the checker. Thread-safe. */
+public class LoadRecorder implements LoadObserver, SubmitterObserver {
   private final HistoryChecker checker;
 
   public LoadRecorder(HistoryChecker checker) {
@@ -32,7 +32,7 @@ public class LoadRecorder implements LoadObserver, GatewayObserver {
 
   @Override
   public void onInvalidOutcome(String url, Submission submission, Outcome outcome, String reason) {
-    // The checker has its own view of the keys, and the gateway's may be behind a rebuild.
+    // The checker has its own view of the keys, and the submitter's may be behind a rebuild.
     checker.recordOutcome(submission, outcome);
   }
 

@@ -1,4 +1,4 @@
-package io.nereid.client.gateway;
+package io.nereid.client.submit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class GatewayTest {
+class SubmitterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final long DEPOSIT = 1_000_000;
 
@@ -60,14 +60,15 @@ class GatewayTest {
 
   @Test
   void coalescesPipelinedTransfersIntoFullBatches() {
-    Gateway gateway = createGateway(host.getHttpClient(), GatewayOptions.DEFAULT);
-    submitAndWait(gateway, signChain(1_100), TIMEOUT);
+    Submitter submitter = createSubmitter(host.getHttpClient(), SubmitterOptions.DEFAULT);
+    submitAndWait(submitter, signChain(1_100), TIMEOUT);
 
     assertThat(outcomes).hasOnlyElementsOfType(Outcome.Final.class);
     assertThat(requestSizes).startsWith(BatchFormat.MAX_ITEMS).hasSizeLessThan(12);
     List<ChannelView> views =
         cluster.await(
-            gateway.readChannels(List.of(signToken(1, payeeKey), signToken(0, payerKey)), TIMEOUT));
+            submitter.readChannels(
+                List.of(signToken(1, payeeKey), signToken(0, payerKey)), TIMEOUT));
     assertThat(views)
         .extracting(view -> view.balance().toLongExact())
         .containsExactly(1_100L, DEPOSIT - 1_100);
@@ -75,8 +76,8 @@ class GatewayTest {
 
   @Test
   void sendsAtOnceWhenIdle() {
-    Gateway gateway = createGateway(host.getHttpClient(), GatewayOptions.DEFAULT);
-    gateway.submit(signChain(1).getFirst(), TIMEOUT, outcomes::add);
+    Submitter submitter = createSubmitter(host.getHttpClient(), SubmitterOptions.DEFAULT);
+    submitter.submit(signChain(1).getFirst(), TIMEOUT, outcomes::add);
     simulation.runFor(Duration.ofNanos(200_000));
 
     assertThat(requestSizes).containsExactly(1);
@@ -85,14 +86,14 @@ class GatewayTest {
   @ParameterizedTest
   @EnumSource(WireFormat.class)
   void resubmitsUntilThePriorStateIsKnown(WireFormat format) {
-    Gateway gateway =
-        createGateway(host.getHttpClient(), GatewayOptions.DEFAULT.withFormat(format));
+    Submitter submitter =
+        createSubmitter(host.getHttpClient(), SubmitterOptions.DEFAULT.withFormat(format));
     List<Submission> chain = signChain(2);
-    gateway.submit(chain.get(1), TIMEOUT, outcomes::add);
+    submitter.submit(chain.get(1), TIMEOUT, outcomes::add);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(outcomes).isEmpty();
 
-    gateway.submit(chain.get(0), TIMEOUT, outcomes::add);
+    submitter.submit(chain.get(0), TIMEOUT, outcomes::add);
     simulation.runUntil(() -> outcomes.size() == 2, TIMEOUT);
     assertThat(outcomes).hasOnlyElementsOfType(Outcome.Final.class);
   }
@@ -100,9 +101,9 @@ class GatewayTest {
   @Test
   void timesOutWithAnUnknownOutcome() {
     cluster.listReplicas(0).forEach(Host::pause);
-    Gateway gateway = createGateway(host.getHttpClient(), GatewayOptions.DEFAULT);
+    Submitter submitter = createSubmitter(host.getHttpClient(), SubmitterOptions.DEFAULT);
     Duration startTime = simulation.getElapsedTime();
-    submitAndWait(gateway, signChain(3), Duration.ofSeconds(1));
+    submitAndWait(submitter, signChain(3), Duration.ofSeconds(1));
 
     assertThat(simulation.getElapsedTime().minus(startTime).toMillis()).isBetween(1_000L, 1_100L);
     assertThat(outcomes)
@@ -112,9 +113,9 @@ class GatewayTest {
 
   @Test
   void boundsTheTransfersInFlightAndInTheQueue() {
-    Gateway gateway =
-        createGateway(host.getHttpClient(), new GatewayOptions(WireFormat.BATCH, true, 4, 10));
-    submitAndWait(gateway, signChain(11), TIMEOUT);
+    Submitter submitter =
+        createSubmitter(host.getHttpClient(), new SubmitterOptions(WireFormat.BATCH, true, 4, 10));
+    submitAndWait(submitter, signChain(11), TIMEOUT);
 
     assertThat(((Outcome.Failed) outcomes.getFirst()).error().code())
         .isEqualTo(ErrorCode.OVERLOADED);
@@ -144,11 +145,11 @@ class GatewayTest {
                     },
                     listener::onFailure);
     List<Submission> chain = signChain(1);
-    Gateway gateway = createGateway(corruptingClient, GatewayOptions.DEFAULT);
-    submitAndWait(gateway, chain, TIMEOUT);
+    Submitter submitter = createSubmitter(corruptingClient, SubmitterOptions.DEFAULT);
+    submitAndWait(submitter, chain, TIMEOUT);
 
     assertThat(rejections).hasSize(1);
-    gateway
+    submitter
         .getNetwork()
         .getVerifier()
         .getCurrent()
@@ -169,8 +170,9 @@ class GatewayTest {
                       listener.onData(overloaded);
                       listener.onEnd();
                     });
-    GatewayOptions options = new GatewayOptions(WireFormat.BATCH, backoff, 2_000, 2_000);
-    submitAndWait(createGateway(overloadedZone, options), signChain(1_000), Duration.ofSeconds(1));
+    SubmitterOptions options = new SubmitterOptions(WireFormat.BATCH, backoff, 2_000, 2_000);
+    submitAndWait(
+        createSubmitter(overloadedZone, options), signChain(1_000), Duration.ofSeconds(1));
 
     if (backoff) {
       assertThat(requestSizes).startsWith(1_000, 499, 256).hasSizeLessThan(12);
@@ -179,9 +181,9 @@ class GatewayTest {
     }
   }
 
-  private Gateway createGateway(HttpClient http, GatewayOptions options) {
-    GatewayObserver observer =
-        new GatewayObserver() {
+  private Submitter createSubmitter(HttpClient http, SubmitterOptions options) {
+    SubmitterObserver observer =
+        new SubmitterObserver() {
           @Override
           public void onRequest(String url, List<Submission> submissions) {
             requestSizes.add(submissions.size());
@@ -198,15 +200,15 @@ class GatewayTest {
             rejections.add(reason);
           }
         };
-    return new Gateway(
+    return new Submitter(
         new NetworkClient(host.getLoop(), http, cluster.getGenesis(), cluster.getTopology()),
         http,
         options,
         observer);
   }
 
-  private void submitAndWait(Gateway gateway, List<Submission> submissions, Duration timeout) {
-    submissions.forEach(submission -> gateway.submit(submission, timeout, outcomes::add));
+  private void submitAndWait(Submitter submitter, List<Submission> submissions, Duration timeout) {
+    submissions.forEach(submission -> submitter.submit(submission, timeout, outcomes::add));
     simulation.runUntil(() -> outcomes.size() == submissions.size(), TIMEOUT);
   }
 

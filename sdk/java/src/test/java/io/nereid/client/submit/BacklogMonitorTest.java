@@ -1,4 +1,4 @@
-package io.nereid.client.gateway;
+package io.nereid.client.submit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

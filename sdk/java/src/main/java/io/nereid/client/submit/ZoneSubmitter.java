@@ -1,4 +1,4 @@
-package io.nereid.client.gateway;
+package io.nereid.client.submit;
 
 import io.nereid.client.rpc.Backoff;
 import io.nereid.client.rpc.Deadline;
@@ -46,7 +46,7 @@ final class ZoneSubmitter implements Exchange.Owner {
   private final EventLoop loop;
   private final HttpClient http;
   private final LeaderFinder leader;
-  private final GatewayOptions options;
+  private final SubmitterOptions options;
   private final BacklogMonitor backlog;
   private final Exchange.Context context;
   private final Runnable onFinish = this::countFinished;
@@ -82,9 +82,9 @@ final class ZoneSubmitter implements Exchange.Owner {
       NetworkClient network,
       HttpClient http,
       int zone,
-      GatewayOptions options,
+      SubmitterOptions options,
       BacklogMonitor backlog,
-      GatewayObserver observer) {
+      SubmitterObserver observer) {
     this.loop = network.getLoop();
     this.http = http;
     this.leader = network.getZone(zone).getLeaderFinder();
@@ -103,7 +103,11 @@ final class ZoneSubmitter implements Exchange.Owner {
         new QueuedTransfer(submission, nextOrdinal++, deadline, listener, onFinish);
     if (++unfinishedCount > options.maxUnfinished()) {
       String message =
-          "the gateway holds " + options.maxUnfinished() + " transfers for " + leader + " already";
+          "the submitter holds "
+              + options.maxUnfinished()
+              + " transfers for "
+              + leader
+              + " already";
       loop.execute(
           () -> transfer.finish(new Outcome.Failed(ApiError.of(ErrorCode.OVERLOADED, message))));
       return transfer;

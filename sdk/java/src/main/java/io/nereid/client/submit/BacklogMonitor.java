@@ -1,4 +1,4 @@
-package io.nereid.client.gateway;
+package io.nereid.client.submit;
 
 import java.time.Duration;
 

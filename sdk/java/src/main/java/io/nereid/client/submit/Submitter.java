@@ -1,4 +1,4 @@
-package io.nereid.client.gateway;
+package io.nereid.client.submit;
 
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.protocol.api.BatchFormat;
@@ -26,16 +26,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Transfers leave in the order of {@link #submit}, also after a retry, so an owner may pipeline.
  */
-public final class Gateway {
+public final class Submitter {
   private final NetworkClient network;
   private final HttpClient http;
-  private final GatewayOptions options;
-  private final GatewayObserver observer;
+  private final SubmitterOptions options;
+  private final SubmitterObserver observer;
   private final @Nullable ZoneSubmitter[] submitters;
   private final List<BacklogMonitor> backlogs;
 
-  public Gateway(
-      NetworkClient network, HttpClient http, GatewayOptions options, GatewayObserver observer) {
+  public Submitter(
+      NetworkClient network,
+      HttpClient http,
+      SubmitterOptions options,
+      SubmitterObserver observer) {
     this.network = network;
     this.http = http;
     this.options = options;
@@ -51,7 +54,7 @@ public final class Gateway {
   }
 
   /**
-   * Returns whether {@code zone} is overloaded and this gateway holds over 3 s of work for it. A
+   * Returns whether {@code zone} is overloaded and this submitter holds over 3 s of work for it. A
    * caller that needs low latency should then decline new payments before it signs them, since a
    * signed transfer blocks its sender's later ones until it has an outcome. Thread-safe.
    */
@@ -65,12 +68,12 @@ public final class Gateway {
    */
   public Cancellable submit(Submission submission, Duration timeout, OutcomeListener listener) {
     int zone = network.requireZone(submission.terms().sender().zone());
-    ZoneSubmitter submitter = submitters[zone];
-    if (submitter == null) {
-      submitter = new ZoneSubmitter(network, http, zone, options, backlogs.get(zone), observer);
-      submitters[zone] = submitter;
+    ZoneSubmitter zoneSubmitter = submitters[zone];
+    if (zoneSubmitter == null) {
+      zoneSubmitter = new ZoneSubmitter(network, http, zone, options, backlogs.get(zone), observer);
+      submitters[zone] = zoneSubmitter;
     }
-    return submitter.submit(submission, timeout, listener);
+    return zoneSubmitter.submit(submission, timeout, listener);
   }
 
   /**

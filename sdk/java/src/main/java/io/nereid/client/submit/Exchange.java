@@ -1,4 +1,4 @@
-package io.nereid.client.gateway;
+package io.nereid.client.submit;
 
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.FrameReader;
@@ -42,7 +42,11 @@ final class Exchange implements HttpClient.Listener {
 
   /** What all the exchanges with one zone share. */
   record Context(
-      NetworkClient network, int zone, WireFormat format, GatewayObserver observer, Owner owner) {}
+      NetworkClient network,
+      int zone,
+      WireFormat format,
+      SubmitterObserver observer,
+      Owner owner) {}
 
   /** A decoded frame. {@code valid} is whether the keys known at that time verified it. */
   private record CheckedOutcome(int index, Outcome outcome, boolean valid) {}

@@ -1,10 +1,10 @@
-package io.nereid.client.gateway;
+package io.nereid.client.submit;
 
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.runtime.Cancellable;
 
-/** One submission, from {@link Gateway#submit} until it finishes. Ordered by submission. */
+/** One submission, from {@link Submitter#submit} until it finishes. Ordered by submission. */
 final class QueuedTransfer implements Cancellable, Comparable<QueuedTransfer> {
   final Submission submission;
   final long deadline;
