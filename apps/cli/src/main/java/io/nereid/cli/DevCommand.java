@@ -87,6 +87,11 @@ public final class DevCommand implements Callable<Integer> {
       description = "Default: the port after the nodes' ports if it is free, else any free port.")
   @Nullable Integer consolePort;
 
+  @Option(
+      names = "--tls",
+      description = "Serve HTTPS, as a deployment does. client.json holds the CA's certificate.")
+  boolean tls;
+
   private volatile boolean isStopping;
 
   @Override
@@ -95,6 +100,7 @@ public final class DevCommand implements Callable<Integer> {
         ClusterOptions.ofZones(zoneCount)
             .withWatchtowers(watchtowerCount)
             .withBasePort(basePort)
+            .withTls(tls)
             .withBlockInterval(blockInterval)
             .withEagerCompilation(Runtime.getRuntime().availableProcessors());
     long twoMinutesOfBlocks = Duration.ofMinutes(2).dividedBy(blockInterval);
@@ -158,8 +164,9 @@ public final class DevCommand implements Callable<Integer> {
     checkOption(
         "--watchtowers",
         (int) names.stream().filter(name -> name.role() == NodeId.Role.WATCHTOWER).count());
-    checkOption(
-        "--base-port", URI.create(network.topology().getNode(NodeId.LEDGER).url()).getPort());
+    URI ledgerUrl = URI.create(network.topology().getNode(NodeId.LEDGER).url());
+    checkOption("--base-port", ledgerUrl.getPort());
+    checkOption("--tls", ledgerUrl.getScheme().equals("https"));
     checkOption("--block-interval", Duration.ofMillis(genesis.blockIntervalMillis()));
     checkOption("--challenge-window", genesis.challengeWindow());
   }

@@ -8,6 +8,7 @@ import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * only {@code jvmOptions} and {@code peerRouter}.
  *
  * @param basePort the first of two consecutive ports per node; 0 picks free ones
+ * @param tls whether the HTTP ports serve HTTPS, as in a deployment; peers always use TLS
  * @param jvmOptions the options that follow a node's own, and so override them
  */
 public record ClusterOptions(
@@ -27,6 +29,7 @@ public record ClusterOptions(
     int challengeWindow,
     long bond,
     int basePort,
+    boolean tls,
     Function<NodeId, List<String>> jvmOptions,
     PeerRouter peerRouter) {
   /** The initial balance of the treasury's ledger account, in minor units. */
@@ -94,67 +97,38 @@ public record ClusterOptions(
         Genesis.DEFAULT_CHALLENGE_WINDOW,
         DEFAULT_BOND,
         0,
+        false,
         _ -> compilerOptions,
         (_, destination) -> destination.peerPort());
   }
 
   public ClusterOptions withWatchtowers(int count) {
-    return new ClusterOptions(
-        zoneCount, count, blockInterval, challengeWindow, bond, basePort, jvmOptions, peerRouter);
+    return modify(copy -> copy.watchtowerCount = count);
   }
 
   public ClusterOptions withBlockInterval(Duration interval) {
-    return new ClusterOptions(
-        zoneCount,
-        watchtowerCount,
-        interval,
-        challengeWindow,
-        bond,
-        basePort,
-        jvmOptions,
-        peerRouter);
+    return modify(copy -> copy.blockInterval = interval);
   }
 
   public ClusterOptions withChallengeWindow(int blocks) {
-    return new ClusterOptions(
-        zoneCount, watchtowerCount, blockInterval, blocks, bond, basePort, jvmOptions, peerRouter);
+    return modify(copy -> copy.challengeWindow = blocks);
   }
 
   public ClusterOptions withBond(long amount) {
-    return new ClusterOptions(
-        zoneCount,
-        watchtowerCount,
-        blockInterval,
-        challengeWindow,
-        amount,
-        basePort,
-        jvmOptions,
-        peerRouter);
+    return modify(copy -> copy.bond = amount);
   }
 
   public ClusterOptions withBasePort(int port) {
-    return new ClusterOptions(
-        zoneCount,
-        watchtowerCount,
-        blockInterval,
-        challengeWindow,
-        bond,
-        port,
-        jvmOptions,
-        peerRouter);
+    return modify(copy -> copy.basePort = port);
+  }
+
+  public ClusterOptions withTls(boolean isEnabled) {
+    return modify(copy -> copy.tls = isEnabled);
   }
 
   /** Replaces the JIT mode of {@link #ofZones} too, so a benchmark measures the production one. */
   public ClusterOptions withJvmOptions(Function<NodeId, List<String>> options) {
-    return new ClusterOptions(
-        zoneCount,
-        watchtowerCount,
-        blockInterval,
-        challengeWindow,
-        bond,
-        basePort,
-        options,
-        peerRouter);
+    return modify(copy -> copy.jvmOptions = options);
   }
 
   /**
@@ -169,15 +143,7 @@ public record ClusterOptions(
   }
 
   public ClusterOptions withPeerRouter(PeerRouter router) {
-    return new ClusterOptions(
-        zoneCount,
-        watchtowerCount,
-        blockInterval,
-        challengeWindow,
-        bond,
-        basePort,
-        jvmOptions,
-        router);
+    return modify(copy -> copy.peerRouter = router);
   }
 
   /** Returns the network on loopback ports, which this call reserves if {@code basePort} is 0. */
@@ -198,13 +164,39 @@ public record ClusterOptions(
         Math.toIntExact(blockInterval.toMillis()),
         challengeWindow,
         null,
-        null,
+        tls,
         machines.next(),
         takeMachines.apply(watchtowerCount),
         IntStream.range(0, zoneCount)
             .mapToObj(
                 _ -> new NetworkSpec.Zone(takeMachines.apply(NodeId.REPLICAS_PER_ZONE), null, null))
             .toList());
+  }
+
+  private ClusterOptions modify(Consumer<MutableCopy> change) {
+    MutableCopy copy = new MutableCopy();
+    change.accept(copy);
+    return new ClusterOptions(
+        zoneCount,
+        copy.watchtowerCount,
+        copy.blockInterval,
+        copy.challengeWindow,
+        copy.bond,
+        copy.basePort,
+        copy.tls,
+        copy.jvmOptions,
+        copy.peerRouter);
+  }
+
+  private final class MutableCopy {
+    int watchtowerCount = watchtowerCount();
+    Duration blockInterval = blockInterval();
+    int challengeWindow = challengeWindow();
+    long bond = bond();
+    int basePort = basePort();
+    boolean tls = tls();
+    Function<NodeId, List<String>> jvmOptions = jvmOptions();
+    PeerRouter peerRouter = peerRouter();
   }
 
   private static int countPorts(int zoneCount, int watchtowerCount) {

@@ -24,7 +24,8 @@ class LocalClusterIT {
   @Test
   void survivesKillPauseAndGracefulStopAndResumesItsData() {
     Hash networkId;
-    try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS)) {
+    try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withTls(true))) {
+      assertThat(cluster.getNode(NodeId.LEDGER).url()).startsWith("https://");
       networkId = cluster.getClientConfig().genesis().computeNetworkId();
       assertThatThrownBy(() -> LocalCluster.start(directory, OPTIONS))
           .hasMessageContaining("in use");

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
  */
 public record Deployment(Path path) {
   public static final Duration DEFAULT_CERTIFICATE_VALIDITY = Duration.ofDays(365);
+  private static final Duration RENEWAL_MARGIN = Duration.ofDays(30);
 
   /** A certificate that was issued; {@code serial} is hexadecimal. */
   public record IssuedCertificate(NodeId node, String serial, String expiresAt, boolean revoked) {}
@@ -90,6 +92,23 @@ public record Deployment(Path path) {
   /** Gives {@code nodes} new TLS keys. Their old certificates stay valid, for a rolling restart. */
   public List<IssuedCertificate> renewCertificates(List<NodeId> nodes, Duration validity) {
     return issueCertificates(readNetwork(), nodes, validity, readRegistry());
+  }
+
+  /** Renews the certificates that are not valid both now and after the renewal margin. */
+  public void renewExpiringCertificates() {
+    Instant now = Instant.now();
+    List<NodeId> expiring =
+        readNetwork().topology().listNames().stream()
+            .filter(
+                node -> {
+                  X509Certificate certificate = getNodeDirectory(node).readCertificate();
+                  return certificate.getNotBefore().toInstant().isAfter(now)
+                      || certificate.getNotAfter().toInstant().isBefore(now.plus(RENEWAL_MARGIN));
+                })
+            .toList();
+    if (!expiring.isEmpty()) {
+      renewCertificates(expiring, DEFAULT_CERTIFICATE_VALIDITY);
+    }
   }
 
   /** Moves {@code node} to {@code machine} with a new TLS key, and revokes its old certificates. */

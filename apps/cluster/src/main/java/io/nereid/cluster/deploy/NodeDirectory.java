@@ -12,11 +12,13 @@ import io.nereid.runtime.tls.TlsCredentials;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -80,12 +82,20 @@ public record NodeDirectory(Path path) {
         Files.getLastModifiedTime(getRevocationFile()));
   }
 
-  public TlsCredentials readCredentials(ClientConfig network) throws IOException {
+  public TlsCredentials readCredentials(ClientConfig network) {
     return new TlsCredentials(
         Pem.parseCertificate(network.caCertificate()),
-        Pem.parseCertificate(Files.readString(path.resolve("tls.crt"))),
+        readCertificate(),
         Pem.parsePrivateKey(
             new String(SecretFiles.read(path.resolve("tls.key")), StandardCharsets.UTF_8)));
+  }
+
+  X509Certificate readCertificate() {
+    try {
+      return Pem.parseCertificate(Files.readString(path.resolve("tls.crt")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the key file of the ledger or of a replica. A watchtower has none. */

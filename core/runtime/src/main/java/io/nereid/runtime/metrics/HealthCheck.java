@@ -1,0 +1,45 @@
+package io.nereid.runtime.metrics;
+
+import java.util.Locale;
+
+/** A condition that a node measures about itself. docs/runbooks.md has an action for each. */
+public enum HealthCheck {
+  /** A disk operation has not returned for several seconds. */
+  DISK_STALLED(true),
+  /** The data directory's file system is nearly full. */
+  DISK_FULL(false),
+  /** Stored data is damaged or unreadable, and is not repaired yet. */
+  DATA_DAMAGED(true),
+  /** The node stays behind its leader or its peers. */
+  LAGGING(true),
+  /** The node's state or chain differs from its peers' or from a signed one. */
+  DIVERGED(true),
+  CERTIFICATE_EXPIRED(true),
+  DESCRIPTORS_EXHAUSTED(true),
+  /** Standard error accepts no more lines, so they are dropped. */
+  LOG_BLOCKED(false),
+  /** A peer has another network id, or no protocol version in common. */
+  PEER_INCOMPATIBLE(false),
+  /** A leader's blocks are not released, so no payment becomes final. */
+  RELEASE_STALLED(false),
+  /** A transfer has been pending for longer than a healthy link needs. */
+  TRANSFER_OVERDUE(false),
+  AUDIT_STALE(false),
+  AUDIT_FAILED(false);
+
+  private final boolean isDisqualifying;
+
+  HealthCheck(boolean isDisqualifying) {
+    this.isDisqualifying = isDisqualifying;
+  }
+
+  /** Returns true if a node that fails this check cannot be relied on for a quorum. */
+  public boolean isDisqualifying() {
+    return isDisqualifying;
+  }
+
+  /** Returns the value of the metric's label {@code check}, and of the field in JSON. */
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
