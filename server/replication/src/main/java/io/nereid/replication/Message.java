@@ -12,7 +12,8 @@ sealed interface Message {
 
   /** The sender's durable state, and the {@code token} that the prober's messages must carry. */
   @Variant(2)
-  record ProbeReply(long incarnation, long token, int term, LogPosition last) implements Message {}
+  record ProbeReply(long incarnation, long token, int term, LogPosition last, int supportedVersion)
+      implements Message {}
 
   /** Answers a message with an invalid token. The receiver probes again. */
   @Variant(3)

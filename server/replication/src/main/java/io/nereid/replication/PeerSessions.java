@@ -40,6 +40,7 @@ final class PeerSessions {
 
   private final Environment env;
   private final int generation;
+  private final int supportedVersion;
   private final LogStore store;
   private final Listener listener;
   private final long incarnation;
@@ -48,9 +49,15 @@ final class PeerSessions {
   private boolean stopped;
 
   PeerSessions(
-      Environment env, List<NodeId> peers, int generation, LogStore store, Listener listener) {
+      Environment env,
+      List<NodeId> peers,
+      int generation,
+      int supportedVersion,
+      LogStore store,
+      Listener listener) {
     this.env = env;
     this.generation = generation;
+    this.supportedVersion = supportedVersion;
     this.store = store;
     this.listener = listener;
     this.incarnation = generateNonce();
@@ -105,7 +112,11 @@ final class PeerSessions {
     }
     Message reply =
         new Message.ProbeReply(
-            probe.incarnation(), session.inboundToken, store.getTerm(), store.getLastPosition());
+            probe.incarnation(),
+            session.inboundToken,
+            store.getTerm(),
+            store.getLastPosition(),
+            supportedVersion);
     store.flush(() -> send(peer, reply));
   }
 

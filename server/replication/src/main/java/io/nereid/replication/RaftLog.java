@@ -29,6 +29,7 @@ public final class RaftLog implements ReplicatedLog {
   private final EventLoop loop;
   private final NodeId localNode;
   private final List<NodeId> peers;
+  private final int supportedVersion;
   private final Events events = new Events();
   private final LeaderTimeout leaderTimeout = new LeaderTimeout();
   private final LogStore store;
@@ -79,8 +80,9 @@ public final class RaftLog implements ReplicatedLog {
         env.metrics()
             .registerTimer("nereid_raft_sync_seconds", "Time from a log append to its sync.");
     store = new LogStore(loop, env.disk(), policy.getSegmentBytes(), syncTimer);
+    supportedVersion = machine.getSupportedVersion();
     guard = new StartupGuard(peers);
-    sessions = new PeerSessions(env, peers, generation, store, events);
+    sessions = new PeerSessions(env, peers, generation, supportedVersion, store, events);
     snapshotter = new Snapshotter(loop.getRandom(), policy, store, machine, this::getReplicators);
     download = new SnapshotDownload(loop.getRandom(), store, sessions, this::installSnapshot);
     applier = new Applier(loop, store, machine, snapshotter);
@@ -127,6 +129,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public @Nullable NodeId getLeader() {
     return core == null || stopped ? null : core.getLeader();
+  }
+
+  @Override
+  public int getCommonVersion() {
+    return guard.hasAllReplies() ? Math.min(supportedVersion, guard.getLowestVersion()) : 0;
   }
 
   @Override

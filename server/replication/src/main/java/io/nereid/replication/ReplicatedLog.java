@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedLog {
   /** The deterministic consumer of the log. */
   interface StateMachine {
+    /** Returns the newest version of the commands and their rules that this process can apply. */
+    int getSupportedVersion();
+
     /** Applies the next command, which two replicas have synced. Commands come in log order. */
     void apply(byte[] command);
 
@@ -39,6 +42,12 @@ public interface ReplicatedLog {
 
   /** Returns the replica that this one believes to be the leader. */
   @Nullable NodeId getLeader();
+
+  /**
+   * Returns the newest version that every replica supported when it last started. A leader proposes
+   * nothing newer, so the replicas can be upgraded one at a time.
+   */
+  int getCommonVersion();
 
   /** Returns true once the start-up guard has passed and this replica has caught up. */
   boolean isCaughtUp();

@@ -36,6 +36,11 @@ final class StartupGuard {
     return replies.values().stream().mapToInt(Message.ProbeReply::term).max().orElse(0);
   }
 
+  /** Returns the lowest version that a peer reported. A peer is probed again when it restarts. */
+  int getLowestVersion() {
+    return replies.values().stream().mapToInt(Message.ProbeReply::supportedVersion).min().orElse(0);
+  }
+
   /** Returns whether the replica may help to elect a log that ends at {@code last}, or its own. */
   boolean isElectable(LogPosition last) {
     return caughtUp

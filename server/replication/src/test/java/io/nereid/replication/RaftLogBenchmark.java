@@ -160,6 +160,11 @@ public final class RaftLogBenchmark {
     }
 
     @Override
+    public int getSupportedVersion() {
+      return 1;
+    }
+
+    @Override
     public void apply(byte[] command) {
       if (leading) {
         latencies.add(System.nanoTime() - ByteBuffer.wrap(command).getLong());

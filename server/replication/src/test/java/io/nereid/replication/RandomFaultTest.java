@@ -71,7 +71,8 @@ class RandomFaultTest {
             PeerSessions.Packet packet = PeerSessions.TOPIC.codec().decode(payload);
             if (packet.message() instanceof Message.ProbeReply reply) {
               var empty =
-                  new Message.ProbeReply(reply.incarnation(), reply.token(), 0, LogPosition.START);
+                  new Message.ProbeReply(
+                      reply.incarnation(), reply.token(), 0, LogPosition.START, 1);
               packet = new PeerSessions.Packet(packet.generation(), packet.token(), empty);
             }
             env.network().send(destination, PeerSessions.TOPIC, packet);

@@ -38,6 +38,9 @@ final class ReplicaGroup {
   boolean loadEnabled = true;
   boolean readyToLead;
 
+  /** The version that a replica supports if it starts now. */
+  int supportedVersion = 1;
+
   ReplicaGroup(long seed, SnapshotPolicy policy) {
     this(seed, policy, UnaryOperator.identity());
   }
@@ -145,6 +148,11 @@ final class ReplicaGroup {
     void propose(int byteCount) {
       proposals.add(ByteBuffer.allocate(byteCount).putLong(++proposalCount).array());
       log.propose(proposals.getLast());
+    }
+
+    @Override
+    public int getSupportedVersion() {
+      return supportedVersion;
     }
 
     @Override

@@ -90,4 +90,14 @@ public sealed interface Entry {
    */
   @Variant(8)
   record Checkpoint(long nextEpoch, SumNode titlesRoot, Books books) implements Entry {}
+
+  /**
+   * The first entry of the block after a checkpoint, or the only one of a block that changes the
+   * execution rules. A state that is restored from a snapshot must reproduce it.
+   *
+   * @param rulesVersion the version of the execution rules from here on
+   * @param digest of the zone's whole state before this entry, under those rules
+   */
+  @Variant(16)
+  record StateDigest(int rulesVersion, Hash digest) implements Entry {}
 }

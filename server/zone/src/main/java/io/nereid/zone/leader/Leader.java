@@ -10,13 +10,11 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.Block;
 import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +50,7 @@ public final class Leader {
    * Starts to lead. {@code log} proposes a batch, and {@link #applyProposal} follows its commit.
    */
   public Leader(
-      ZoneContext context,
-      int generation,
-      SigningKey key,
-      ZoneStateMachine machine,
-      Consumer<Batch> log) {
+      ZoneContext context, int generation, SigningKey key, ZoneStateMachine machine, BatchLog log) {
     this.context = context;
     this.machine = machine;
     ZoneState state = machine.getState();

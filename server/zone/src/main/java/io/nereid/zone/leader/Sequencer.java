@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Gathers a leader's inputs into batches: collect, verify on the workers, propose. One round is
@@ -35,7 +34,7 @@ final class Sequencer {
   private final Links links;
   private final Admission admission;
   private final ReleaseQueue releases;
-  private final Consumer<Batch> log;
+  private final BatchLog log;
   private final Pacer pacer;
   private final Deque<Proposal> uncommitted = new ArrayDeque<>();
   private List<Runnable> barriers = new ArrayList<>();
@@ -51,7 +50,7 @@ final class Sequencer {
       Links links,
       Admission admission,
       ReleaseQueue releases,
-      Consumer<Batch> log) {
+      BatchLog log) {
     this.context = context;
     this.loop = loop;
     this.clock = clock;
@@ -79,6 +78,7 @@ final class Sequencer {
     if (uncommitted.size() <= MAX_UNCOMMITTED_BATCHES) {
       append(
           new Batch(
+              log.getRulesVersion(),
               clock.getTime(),
               Hash.generate(loop.getRandom()),
               releases.getReleasedHeight(),
@@ -156,6 +156,7 @@ final class Sequencer {
         || ledger.hasInput()) {
       Batch batch =
           new Batch(
+              log.getRulesVersion(),
               time,
               Hash.generate(loop.getRandom()),
               releases.getReleasedHeight(),
@@ -176,6 +177,6 @@ final class Sequencer {
   private void append(Batch batch, List<Request> requests, List<Runnable> batchBarriers) {
     uncommitted.add(new Proposal(batch, requests, batchBarriers, loop.nanoTime()));
     context.metrics().batchCount++;
-    log.accept(batch);
+    log.propose(batch);
   }
 }

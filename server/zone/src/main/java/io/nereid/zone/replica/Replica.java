@@ -11,9 +11,12 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.leader.BatchLog;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.Batch;
+import io.nereid.zone.state.BatchV1;
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
@@ -31,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * One replica of one key generation: the state machine on the replicated log. Owned by the event
  * loop.
  */
-public final class Replica implements ReplicatedLog.StateMachine {
+public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Codec<Command> COMMAND = Command.getCodec();
 
@@ -118,6 +121,21 @@ public final class Replica implements ReplicatedLog.StateMachine {
   }
 
   @Override
+  public void propose(Batch batch) {
+    log.propose(COMMAND.encode(new Command.Execute(batch)));
+  }
+
+  @Override
+  public int getRulesVersion() {
+    return log.getCommonVersion();
+  }
+
+  @Override
+  public int getSupportedVersion() {
+    return ExecutionRules.LATEST.getVersion();
+  }
+
+  @Override
   public void apply(byte[] command) {
     applyCommand(command);
     if (machine != null) {
@@ -133,6 +151,8 @@ public final class Replica implements ReplicatedLog.StateMachine {
     }
     switch (COMMAND.decode(command)) {
       case Command.Execute(Batch batch) -> Objects.requireNonNull(machine).execute(batch);
+      case Command.ExecuteV1(BatchV1 batch) ->
+          Objects.requireNonNull(machine).execute(batch.toBatch());
       case Command.LoadChunk chunk -> loadChunk(chunk);
     }
   }
@@ -220,13 +240,7 @@ public final class Replica implements ReplicatedLog.StateMachine {
   private void startLeading(ZoneStateMachine current) {
     LOG.info(
         "Leading generation {} from block {}", generation, current.getState().getHead().height());
-    leader =
-        new Leader(
-            context,
-            generation,
-            key,
-            current,
-            batch -> log.propose(COMMAND.encode(new Command.Execute(batch))));
+    leader = new Leader(context, generation, key, current, this);
   }
 
   private void proposeState(ZoneSnapshot snapshot) {

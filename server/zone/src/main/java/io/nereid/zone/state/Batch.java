@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The inputs of one step of the state machine. The leader has verified every signature and proof.
  *
+ * @param rulesVersion the newest {@link ExecutionRules} that every replica supports
  * @param time the leader's clock, in Unix milliseconds
  * @param seed the secret from which this batch's salts are derived
  * @param releasedHeight a height up to which two watchtowers hold every block
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusals the submissions that the leader refuses, in ascending order
  */
 public record Batch(
+    int rulesVersion,
     long time,
     Hash seed,
     long releasedHeight,

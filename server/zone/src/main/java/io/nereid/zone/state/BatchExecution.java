@@ -42,6 +42,11 @@ final class BatchExecution {
     return MerkleTree.fromLeaves(leaves.toArray(Hash[]::new));
   }
 
+  /** Starts the block with the digest of the state. */
+  void appendDigest() {
+    append(state.createDigestEntry(state.getRules()));
+  }
+
   /** Executes the batch and returns a decision for each submission. */
   List<Decision> run() {
     if (batch.ledgerUpdate() != null) {

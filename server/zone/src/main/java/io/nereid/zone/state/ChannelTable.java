@@ -2,6 +2,7 @@ package io.nereid.zone.state;
 
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class ChannelTable {
   private int[] slots = new int[ROWS_PER_PAGE];
 
   private int rowCount;
+  private final SetDigest digest = new SetDigest();
 
   /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
   @SuppressWarnings("UnusedVariable")
@@ -36,11 +38,18 @@ final class ChannelTable {
     this.slotSeed = slotSeed;
     this.rowCount = rowCount;
     pages.addAll(initialPages);
+    for (int row = 0; row < rowCount; row++) {
+      digest.add(hashRow(row));
+    }
     rebuildSlots();
   }
 
   int size() {
     return rowCount;
+  }
+
+  Hash getDigest() {
+    return digest.toHash();
   }
 
   /** Returns the row of {@code key}, or -1. */
@@ -85,11 +94,14 @@ final class ChannelTable {
     int slot = findSlot(channel.key().value());
     if (slots[slot] == 0) {
       slots[slot] = ++rowCount;
+    } else {
+      digest.remove(hashRow(slots[slot] - 1));
     }
     int row = slots[slot] - 1;
     channel.writeRow(rowBuffer.reset());
     System.arraycopy(
         rowBuffer.getBuffer(), 0, prepareWrite(row), getOffset(row), Channel.ROW_BYTES);
+    digest.add(hashRow(row));
     if (rowCount > slots.length / 2) {
       rebuildSlots();
     }
@@ -116,6 +128,12 @@ final class ChannelTable {
       pages.add(new byte[ROWS_PER_PAGE * Channel.ROW_BYTES]);
     }
     return pages.get(row / ROWS_PER_PAGE);
+  }
+
+  private Hash hashRow(int row) {
+    byte[] page = pages.get(row / ROWS_PER_PAGE);
+    return Domain.CHANNEL_ROW.hashWith(
+        out -> out.writeInt(row).writeRaw(page, getOffset(row), Channel.ROW_BYTES));
   }
 
   private Decoder openRow(int row) {

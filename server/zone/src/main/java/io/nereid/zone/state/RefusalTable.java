@@ -1,6 +1,7 @@
 package io.nereid.zone.state;
 
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +20,12 @@ final class RefusalTable {
           Comparator.comparingLong(Entry.Refusal::expiresAt)
               .thenComparing(Entry.Refusal::transferId));
 
+  private final SetDigest digest = new SetDigest();
+
+  Hash getDigest() {
+    return digest.toHash();
+  }
+
   Entry.@Nullable Refusal find(Hash transferId) {
     return byTransferId.get(transferId);
   }
@@ -30,16 +37,23 @@ final class RefusalTable {
   void add(Entry.Refusal refusal) {
     if (byTransferId.putIfAbsent(refusal.transferId(), refusal) == null) {
       byExpiry.add(refusal);
+      digest.add(hashRefusal(refusal));
     }
   }
 
   void removeExpired(long blockTime) {
     while (!byExpiry.isEmpty() && byExpiry.first().expiresAt() < blockTime) {
-      byTransferId.remove(byExpiry.removeFirst().transferId());
+      Entry.Refusal expired = byExpiry.removeFirst();
+      byTransferId.remove(expired.transferId());
+      digest.remove(hashRefusal(expired));
     }
   }
 
   List<Entry.Refusal> toList() {
     return List.copyOf(byExpiry);
+  }
+
+  private static Hash hashRefusal(Entry.Refusal refusal) {
+    return Domain.REFUSAL_ROW.hash(refusal);
   }
 }

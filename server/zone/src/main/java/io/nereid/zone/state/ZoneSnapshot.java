@@ -15,6 +15,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +24,39 @@ import org.jspecify.annotations.Nullable;
  * pages, but it grows with every changed channel until it is closed.
  */
 public final class ZoneSnapshot implements AutoCloseable {
-  private static final Codec<Manifest> MANIFEST = Codec.of(Manifest.class).withVersion(1);
+  private static final Codec<Manifest> MANIFEST =
+      Codec.of(Manifest.class)
+          .withVersion(2, Map.of(1, in -> Codec.of(ManifestV1.class).read(in).toManifest()));
   private static final Codec<List<Entry.Refusal>> REFUSALS =
       Codec.of(Entry.Refusal.class).toListCodec();
   private static final Codec<StoredBlock> BLOCK = Codec.of(StoredBlock.class);
 
   /** The first chunk. The refusals, the unreleased blocks and the channel pages follow. */
   record Manifest(
+      int rulesVersion,
       ZoneState.Summary summary,
       Hash titleSeed,
       Int128 netDebitCap,
       @Nullable SignedLedgerHeader epochHeader,
       int unreleasedBlockCount) {}
+
+  /** The frozen layout of the first release. */
+  record ManifestV1(
+      ZoneState.Summary summary,
+      Hash titleSeed,
+      Int128 netDebitCap,
+      @Nullable SignedLedgerHeader epochHeader,
+      int unreleasedBlockCount) {
+    Manifest toManifest() {
+      return new Manifest(
+          ExecutionRules.V1.getVersion(),
+          summary,
+          titleSeed,
+          netDebitCap,
+          epochHeader,
+          unreleasedBlockCount);
+    }
+  }
 
   private record StoredBlock(BlockHeader header, List<Entry> entries, Books books) {}
 
@@ -75,7 +97,12 @@ public final class ZoneSnapshot implements AutoCloseable {
     Int128 bond = Int128.of(genesis.zones().get(zone).bond());
     return new ZoneSnapshot(
         new Manifest(
-            ZoneState.createInitialSummary(genesis.zones().size()), Hash.ZERO, bond, null, 0),
+            ExecutionRules.V1.getVersion(),
+            ZoneState.createInitialSummary(genesis.zones().size()),
+            Hash.ZERO,
+            bond,
+            null,
+            0),
         List.of(),
         List.of(),
         List.of(),

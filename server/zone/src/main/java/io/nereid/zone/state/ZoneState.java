@@ -10,6 +10,7 @@ import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
@@ -38,6 +39,10 @@ public final class ZoneState {
       List<LinkProgress> links,
       List<OutflowWindow.Minimum> outflowMinima) {}
 
+  /** What {@link #computeDigest} hashes. Signed digests fix its layout for released rules. */
+  private record DigestInput(
+      Hash networkId, int zone, int rulesVersion, Summary summary, Hash channels, Hash refusals) {}
+
   private final Hash networkId;
   private final int zone;
   private final BooksAccumulator books;
@@ -50,13 +55,21 @@ public final class ZoneState {
   /** The last channel read or stored. A payment reads each channel to decide, then to apply. */
   private @Nullable Channel lastChannel;
 
+  private ExecutionRules rules;
   private ChainHead head;
   private long entryCount;
   private long debitCount;
 
-  ZoneState(Hash networkId, int zone, Summary summary, List<byte[]> channelPages, long slotSeed) {
+  ZoneState(
+      Hash networkId,
+      int zone,
+      ExecutionRules rules,
+      Summary summary,
+      List<byte[]> channelPages,
+      long slotSeed) {
     this.networkId = networkId;
     this.zone = zone;
+    this.rules = rules;
     head = summary.head;
     entryCount = summary.entryCount;
     debitCount = summary.debitCount;
@@ -79,8 +92,36 @@ public final class ZoneState {
   }
 
   Summary toSummary() {
+    return toSummary(head);
+  }
+
+  /**
+   * Returns a digest of everything that the blocks determine, at a cost that does not depend on the
+   * channel count. The ledger height is left out, since it also advances between blocks.
+   */
+  public Hash computeDigest() {
+    return computeDigest(rules);
+  }
+
+  /** Returns the entry that signs this state, and continues under {@code nextRules}. */
+  Entry.StateDigest createDigestEntry(ExecutionRules nextRules) {
+    return new Entry.StateDigest(nextRules.getVersion(), computeDigest(nextRules));
+  }
+
+  private Hash computeDigest(ExecutionRules digestRules) {
+    return Domain.ZONE_STATE.hash(
+        new DigestInput(
+            networkId,
+            zone,
+            digestRules.getVersion(),
+            toSummary(head.withLedgerHeight(0)),
+            channels.getDigest(),
+            refusals.getDigest()));
+  }
+
+  private Summary toSummary(ChainHead summaryHead) {
     return new Summary(
-        head,
+        summaryHead,
         entryCount,
         debitCount,
         channels.size(),
@@ -95,6 +136,10 @@ public final class ZoneState {
 
   public int getZone() {
     return zone;
+  }
+
+  public ExecutionRules getRules() {
+    return rules;
   }
 
   public ChainHead getHead() {
@@ -175,6 +220,7 @@ public final class ZoneState {
         links[peer] = new LinkProgress(segment.getLastLinkSequence(), links[peer].reclaimedCount);
       }
       case Entry.LedgerNotice(LedgerEvent event) -> applyLedgerEvent(event);
+      case Entry.StateDigest digest -> applyDigest(digest);
       case Entry.Arrival _, Entry.Checkpoint _ -> {}
     }
     books.apply(entry);
@@ -202,6 +248,11 @@ public final class ZoneState {
   /** Records consumed ledger blocks. The next block's header publishes the height. */
   void advanceLedgerHeight(long ledgerHeight) {
     head = head.withLedgerHeight(ledgerHeight);
+  }
+
+  private void applyDigest(Entry.StateDigest entry) {
+    rules = ExecutionRules.fromVersion(entry.rulesVersion());
+    requireInvariant(entry.digest().equals(computeDigest()), "the state has another digest", entry);
   }
 
   private void applyDebit(Entry.Debit debit) {

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * sign the same bytes. One thread owns it.
  */
 public final class ZoneStateMachine {
-  /** A checkpoint block if the epoch changed, then a block if the batch yielded any entry. */
+  /**
+   * A block if the rules changed, a checkpoint if the epoch did, then the batch's entries, if any.
+   */
   public record Result(List<Block> blocks, List<Decision> decisions) {}
 
   private static final int MIN_SLICE_LEAVES = 128;
@@ -58,6 +61,7 @@ public final class ZoneStateMachine {
         new ZoneState(
             genesis.computeNetworkId(),
             zone,
+            ExecutionRules.fromVersion(snapshot.manifest.rulesVersion()),
             snapshot.manifest.summary(),
             snapshot.channelPages,
             slotSeed);
@@ -91,6 +95,7 @@ public final class ZoneStateMachine {
   }
 
   public Result execute(Batch batch) {
+    ExecutionRules rules = ExecutionRules.fromVersion(batch.rulesVersion());
     markReleased(batch.releasedHeight());
     netDebitCap = batch.netDebitCap();
     if (titleSeed.equals(Hash.ZERO)) {
@@ -98,16 +103,27 @@ public final class ZoneStateMachine {
     }
     long time = Math.max(state.getHead().time(), batch.time());
     List<Block> blocks = new ArrayList<>(2);
-    SignedLedgerHeader nextEpoch = batch.epochHeader();
-    if (nextEpoch != null && nextEpoch.header().height() > state.getHead().epoch()) {
-      blocks.add(closeEpoch(nextEpoch, time));
+    if (!state.getRules().isAtLeast(rules)) {
+      blocks.add(createBlock(state.createDigestEntry(rules), time));
     }
     BatchExecution execution = new BatchExecution(state, batch, time, minimumWithdrawal);
+    if (startsEpoch(batch)) {
+      blocks.add(closeEpoch(Objects.requireNonNull(batch.epochHeader()), time));
+      if (state.getRules().isAtLeast(ExecutionRules.V2)) {
+        execution.appendDigest();
+      }
+    }
     List<Decision> decisions = execution.run();
     if (!execution.getEntries().isEmpty()) {
       blocks.add(createBlock(execution.getEntries(), execution.buildTree(), time));
     }
     return new Result(blocks, decisions);
+  }
+
+  /** Returns whether {@code batch} would write a checkpoint, and so sign the state's digest. */
+  public boolean startsEpoch(Batch batch) {
+    SignedLedgerHeader header = batch.epochHeader();
+    return header != null && header.header().height() > state.getHead().epoch();
   }
 
   /** Applies a block that the watchtowers hold, to rebuild a lost zone. */
@@ -176,7 +192,12 @@ public final class ZoneStateMachine {
   public ZoneSnapshot takeSnapshot() {
     return new ZoneSnapshot(
         new ZoneSnapshot.Manifest(
-            state.toSummary(), titleSeed, netDebitCap, epochHeader, unreleasedBlocks.size()),
+            state.getRules().getVersion(),
+            state.toSummary(),
+            titleSeed,
+            netDebitCap,
+            epochHeader,
+            unreleasedBlocks.size()),
         state.refusals.toList(),
         getUnreleasedBlocks(),
         state.channels.openSnapshot());
@@ -190,11 +211,10 @@ public final class ZoneStateMachine {
         "titles_total exceeds the sum of titles",
         books);
     Entry checkpoint = new Entry.Checkpoint(nextEpoch.header().height(), root, books);
-    MerkleTree tree = MerkleTree.fromLeaves(new Hash[] {state.apply(checkpoint)});
     epochHeader = nextEpoch;
     expectedCheckpointTime = time + blockIntervalMillis;
     sliceLeafCount = 0;
-    lastCheckpoint = createBlock(List.of(checkpoint), tree, time);
+    lastCheckpoint = createBlock(checkpoint, time);
     return lastCheckpoint;
   }
 
@@ -204,6 +224,11 @@ public final class ZoneStateMachine {
         new Address(state.getZone(), channel.key()),
         channel.computeTitle().max(Int128.ZERO),
         BatchExecution.deriveSalt(titleSeed, row));
+  }
+
+  private Block createBlock(Entry onlyEntry, long time) {
+    return createBlock(
+        List.of(onlyEntry), MerkleTree.fromLeaves(new Hash[] {state.apply(onlyEntry)}), time);
   }
 
   private Block createBlock(List<Entry> entries, MerkleTree tree, long time) {

@@ -79,6 +79,7 @@ final class ZoneFixture {
   final Random random;
   final List<ProvenBlock> blocks = new ArrayList<>();
   ZoneStateMachine machine;
+  int rulesVersion = ExecutionRules.LATEST.getVersion();
   long time = 1_000_000;
   List<Integer> downLinks = List.of();
 
@@ -136,6 +137,7 @@ final class ZoneFixture {
     ZoneStateMachine.Result result =
         machine.execute(
             new Batch(
+                rulesVersion,
                 time,
                 Hash.generate(random),
                 Math.max(0, blocks.size() - 2),

@@ -1,0 +1,56 @@
+package io.nereid.zone.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.codec.NewerVersionException;
+import io.nereid.protocol.core.Hash;
+import org.junit.jupiter.api.Test;
+
+class ExecutionRulesTest {
+  /** What the first release derives from the batches of the constructor. */
+  private static final Hash RELEASED_HEAD =
+      Hash.parse("27c0e6f81514676aa5b06d7174caa567a48e557c631aab8e3fbc25415ec7cfc0");
+
+  private final ZoneFixture zone = new ZoneFixture(0);
+
+  ExecutionRulesTest() {
+    zone.rulesVersion = 1;
+    ZoneFixture.Owner alice = zone.createOwner(10_000);
+    ZoneFixture.Owner bob = zone.createOwner(0);
+    zone.submit(alice.sign(bob.address, 300));
+    zone.submit(bob.sign(alice.address, 301));
+    zone.submit(alice.sign(new ZoneFixture(1).createOwner(0).address, 5));
+    zone.consumeLedgerBlock();
+  }
+
+  @Test
+  void batchesOfTheFirstVersionYieldTheReleasedBlocks() {
+    assertThat(zone.machine.getState().getHead().hash()).isEqualTo(RELEASED_HEAD);
+  }
+
+  @Test
+  void anUpgradeIsSignedAndNeverReverts() {
+    zone.rulesVersion = 2;
+    zone.deliver();
+    assertThat(zone.blocks.getLast().getEntry(0))
+        .isInstanceOfSatisfying(
+            Entry.StateDigest.class, entry -> assertThat(entry.rulesVersion()).isEqualTo(2));
+    zone.rulesVersion = 1;
+    zone.consumeLedgerBlock();
+
+    ZoneStateMachine replayed = new ZoneFixture(0).machine;
+    zone.blocks.forEach(block -> replayed.replay(block.getBlock()));
+    assertThat(replayed.getState().getRules()).isEqualTo(ExecutionRules.V2);
+    assertThat(replayed.getState().computeDigest())
+        .isEqualTo(zone.machine.getState().computeDigest());
+  }
+
+  @Test
+  void refusesABatchOfANewerVersion() {
+    zone.rulesVersion = ExecutionRules.LATEST.getVersion() + 1;
+    assertThatThrownBy(zone::deliver).isInstanceOf(NewerVersionException.class);
+    assertThat(zone.machine.getState().getHead().hash()).isEqualTo(RELEASED_HEAD);
+  }
+}
