@@ -2,7 +2,9 @@ package io.nereid.ledger;
 
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Environment;
@@ -24,6 +26,22 @@ public final class LedgerNode {
    */
   public static LedgerNode start(
       Environment environment, Genesis genesis, Topology topology, SigningKey ledgerKey) {
+    return start(
+        environment,
+        genesis,
+        topology,
+        ledgerKey,
+        DisputeSummary.getDefaultFallbackWindow(genesis));
+  }
+
+  /** Starts a ledger whose sealed zones wait {@code fallbackWindow} blocks for attestations. */
+  public static LedgerNode start(
+      Environment environment,
+      Genesis genesis,
+      Topology topology,
+      SigningKey ledgerKey,
+      long fallbackWindow) {
+    Ranges.require("fallback_window", fallbackWindow, genesis.challengeWindow(), Long.MAX_VALUE);
     if (!ledgerKey.getPublicKey().equals(genesis.ledgerKey())) {
       throw new IllegalArgumentException(
           "ledgerKey is " + ledgerKey.getPublicKey() + ", expected " + genesis.ledgerKey());

@@ -2,6 +2,7 @@ package io.nereid.watchtower;
 
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.api.WatchtowerServices;
@@ -9,6 +10,7 @@ import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.watchtower.store.WatchtowerStore;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A watchtower: it stores its zones' blocks before their release, and acts on them. */
 public final class WatchtowerNode {
@@ -21,6 +23,16 @@ public final class WatchtowerNode {
   /** Starts the watchtower that {@code environment} names. Call on the event loop. */
   public static WatchtowerNode start(
       Environment environment, Genesis genesis, Topology topology, StoreOptions options) {
+    return start(environment, genesis, topology, options, null);
+  }
+
+  /** Starts a watchtower that attests with {@code credentials}, if it has any. */
+  public static WatchtowerNode start(
+      Environment environment,
+      Genesis genesis,
+      Topology topology,
+      StoreOptions options,
+      @Nullable WatchtowerCredentials credentials) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
     List<ZoneArchive> archives =
         new WatchtowerStore(environment, genesis, topology, ledger, options).listArchives();

@@ -65,6 +65,8 @@ final class ExitStatusCommand implements Callable<Integer> {
       case AWAITING_ACKNOWLEDGEMENT ->
           claim + " waits until the zone acknowledges it or is sealed.";
       case CHALLENGE_WINDOW -> claim + " is due in " + exit.blocksUntilDue() + " ledger blocks.";
+      case AWAITING_ATTESTATION ->
+          claim + " waits for two of the sealed zone's watchtowers, or for the fallback.";
       case DUE ->
           exit.held()
               ? claim

@@ -41,6 +41,8 @@ public record ExitView(
     /** The window has ended, and the payout is held or waits for funds or for block space. */
     DUE,
     /** Nothing is owed on the evidence so far. A later credit is paid too. */
-    PAID
+    PAID,
+    /** The window has ended, but the sealed zone has neither two attestations nor the fallback. */
+    AWAITING_ATTESTATION
   }
 }

@@ -31,7 +31,7 @@ public sealed interface Outcome {
   @JsonTypeName("withdrawal")
   record Withdrawal(DebitEvidence debit) implements Outcome {}
 
-  /** The chain has advanced, but the recipient's zone was sealed and the amount came back. */
+  /** The chain has advanced, but version 1 of the ledger's rules returned the amount. */
   @Variant(4)
   @JsonTypeName("reclaimed")
   record Reclaimed(DebitEvidence debit) implements Outcome {}
@@ -51,6 +51,11 @@ public sealed interface Outcome {
   @JsonTypeName("error")
   record Failed(ApiError error) implements Outcome {}
 
+  /** Paid, with no receipt: the recipient's zone was sealed, and the ledger pays the payee. */
+  @Variant(8)
+  @JsonTypeName("delivered")
+  record Delivered(DebitEvidence debit) implements Outcome {}
+
   /** Returns the outcome of {@code transferId}, given the state that has its sequence. */
   static Outcome fromRecord(Hash transferId, StateRecord record) {
     DebitEvidence debit = record.state().debit();
@@ -62,6 +67,7 @@ public sealed interface Outcome {
       case PENDING -> new Pending(debit);
       case WITHDRAWAL -> new Withdrawal(debit);
       case RECLAIMED -> new Reclaimed(debit);
+      case DELIVERED -> new Delivered(debit);
     };
   }
 
@@ -81,6 +87,7 @@ public sealed interface Outcome {
             debit.terms().recipient());
       }
       case Reclaimed(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
+      case Delivered(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
       case Refused(RefusalReason reason, Inclusion inclusion) ->
           verifier.verifyRefusal(submitted, reason, inclusion);
       case Conflict(DebitEvidence winner) -> verifier.verifyConflict(submitted, winner);

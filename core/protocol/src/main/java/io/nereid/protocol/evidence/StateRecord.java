@@ -13,8 +13,10 @@ public record StateRecord(StateEvidence state, Status status, @Nullable Counters
     PENDING,
     /** Irrevocable; the ledger pays it. */
     WITHDRAWAL,
-    /** The recipient's zone was sealed first, and the amount came back as a deposit. */
-    RECLAIMED
+    /** Version 1 of the ledger's rules returned the amount as a deposit, after a seal. */
+    RECLAIMED,
+    /** The recipient's zone was sealed, and the ledger pays the amount with the payee's exit. */
+    DELIVERED
   }
 
   public StateRecord {

@@ -6,11 +6,13 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the ledger contract. Each carries its own authority, so anyone may submit it. */
@@ -95,4 +97,29 @@ public sealed interface Claim {
   @Variant(12)
   @JsonTypeName("receipt")
   record Received(Receipt receipt) implements Claim {}
+
+  /** Approves exits of a live zone. */
+  @Variant(13)
+  @JsonTypeName("closing_totals")
+  record Closing(ClosingTotals totals, Signature signature) implements Claim {}
+
+  /** With that of a second slot, freezes a sealed zone's books and approves its exits. */
+  @Variant(14)
+  @JsonTypeName("attestation")
+  record Attested(Attestation attestation, Signature signature) implements Claim {}
+
+  /**
+   * Proves payments that a sealed zone may never settle. The ledger subtracts each from its payer's
+   * exit, nets it and gives it to its payee, once. Before a seal, a debit above its zone's books
+   * starts that zone's countdown, and the claim waits for the seal of either zone.
+   */
+  @Variant(15)
+  @JsonTypeName("payments")
+  record Payments(List<DebitEvidence> debits, List<Receipt> receipts) implements Claim {
+    public static final int MAX_PAYMENTS = 64;
+
+    public Payments {
+      Ranges.require("payment count", (long) debits.size() + receipts.size(), 1, MAX_PAYMENTS);
+    }
+  }
 }

@@ -77,4 +77,35 @@ public sealed interface LedgerEvent {
   @Variant(5)
   @JsonTypeName("withdrawal_accepted")
   record WithdrawalAccepted(int zone, long linkSequence) implements LedgerEvent {}
+
+  /**
+   * The zone credits no further debit of the sealed {@code senderZone}; the ledger delivers them.
+   */
+  @Variant(6)
+  @JsonTypeName("link_closed")
+  record LinkClosed(int zone, int senderZone) implements LedgerEvent {}
+
+  /**
+   * Each transfer up to {@code linkSequence} to the sealed {@code recipientZone} is in that zone's
+   * final books or was delivered to its payee, unless it was reclaimed.
+   */
+  @Variant(7)
+  @JsonTypeName("delivered")
+  record Delivered(int zone, int recipientZone, long linkSequence) implements LedgerEvent {}
+
+  /**
+   * The ledger gave a transfer to its payee {@code channel}.
+   *
+   * @param asDeposit true if a {@link Credited} event of this block carries the amount to a zone
+   *     that has closed the link; false if the amount counts in the payee's exit from a frozen zone
+   */
+  @Variant(8)
+  @JsonTypeName("payment_delivered")
+  record PaymentDelivered(Address channel, Hash transferId, long amount, boolean asDeposit)
+      implements LedgerEvent {
+    @Override
+    public int zone() {
+      return channel.zone();
+    }
+  }
 }

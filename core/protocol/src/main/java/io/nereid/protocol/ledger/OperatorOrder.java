@@ -37,6 +37,25 @@ public record OperatorOrder(Hash networkId, int zone, Action action) {
     }
   }
 
+  /** Gives {@code slot} a key of a higher generation, which revokes the slot's earlier key. */
+  @Variant(4)
+  @JsonTypeName("register_watchtower")
+  public record RegisterWatchtower(int slot, int generation, PublicKey key) implements Action {
+    public RegisterWatchtower {
+      Ranges.require("slot", slot, 0, WatchtowerSlot.SLOTS_PER_ZONE - 1);
+      Ranges.requirePositive("generation", generation);
+    }
+  }
+
+  /** Revokes the slot's key, and lets a restarted watchtower attest without that slot's blocks. */
+  @Variant(5)
+  @JsonTypeName("declare_slot_lost")
+  public record DeclareSlotLost(int slot, int generation) implements Action {
+    public DeclareSlotLost {
+      Ranges.require("slot", slot, 0, WatchtowerSlot.SLOTS_PER_ZONE - 1);
+    }
+  }
+
   public Claim.Operator sign(SigningKey key) {
     return new Claim.Operator(this, key.sign(Domain.OPERATOR_ORDER, this));
   }

@@ -41,7 +41,7 @@ public record PaymentResult(
   static PaymentResult ofRecord(Payment payment, StateRecord record, boolean duplicate) {
     Status status =
         switch (record.status()) {
-          case FINAL -> Status.FINAL;
+          case FINAL, DELIVERED -> Status.FINAL;
           case PENDING, WITHDRAWAL -> Status.PENDING;
           case RECLAIMED -> Status.RECLAIMED;
         };

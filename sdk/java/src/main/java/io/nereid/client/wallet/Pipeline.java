@@ -229,6 +229,8 @@ final class Pipeline {
           acceptDebit(transfer, debit, StateRecord.Status.WITHDRAWAL, null);
       case Outcome.Reclaimed(DebitEvidence debit) ->
           acceptDebit(transfer, debit, StateRecord.Status.RECLAIMED, null);
+      case Outcome.Delivered(DebitEvidence debit) ->
+          acceptDebit(transfer, debit, StateRecord.Status.DELIVERED, null);
       case Outcome.Refused(RefusalReason reason, Inclusion inclusion) -> {
         clock.observeBlock(inclusion.header());
         markAbandoned(transfer, AbandonReason.fromRefusal(reason));

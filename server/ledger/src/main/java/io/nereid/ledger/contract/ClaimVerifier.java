@@ -70,6 +70,8 @@ public final class ClaimVerifier {
       case Claim.HeaderEquivocation proof -> verifyHeaderEquivocation(proof);
       case Claim.StateEquivocation proof -> verifyStateEquivocation(proof);
       case Claim.Operator operator -> verifyOperatorOrder(operator);
+      case Claim.Closing _, Claim.Attested _, Claim.Payments _ ->
+          throw new VerificationException("the claim needs version 2 of the rules");
     };
   }
 
@@ -233,6 +235,8 @@ public final class ClaimVerifier {
         require(register.key().isValid(), "key %s is not a valid Ed25519 key", register.key());
         yield new Instruction.RegisterKey(order.zone(), register);
       }
+      case OperatorOrder.RegisterWatchtower _, OperatorOrder.DeclareSlotLost _ ->
+          throw new VerificationException("the order needs version 2 of the rules");
       case OperatorOrder.TopUpBond topUp ->
           new Instruction.TopUpBond(
               order.zone(), Domain.OPERATOR_ORDER.hash(order), topUp.amount());

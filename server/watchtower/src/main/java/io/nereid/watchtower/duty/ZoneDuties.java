@@ -87,6 +87,7 @@ final class ZoneDuties {
         }
       }
       case LedgerEvent.BooksSettled _ -> books.confirmClaim();
+      default -> {}
     }
   }
 

@@ -72,6 +72,8 @@ final class BlockIndexer {
               segment.getRecipientZone(),
               segment.getLastLinkSequence(),
               offset);
+      case Entry.LedgerNotice(LedgerEvent.Delivered delivered) ->
+          addLink(Kind.DELIVERIES, delivered.recipientZone(), delivered.linkSequence(), offset);
       case Entry.Checkpoint checkpoint ->
           records.add(
               keys.getZoneKey(Kind.CHECKPOINTS, zone), checkpoint.nextEpoch() - 1, height, offset);

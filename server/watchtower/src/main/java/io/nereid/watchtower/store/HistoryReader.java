@@ -19,6 +19,7 @@ import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.index.IndexEntry;
@@ -144,6 +145,22 @@ final class HistoryReader implements ZoneHistory {
   }
 
   @Override
+  public List<Receipt> readReceipts(int peerZone, long fromLinkSequence, int limit) {
+    List<Receipt> receipts = new ArrayList<>();
+    for (IndexEntry entry : listLinkBlocks(Kind.LINK_CREDITS, peerZone, fromLinkSequence, limit)) {
+      ProvenBlock block = blocks.readBlock(entry.location());
+      for (int i = 0; i < block.getHeader().entryCount() && receipts.size() < limit; i++) {
+        if (block.getEntry(i) instanceof Entry.Credit credit
+            && credit.linkSequence() >= fromLinkSequence
+            && credit.transfer().terms().sender().zone() == peerZone) {
+          receipts.add(Objects.requireNonNull(block.getCreditRecord(i).toReceipt()));
+        }
+      }
+    }
+    return receipts;
+  }
+
+  @Override
   public List<DebitSegment> readDebitSegments(int peerZone, long fromLinkSequence) {
     return readSegments(
         Kind.LINK_DEBITS, peerZone, fromLinkSequence, ProvenBlock::extractDebitSegments);
@@ -254,9 +271,12 @@ final class HistoryReader implements ZoneHistory {
     if (credit.isPresent()) {
       return StateRecord.ofFinal(record.state(), credit.get());
     }
-    return index.findLast(keys.getZoneKey(Kind.RECLAIM, zone, peerZone, linkSequence)) == null
+    if (index.findLast(keys.getZoneKey(Kind.RECLAIM, zone, peerZone, linkSequence)) != null) {
+      return new StateRecord(record.state(), StateRecord.Status.RECLAIMED, null);
+    }
+    return index.findCeiling(keys.getZoneKey(Kind.DELIVERIES, zone, peerZone), linkSequence) == null
         ? record
-        : new StateRecord(record.state(), StateRecord.Status.RECLAIMED, null);
+        : new StateRecord(record.state(), StateRecord.Status.DELIVERED, null);
   }
 
   private Optional<Countersignature> readCountersignature(IndexEntry entry, long linkSequence) {

@@ -31,7 +31,9 @@ final class IndexKeys {
     /** By zone and height: the log position of the books after that block. */
     BOOKS(9),
     /** By zone and height: the log positions of later copies of a corrupt block. */
-    REPLACEMENTS(10);
+    REPLACEMENTS(10),
+    /** By link: the last link sequence that a notice of the ledger's deliveries covers. */
+    DELIVERIES(20);
 
     final int tag;
 

@@ -11,6 +11,7 @@ import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,9 @@ public interface ZoneHistory {
 
   /** Returns up to {@code limit} debits to {@code peerZone}, which may be the ledger's. */
   List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit);
+
+  /** Returns the receipts of up to {@code limit} credits from {@code peerZone}. */
+  List<Receipt> readReceipts(int peerZone, long fromLinkSequence, int limit);
 
   /** Returns debit segments, from the one that contains {@code fromLinkSequence}. */
   List<DebitSegment> readDebitSegments(int peerZone, long fromLinkSequence);

@@ -221,7 +221,7 @@ final class History {
           ChannelRecord channel = getChannel(payout.channel());
           channel.exitPayouts = channel.exitPayouts.add(payout.amount());
         }
-        case LedgerEvent.BooksSettled _, LedgerEvent.WithdrawalAccepted _ -> {}
+        default -> {}
       }
     }
     notifyInvariants(it -> it.onLedgerBlock(block));

@@ -84,6 +84,11 @@ public final class HistoryChecker {
           history.addFlag(transfer.id(), Flag.RECLAIMED);
         }
       }
+      case Outcome.Delivered(DebitEvidence debit) -> {
+        if (recordOwnDebit(submission, debit)) {
+          history.addFlag(transfer.id(), Flag.DELIVERED);
+        }
+      }
       case Outcome.Refused(RefusalReason reason, Inclusion inclusion) -> {
         if (evidence.verify(
             List.of(inclusion), it -> it.verifyRefusal(transfer, reason, inclusion))) {

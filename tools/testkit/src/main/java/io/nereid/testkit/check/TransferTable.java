@@ -10,6 +10,8 @@ final class TransferTable {
     DEBITED,
     FINAL,
     RECLAIMED,
+    /** The payee of a sealed zone has the amount, possibly with no countersignature. */
+    DELIVERED,
     ABANDONED,
     /** A valid submission of it got an error with {@code outcome_known}. */
     REJECTED,

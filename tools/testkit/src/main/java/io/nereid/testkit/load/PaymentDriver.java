@@ -215,6 +215,11 @@ final class PaymentDriver {
         finish(payment, Status.FINAL, "", outcome);
         advanceSender(payment.recipient());
       }
+      case Outcome.Delivered _ -> {
+        confirmDebit(attempt);
+        closeAttempt(attempt);
+        finish(payment, Status.FINAL, "delivered", outcome);
+      }
       case Outcome.Reclaimed _ -> {
         confirmDebit(attempt);
         closeAttempt(attempt);

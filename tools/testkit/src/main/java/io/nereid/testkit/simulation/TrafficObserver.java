@@ -151,6 +151,7 @@ final class TrafficObserver {
       case Outcome.Pending(DebitEvidence debit) -> observeDebit(debit);
       case Outcome.Withdrawal(DebitEvidence debit) -> observeDebit(debit);
       case Outcome.Reclaimed(DebitEvidence debit) -> observeDebit(debit);
+      case Outcome.Delivered(DebitEvidence debit) -> observeDebit(debit);
       case Outcome.Conflict(DebitEvidence winner) -> observeDebit(winner);
       case Outcome.Refused(_, Inclusion inclusion) ->
           observeRelease(inclusion.block(), "a refusal");

@@ -167,7 +167,7 @@ final class LedgerTally {
       }
       case LedgerEvent.Credited credited -> reclaimCount += credited.reclaimed() == null ? 0 : 1;
       case LedgerEvent.BooksSettled _ -> booksCount++;
-      case LedgerEvent.WithdrawalAccepted _ -> {}
+      default -> {}
     }
   }
 
