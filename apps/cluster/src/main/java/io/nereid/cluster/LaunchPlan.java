@@ -92,16 +92,14 @@ final class LaunchPlan {
 
   private static Topology createView(
       Topology topology, NodeId source, ClusterOptions.PeerRouter router) {
-    return new Topology(
+    return topology.withNodes(
         topology.nodes().stream()
             .map(
                 node ->
                     node.name().equals(source)
                         ? node
-                        : new Topology.Node(
-                            node.name(), node.host(), router.getPeerPort(source, node), node.url()))
-            .toList(),
-        topology.zoneWatchtowers());
+                        : node.withPeerPort(router.getPeerPort(source, node)))
+            .toList());
   }
 
   /** Writes the nodes' class path as an argument file, which keeps each command short. */

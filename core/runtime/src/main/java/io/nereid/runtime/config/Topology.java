@@ -13,15 +13,51 @@ import org.jspecify.annotations.Nullable;
  * Where the nodes of a network run. It holds no secret, and clients use it to find servers.
  *
  * @param zoneWatchtowers for each zone, its three watchtowers
+ * @param gateways where wallets connect: one public name, or each gateway's own. Without any, they
+ *     call the other nodes directly.
  */
-public record Topology(List<Node> nodes, List<List<NodeId>> zoneWatchtowers) {
+public record Topology(
+    List<Node> nodes, List<List<NodeId>> zoneWatchtowers, @Nullable List<Endpoint> gateways) {
   public static final int WATCHTOWERS_PER_ZONE = 3;
 
   /** A block is released once this many of its zone's watchtowers have synced it. */
   public static final int WATCHTOWER_QUORUM = 2;
 
-  /** A node's address for other nodes, and the base URL of its HTTP API. */
-  public record Node(NodeId name, String host, int peerPort, String url) {}
+  /**
+   * A node's address for other nodes, and the base URL of its HTTP API.
+   *
+   * @param streamUrl a gateway's listener for streams
+   */
+  public record Node(
+      NodeId name, String host, int peerPort, String url, @Nullable String streamUrl) {
+    public Node(NodeId name, String host, int peerPort, String url) {
+      this(name, host, peerPort, url, null);
+    }
+
+    public Node withPeerPort(int port) {
+      return new Node(name, host, port, url, streamUrl);
+    }
+  }
+
+  /** The base URLs of the whole API, and of its streams, for every zone. */
+  public record Endpoint(String url, String streamUrl) {}
+
+  public Topology(List<Node> nodes, List<List<NodeId>> zoneWatchtowers) {
+    this(nodes, zoneWatchtowers, null);
+  }
+
+  public Topology withNodes(List<Node> replacements) {
+    return new Topology(replacements, zoneWatchtowers, gateways);
+  }
+
+  /** Returns the topology of a client that calls the nodes directly. */
+  public Topology withoutGateways() {
+    return new Topology(nodes, zoneWatchtowers);
+  }
+
+  public List<Endpoint> listGateways() {
+    return gateways == null ? List.of() : gateways;
+  }
 
   public Node getNode(NodeId name) {
     return nodes.stream()

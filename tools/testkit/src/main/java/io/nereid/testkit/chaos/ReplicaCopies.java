@@ -88,8 +88,7 @@ public final class ReplicaCopies implements AutoCloseable {
             node ->
                 replicas.contains(node.name())
                     ? node
-                    : new Topology.Node(
-                        node.name(), node.host(), outbound.getPeerPort(replica, node), node.url()));
+                    : node.withPeerPort(outbound.getPeerPort(replica, node)));
     config.writeNetwork(cluster.getClientConfig().withTopology(view));
     configs.add(config);
     processes.add(cluster.startCopy(replica, config, directory.resolve("data")));
@@ -109,6 +108,6 @@ public final class ReplicaCopies implements AutoCloseable {
   }
 
   private static Topology mapNodes(Topology source, UnaryOperator<Topology.Node> mapper) {
-    return new Topology(source.nodes().stream().map(mapper).toList(), source.zoneWatchtowers());
+    return source.withNodes(source.nodes().stream().map(mapper).toList());
   }
 }
