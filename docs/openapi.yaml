@@ -433,6 +433,18 @@ paths:
           content:
             application/json: { schema: { type: object } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/time:
+    get:
+      operationId: getTime
+      tags: [zone, watchtower, ledger]
+      description: >-
+        The node's clock, as `time_micros` since the Unix epoch. It is not signed.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { type: object } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/ready:
     get:
       operationId: getReadiness

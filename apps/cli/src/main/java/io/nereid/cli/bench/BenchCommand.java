@@ -11,10 +11,8 @@ import io.nereid.testkit.bench.BenchOptions;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.bench.Benchmark;
-import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.ProgressPrinter;
 import io.nereid.testkit.load.Shard;
-import io.nereid.testkit.load.TraceWorkload;
 import io.nereid.testkit.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +46,11 @@ public final class BenchCommand implements Callable<Integer> {
 
   /** One loop would slow the funding of more accounts. */
   private static final int MAX_LIGHT_ACCOUNTS = 100_000;
+
+  private enum Clients {
+    BATCH,
+    WALLETS
+  }
 
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private TargetOptions targetOptions;
@@ -83,6 +86,14 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Keep the new cluster's files here (default: a temporary directory).")
   private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "KIND",
+      description =
+          "batch (default), or wallets: each payment on a new connection, and every merchant"
+              + " listening on its own.")
+  private Clients clients = Clients.BATCH;
 
   @Option(
       names = "--api",
@@ -131,7 +142,9 @@ public final class BenchCommand implements Callable<Integer> {
   private BenchReport runOnNewCluster(BenchOptions options, ProgressPrinter progress)
       throws IOException, InterruptedException {
     ClusterOptions clusterOptions =
-        ClusterOptions.ofZones(workloadOptions.getZoneCount()).withJvmOptions(_ -> nodeJvmOptions);
+        ClusterOptions.ofZones(workloadOptions.getZoneCount())
+            .withJvmOptions(_ -> nodeJvmOptions)
+            .withTls(clients == Clients.WALLETS);
     if (watchtowerCount != null) {
       clusterOptions = clusterOptions.withWatchtowers(watchtowerCount);
     }
@@ -175,6 +188,7 @@ public final class BenchCommand implements Callable<Integer> {
         shard,
         startAtText == null ? null : parseStartTime(startAtText),
         (int) Ranges.require("--event-loops", loops, 1, zoneCount + 1L),
+        clients == Clients.WALLETS ? workloadOptions.getShopperCount() : null,
         fault != null,
         resultsFile,
         reportOptions.balancesFile);
@@ -193,13 +207,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   /** Returns whether a second loop would only add two thread wake-ups to each payment. */
   private static boolean isLight(Workload workload) {
-    double rate =
-        switch (workload) {
-          case GeneratedWorkload generated -> generated.rate();
-          case TraceWorkload trace -> trace.computeMeanRate();
-          default -> Double.POSITIVE_INFINITY;
-        };
-    return rate <= MAX_LIGHT_RATE && workload.getAccountCount() <= MAX_LIGHT_ACCOUNTS;
+    return workload.computeMeanRate() <= MAX_LIGHT_RATE
+        && workload.getAccountCount() <= MAX_LIGHT_ACCOUNTS;
   }
 
   private void checkShardOptions(@Nullable BenchTarget target) {

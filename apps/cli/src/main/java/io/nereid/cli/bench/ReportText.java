@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a benchmark's report for people. */
 final class ReportText {
@@ -24,11 +25,12 @@ final class ReportText {
     BenchReport.Settings settings = report.settings();
     addLine(
         "Run",
-        "%d zones, %,d accounts, %.1f s after %.1f s of warm-up, %s API",
+        "%d zones, %,d accounts, %.1f s after %.1f s of warm-up, %s, %s API",
         settings.zones(),
         settings.accounts(),
         settings.seconds(),
         settings.warmupSeconds(),
+        settings.clients(),
         settings.api());
     addLine(
         "Payments",
@@ -41,7 +43,11 @@ final class ReportText {
     if (!report.reasons().isEmpty()) {
       addLine("Not final", "%s, of which %,d were funded", report.reasons(), report.misses());
     }
-    addLine("Latency", "%s", formatPercentiles(report.latencyMs()));
+    addLatency("Latency", report.latencyMs());
+    addLatency("  payer", report.payerLatencyMs());
+    addLatency("  merchant", report.payeeLatencyMs());
+    addLatency("Balance read", report.balanceReadLatencyMs());
+    addLatency("History read", report.historyReadLatencyMs());
     addLine("Stall", "%.0f ms at most", report.longestStallMs());
     report.faults().forEach(fault -> addLine("Fault", "%s", fault));
   }
@@ -61,10 +67,10 @@ final class ReportText {
               (role, usage) ->
                   addLine(
                       "  " + role,
-                      "%.1f us, %.1f cores, %.0f bytes on disk a payment, peak RSS %s MiB",
+                      "%.1f us, %.1f cores, %.0f bytes written a payment, peak RSS %s MiB",
                       usage.cpuUsPerPayment(),
                       usage.cpuCores(),
-                      usage.diskBytesPerPayment(),
+                      usage.diskWriteBytesPerPayment(),
                       Objects.toString(usage.peakRssMib(), "?")));
     }
     for (BenchReport.Generator generator : report.generators()) {
@@ -76,6 +82,9 @@ final class ReportText {
           generator.requests(),
           generator.resubmissions(),
           generator.latenessMs().p99());
+      if (generator.streamReconnections() > 0) {
+        addLine("  streams", "%,d reconnections", generator.streamReconnections());
+      }
       if (!generator.retryCauses().isEmpty()) {
         addLine("  retries", "%s", generator.retryCauses());
       }
@@ -102,9 +111,12 @@ final class ReportText {
     }
   }
 
-  private static String formatPercentiles(BenchReport.Percentiles values) {
-    return String.format(
-        Locale.ROOT,
+  private void addLatency(String label, BenchReport.@Nullable Percentiles values) {
+    if (values == null) {
+      return;
+    }
+    addLine(
+        label,
         "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms",
         values.p50(),
         values.p99(),

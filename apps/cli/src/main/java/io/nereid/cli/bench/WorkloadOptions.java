@@ -91,6 +91,14 @@ public final class WorkloadOptions {
     return seed;
   }
 
+  int getShopperCount() {
+    return shopperCount;
+  }
+
+  int getMerchantCount() {
+    return merchantCount;
+  }
+
   public boolean isTrace() {
     return traceFile != null;
   }

@@ -31,7 +31,9 @@ import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +85,13 @@ final class NodeProcess {
     http.registerMetrics(metrics);
     ProcessMetrics.register(metrics, loop, credentials.certificate(), dataDirectory);
     router.addRoute("GET", "/v1/health", (exchange, _) -> Responses.sendJson(exchange, health));
+    router.addRoute(
+        "GET",
+        "/v1/time",
+        (exchange, _) ->
+            Responses.sendJson(
+                exchange,
+                Map.of("time_micros", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
 
     Environment environment = new Environment(loop, network, disk, router, metrics);
     Servers.Server server = loop.call(() -> Servers.start(environment, description, config));

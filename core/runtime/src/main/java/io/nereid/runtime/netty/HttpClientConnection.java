@@ -38,6 +38,14 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
     loop.scheduleFlush(channel);
   }
 
+  /** Closes the connection without an event for its call. */
+  void cancel() {
+    if (call != null) {
+      call.cancel();
+    }
+    close();
+  }
+
   void close() {
     if (!isClosed) {
       isClosed = true;

@@ -1,5 +1,6 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.runtime.Cancellable;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -8,10 +9,12 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The keep-alive connections to one base URL. Each carries one request at a time. */
@@ -39,6 +42,9 @@ final class HttpConnectionPool {
   private final @Nullable SslContext tlsContext;
   private final LinkedHashMap<HttpClientConnection, Long> idleSince = new LinkedHashMap<>();
   private final LinkedHashSet<HttpCall> waitingCalls = new LinkedHashSet<>();
+  private final Set<HttpClientConnection> connections = new HashSet<>();
+  private @Nullable Cancellable idleTimer;
+  private boolean isClosed;
   private int connectionCount;
   private int connectingCount;
 
@@ -47,7 +53,6 @@ final class HttpConnectionPool {
     this.base = base;
     this.port = base.getPort() >= 0 ? base.getPort() : tlsContext == null ? 80 : 443;
     this.tlsContext = tlsContext;
-    loop.scheduleRepeating(IDLE_TIMEOUT.dividedBy(4), this::closeIdleConnections);
   }
 
   URI getBase() {
@@ -74,6 +79,7 @@ final class HttpConnectionPool {
   void release(HttpClientConnection connection) {
     if (waitingCalls.isEmpty()) {
       idleSince.put(connection, loop.nanoTime());
+      scheduleIdleCheck();
     } else {
       connection.send(waitingCalls.removeFirst());
     }
@@ -81,8 +87,18 @@ final class HttpConnectionPool {
 
   void onClose(HttpClientConnection connection) {
     idleSince.remove(connection);
+    connections.remove(connection);
     connectionCount--;
     connectIfNeeded();
+  }
+
+  void close() {
+    isClosed = true;
+    List.copyOf(waitingCalls).forEach(HttpCall::cancel);
+    List.copyOf(connections).forEach(HttpClientConnection::cancel);
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
   }
 
   private void connectIfNeeded() {
@@ -98,7 +114,12 @@ final class HttpConnectionPool {
   }
 
   private void onConnect(Channel channel) {
+    if (isClosed) {
+      channel.close();
+      return;
+    }
     HttpClientConnection connection = new HttpClientConnection(loop, this, channel);
+    connections.add(connection);
     channel
         .pipeline()
         .addLast(
@@ -147,10 +168,21 @@ final class HttpConnectionPool {
     failed.forEach(call -> call.fail(cause));
   }
 
+  /**
+   * A pool without an idle connection has no timer, since a process may hold thousands of pools.
+   */
+  private void scheduleIdleCheck() {
+    if (idleTimer == null && !idleSince.isEmpty() && !isClosed) {
+      idleTimer = loop.schedule(IDLE_TIMEOUT.dividedBy(4), this::closeIdleConnections);
+    }
+  }
+
   private void closeIdleConnections() {
+    idleTimer = null;
     while (!idleSince.isEmpty()
         && loop.nanoTime() - idleSince.firstEntry().getValue() > IDLE_TIMEOUT.toNanos()) {
       idleSince.pollFirstEntry().getKey().close();
     }
+    scheduleIdleCheck();
   }
 }

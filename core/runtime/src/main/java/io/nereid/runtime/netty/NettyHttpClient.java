@@ -3,31 +3,55 @@ package io.nereid.runtime.netty;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
-import io.nereid.runtime.tls.Pem;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link HttpClient} on real sockets. Its connections close with the event loop. */
 public final class NettyHttpClient implements HttpClient {
   private final NettyEventLoop loop;
-  private final @Nullable X509Certificate authority;
+  private final Supplier<SslContext> tlsContextFactory;
   private final Map<String, HttpConnectionPool> pools = new HashMap<>();
   private @Nullable SslContext tlsContext;
+  private boolean isClosed;
 
   /** Trusts only the authority {@code caCertificatePem}, or the system's if it is null. */
   public NettyHttpClient(NettyEventLoop loop, @Nullable String caCertificatePem) {
+    this(loop, () -> TlsContexts.createHttpClient(caCertificatePem));
+  }
+
+  private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory) {
     this.loop = loop;
-    this.authority = caCertificatePem == null ? null : Pem.parseCertificate(caCertificatePem);
+    this.tlsContextFactory = tlsContextFactory;
+  }
+
+  /** Returns a source of cheap clients that, like separate devices, never resume a TLS session. */
+  public static Supplier<NettyHttpClient> createIsolatedFactory(
+      NettyEventLoop loop, @Nullable String caCertificatePem) {
+    SslContext shared = TlsContexts.createHttpClient(caCertificatePem);
+    if (shared.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setSessionCacheEnabled(false);
+    }
+    return () -> new NettyHttpClient(loop, () -> shared);
+  }
+
+  /** Closes every connection. Open and later calls get no further event. */
+  public void close() {
+    isClosed = true;
+    pools.values().forEach(HttpConnectionPool::close);
   }
 
   @Override
   public Cancellable send(
       String baseUrl, HttpRequest request, Duration timeout, Listener listener) {
+    if (isClosed) {
+      return () -> {};
+    }
     HttpConnectionPool pool = pools.computeIfAbsent(baseUrl, this::createPool);
     HttpCall call = new HttpCall(loop, pool, request, timeout, listener);
     pool.submit(call);
@@ -43,7 +67,7 @@ public final class NettyHttpClient implements HttpClient {
     }
     // Loading the TLS library is a noticeable part of a CLI call, so it waits until it is needed.
     if (usesTls && tlsContext == null) {
-      tlsContext = TlsContexts.createHttpClient(authority);
+      tlsContext = tlsContextFactory.get();
     }
     return new HttpConnectionPool(loop, base, usesTls ? tlsContext : null);
   }

@@ -2,6 +2,7 @@ package io.nereid.runtime.netty;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import io.nereid.crypto.Ed25519;
+import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -46,11 +47,12 @@ final class TlsContexts {
             .trustManager(credentials.authority()));
   }
 
-  /** Trusts only {@code authority}, or the system's authorities if it is null. */
-  static SslContext createHttpClient(@Nullable X509Certificate authority) {
+  /** Trusts only the authority {@code authorityPem}, or the system's authorities if it is null. */
+  static SslContext createHttpClient(@Nullable String authorityPem) {
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-    return build(authority == null ? builder : builder.trustManager(authority));
+    return build(
+        authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)));
   }
 
   /** The JDK's PKIX validation, with the native signature provider if there is one. */

@@ -10,6 +10,7 @@ import io.nereid.testkit.load.TraceWorkload;
 import io.nereid.testkit.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,14 +38,20 @@ public final class BenchMerge {
     LoadRuntime.reserveHeap(settings.accounts());
     BenchRecorder recorder = new BenchRecorder(settings.zones(), null, progress);
     ExpectedAccounts expected = new ExpectedAccounts(settings.accounts());
+    List<WalletRecorder.Encoded> wallets = new ArrayList<>();
     for (BenchReport report : reports) {
       BenchReport.ShardState state = Objects.requireNonNull(report.shardState());
       recorder.tally.add(state.tally());
       expected.add(state.accounts());
       report.violations().forEach(recorder.violations::add);
+      if (state.wallets() != null) {
+        wallets.add(state.wallets());
+      }
     }
+    BenchReport.WalletLatencies walletLatencies =
+        wallets.isEmpty() ? null : WalletRecorder.join(wallets, recorder);
     try (LoadRuntime runtime =
-        new LoadRuntime(target.config(), 1, SubmitterOptions.DEFAULT, recorder)) {
+        new LoadRuntime(target.getDirectConfig(), 1, SubmitterOptions.DEFAULT, recorder)) {
       Workload accountsOnly = new TraceWorkload(List.of(), settings.zones(), settings.accounts());
       LoadEngine engine =
           new LoadEngine(
@@ -67,6 +74,7 @@ public final class BenchMerge {
             first.audit(),
             null,
             reports.stream().flatMap(report -> report.generators().stream()).toList(),
+            walletLatencies,
             null));
   }
 

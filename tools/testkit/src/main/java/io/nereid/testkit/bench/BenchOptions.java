@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param seed selects the accounts' keys
  * @param startAt when the warm-up starts; null for as soon as the accounts are funded
  * @param loopCount the generator's event loops
+ * @param firstMerchant if not null, each payment is a wallet's visit, and the accounts from this
+ *     one on listen
  * @param killLeader whether to kill the busiest zone's leader halfway
  */
 public record BenchOptions(
@@ -22,6 +24,7 @@ public record BenchOptions(
     Shard shard,
     @Nullable Instant startAt,
     int loopCount,
+    @Nullable Integer firstMerchant,
     boolean killLeader,
     @Nullable Path resultsFile,
     @Nullable Path balancesFile) {}

@@ -28,6 +28,8 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
   private final LongAdder requestCount = new LongAdder();
   private final LongAdder sentCount = new LongAdder();
   private final Map<String, LongAdder> retryCauses = new ConcurrentHashMap<>();
+  private @Nullable WalletRecorder wallets;
+  private long finalCount;
   private long signedCount;
   private volatile boolean loadStarted;
 
@@ -78,11 +80,28 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
       return;
     }
     tally.recordStall(stalls.recordResult(result));
-    if (result.payment().offsetNanos() >= 0) {
-      tally.recordResult(result);
-      if (results != null) {
-        results.recordResult(result);
-      }
+    boolean isMeasured = result.payment().offsetNanos() >= 0;
+    finalCount += isMeasured && result.status() == PaymentResult.Status.FINAL ? 1 : 0;
+    if ((wallets == null || !wallets.deferResult(result)) && isMeasured) {
+      recordResult(result);
+    }
+  }
+
+  /** From now on, a payment to a merchant is complete only once that merchant has verified it. */
+  WalletRecorder recordWallets(int firstMerchant) {
+    wallets = new WalletRecorder(firstMerchant, violations);
+    return wallets;
+  }
+
+  /** Returns the measured payments that their payers know to be final. */
+  long getFinalCount() {
+    return finalCount;
+  }
+
+  void recordResult(PaymentResult result) {
+    tally.recordResult(result);
+    if (results != null) {
+      results.recordResult(result);
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -18,8 +19,11 @@ import tools.jackson.databind.json.JsonMapper;
  * The result of a benchmark. Counts and latencies leave the warm-up out.
  *
  * @param finalPerSecond over the measured interval, or until the last final payment if later
- * @param latencyMs of all funded payments; a miss counts as the 30 s timeout or longer
+ * @param latencyMs of all funded payments; a miss counts as the 30 s timeout or longer With
+ *     wallets, it runs until both the payer and the merchant have verified
+ * @param payerLatencyMs null, like the next three, unless the clients are wallets
  * @param serverCpuUsPerPayment null, like {@code servers}, unless the servers run on this machine
+ * @param diskWriteBytesPerPayment what the servers wrote to storage
  * @param longestStallMs the longest time in which a zone had a payment outstanding and decided none
  * @param misses the funded payments that did not become final
  * @param reasons the number of payments that did not become final, by reason
@@ -34,7 +38,12 @@ public record BenchReport(
     long unknown,
     double finalPerSecond,
     Percentiles latencyMs,
+    @Nullable Percentiles payerLatencyMs,
+    @Nullable Percentiles payeeLatencyMs,
+    @Nullable Percentiles balanceReadLatencyMs,
+    @Nullable Percentiles historyReadLatencyMs,
     @Nullable Double serverCpuUsPerPayment,
+    @Nullable Double diskWriteBytesPerPayment,
     double signatureVerifyUs,
     double longestStallMs,
     List<String> violations,
@@ -70,6 +79,8 @@ public record BenchReport(
       double warmupSeconds,
       long shopperInitialBalance,
       long seed,
+      String clients,
+      int gateways,
       String api,
       boolean backoff,
       int shardCount) {}
@@ -89,13 +100,15 @@ public record BenchReport(
       double cpuUsPerPayment,
       double cpuCores,
       @Nullable Long peakRssMib,
-      double diskBytesPerPayment) {}
+      double diskBytesPerPayment,
+      double diskWriteBytesPerPayment) {}
 
   /**
    * The load generator's own cost and delay.
    *
    * @param latenessMs from a scheduled send until the generator took the payment up
    * @param requests like {@code resubmissions}, includes those of the warm-up
+   * @param streamReconnections the merchants' streams that failed and were opened again
    * @param retryCauses the answers that led to a resubmission, and the requests that failed
    */
   public record Generator(
@@ -109,6 +122,7 @@ public record BenchReport(
       long requests,
       long resubmissions,
       Map<String, Long> retryCauses,
+      long streamReconnections,
       double fundingSeconds) {}
 
   /** The payments that became final in one second, and the p99 of those scheduled in it. */
@@ -116,7 +130,14 @@ public record BenchReport(
 
   /** One shard's part of the totals, in a form that can be added. */
   public record ShardState(
-      int shard, long startAtMillis, Tally.Encoded tally, ExpectedAccounts.Encoded accounts) {}
+      int shard,
+      long startAtMillis,
+      Tally.Encoded tally,
+      ExpectedAccounts.Encoded accounts,
+      WalletRecorder.@Nullable Encoded wallets) {}
+
+  record WalletLatencies(
+      Percentiles payer, Percentiles payee, Percentiles balanceRead, Percentiles historyRead) {}
 
   /** Everything in a report that does not come from the {@link Tally}. */
   record Details(
@@ -127,10 +148,12 @@ public record BenchReport(
       @Nullable Audit audit,
       @Nullable Map<String, RoleUsage> servers,
       List<Generator> generators,
+      @Nullable WalletLatencies wallets,
       @Nullable ShardState shardState) {}
 
   static BenchReport of(Tally tally, Details details) {
     Map<String, RoleUsage> servers = details.servers;
+    WalletLatencies wallets = details.wallets;
     double seconds = Math.max(details.settings.seconds, tally.getLastFinalNanos() / 1e9);
     return new BenchReport(
         tally.countOffered(),
@@ -139,9 +162,12 @@ public record BenchReport(
         tally.getCount(PaymentResult.Status.UNKNOWN),
         seconds == 0 ? 0 : round(tally.getCount(PaymentResult.Status.FINAL) / seconds),
         tally.computeLatency(),
-        servers == null
-            ? null
-            : round(servers.values().stream().mapToDouble(RoleUsage::cpuUsPerPayment).sum()),
+        wallets == null ? null : wallets.payer,
+        wallets == null ? null : wallets.payee,
+        wallets == null ? null : wallets.balanceRead,
+        wallets == null ? null : wallets.historyRead,
+        sumRoles(servers, RoleUsage::cpuUsPerPayment),
+        sumRoles(servers, RoleUsage::diskWriteBytesPerPayment),
         details.signatureVerifyUs,
         round(tally.getLongestStallNanos() / 1e6),
         details.violations,
@@ -151,12 +177,15 @@ public record BenchReport(
         details.settings,
         details.audit,
         servers,
-        servers == null
-            ? null
-            : round(servers.values().stream().mapToDouble(RoleUsage::diskBytesPerPayment).sum()),
+        sumRoles(servers, RoleUsage::diskBytesPerPayment),
         details.generators,
         tally.computeTimeline(),
         details.shardState);
+  }
+
+  private static @Nullable Double sumRoles(
+      @Nullable Map<String, RoleUsage> servers, ToDoubleFunction<RoleUsage> figure) {
+    return servers == null ? null : round(servers.values().stream().mapToDouble(figure).sum());
   }
 
   public static BenchReport read(Path file) throws IOException {

@@ -17,6 +17,11 @@ public record BenchTarget(
     return new BenchTarget(cluster.getClientConfig(), cluster.getTreasuryKey(), cluster);
   }
 
+  /** Returns the description with which a client bypasses the gateways. */
+  ClientConfig getDirectConfig() {
+    return config.withTopology(config.topology().withoutGateways());
+  }
+
   public int getZoneCount() {
     return config.genesis().zones().size();
   }

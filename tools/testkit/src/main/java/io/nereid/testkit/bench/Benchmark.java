@@ -9,8 +9,8 @@ import io.nereid.testkit.load.ExpectedAccounts;
 import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadRuntime;
-import io.nereid.testkit.load.PaymentResult;
 import io.nereid.testkit.load.ProgressPrinter;
+import io.nereid.testkit.load.WalletVisits;
 import io.nereid.testkit.load.Workload;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -53,13 +53,18 @@ public final class Benchmark {
       ExpectedAccounts expected,
       @Nullable Map<String, BenchReport.RoleUsage> servers,
       BenchReport.@Nullable Audit audit,
-      BenchReport.Generator generator) {}
+      BenchReport.Generator generator,
+      WalletRecorder.@Nullable Encoded wallets) {}
 
   public BenchReport run() throws IOException, InterruptedException {
     Ed25519.startBatchWarmUp();
     LoadRuntime.reserveHeap(workload.getAccountCount());
     try (LoadRuntime runtime =
-        new LoadRuntime(target.config(), options.loopCount(), options.submitter(), recorder)) {
+        new LoadRuntime(
+            options.firstMerchant() == null ? target.config() : target.getDirectConfig(),
+            options.loopCount(),
+            options.submitter(),
+            recorder)) {
       long fundingStartTime = System.nanoTime();
       LoadEngine engine =
           new LoadEngine(
@@ -74,7 +79,14 @@ public final class Benchmark {
       double fundingSeconds = (System.nanoTime() - fundingStartTime) / 1e9;
       Ed25519.awaitBatchWarmUp();
 
-      Measurement measurement = measureLoad(runtime, engine, fundingSeconds);
+      Measurement measurement;
+      try (WalletClients wallets = startWallets(runtime, engine)) {
+        measurement = measureLoad(runtime, engine, wallets, fundingSeconds);
+      }
+      BenchReport.WalletLatencies walletLatencies =
+          measurement.wallets == null || options.shard().count() > 1
+              ? null
+              : WalletRecorder.join(List.of(measurement.wallets), recorder);
       if (results != null) {
         results.write(Objects.requireNonNull(options.resultsFile()));
       }
@@ -82,7 +94,7 @@ public final class Benchmark {
         checkAccounts(
             runtime, engine, measurement.expected, recorder.violations, options.balancesFile());
       }
-      return createReport(measurement);
+      return createReport(measurement, walletLatencies);
     }
   }
 
@@ -111,23 +123,41 @@ public final class Benchmark {
     }
   }
 
-  private Measurement measureLoad(LoadRuntime runtime, LoadEngine engine, double fundingSeconds)
+  private @Nullable WalletClients startWallets(LoadRuntime runtime, LoadEngine engine)
+      throws IOException, InterruptedException {
+    Integer firstMerchant = options.firstMerchant();
+    return firstMerchant == null
+        ? null
+        : WalletClients.start(target, options, firstMerchant, runtime, engine, recorder);
+  }
+
+  private Measurement measureLoad(
+      LoadRuntime runtime,
+      LoadEngine engine,
+      @Nullable WalletClients wallets,
+      double fundingSeconds)
       throws IOException, InterruptedException {
     // One shard's requests are enough for the whole network.
     AuditPoller auditPoller =
         options.shard().index() == 0
             ? new AuditPoller(runtime.startClient("audit"), recorder.violations)
             : null;
-    long startTime = System.nanoTime() + computeStartDelay().plus(workload.getWarmUp()).toNanos();
+    Duration leadTime = wallets == null ? Duration.ZERO : WalletVisits.LEAD_TIME;
+    long startTime =
+        System.nanoTime() + computeStartDelay().plus(leadTime).plus(workload.getWarmUp()).toNanos();
     CompletableFuture<ExpectedAccounts> load =
-        runtime.start(() -> engine.offerLoad(startTime, LoadEngine.PAYMENT_TIMEOUT));
+        runtime.start(
+            () ->
+                wallets == null
+                    ? engine.offerLoad(startTime, LoadEngine.PAYMENT_TIMEOUT)
+                    : engine.offerVisits(wallets.visits(), startTime, LoadEngine.PAYMENT_TIMEOUT));
 
     runtime.waitUntil(load, startTime - workload.getWarmUp().toNanos());
     if (auditPoller != null) {
       auditPoller.start(startTime);
     }
     runtime.waitUntil(load, startTime);
-    Duration initialCpuTime = getOwnCpuTime();
+    Duration initialCpuTime = getOwnCpuTime(wallets);
     LocalCluster cluster = options.shard().count() == 1 ? target.cluster() : null;
     ResourceMonitor monitor = cluster == null ? null : new ResourceMonitor(cluster);
     if (options.killLeader()) {
@@ -137,27 +167,27 @@ public final class Benchmark {
     superviseLoad(runtime, load, monitor, startTime + Long.MAX_VALUE / 2);
 
     ExpectedAccounts expected = runtime.await(load);
-    double cpuNanos = (double) getOwnCpuTime().minus(initialCpuTime).toNanos();
+    double cpuNanos = (double) getOwnCpuTime(wallets).minus(initialCpuTime).toNanos();
     BenchReport.Generator generator =
         new BenchReport.Generator(
             options.shard().index(),
             Runtime.getRuntime().availableProcessors(),
             options.loopCount(),
             BenchReport.round(cpuNanos / (System.nanoTime() - startTime)),
-            BenchReport.round(cpuNanos / 1e3 / Math.max(1, recorder.tally.countOffered())),
+            BenchReport.round(cpuNanos / 1e3 / Math.max(1, recorder.getFinalCount())),
             ResourceMonitor.readPeakRssMib(ProcessHandle.current().pid()).orElse(null),
             Histograms.summarize(recorder.lateness),
             recorder.getRequestCount(),
             recorder.countResubmissions(),
             recorder.countRetryCauses(),
+            wallets == null ? 0 : wallets.merchants().getReconnectionCount(),
             BenchReport.round(fundingSeconds));
     return new Measurement(
         expected,
-        monitor == null
-            ? null
-            : monitor.summarize(recorder.tally.getCount(PaymentResult.Status.FINAL)),
+        monitor == null ? null : monitor.summarize(recorder.getFinalCount()),
         auditPoller == null ? null : runtime.await(auditPoller.stop()),
-        generator);
+        generator,
+        wallets == null ? null : wallets.finish(options.shard()));
   }
 
   private Duration computeStartDelay() {
@@ -175,7 +205,7 @@ public final class Benchmark {
     return delay;
   }
 
-  /** Samples memory until {@code load} is done or until {@code endTime}. */
+  /** Samples the processes until {@code load} is done or until {@code endTime}. */
   private static void superviseLoad(
       LoadRuntime runtime,
       CompletableFuture<?> load,
@@ -186,7 +216,7 @@ public final class Benchmark {
         now = System.nanoTime()) {
       runtime.waitUntil(load, now + Math.min(SAMPLE_PERIOD_NANOS, endTime - now));
       if (monitor != null) {
-        monitor.sampleMemory();
+        monitor.sampleProcesses();
       }
     }
   }
@@ -199,7 +229,9 @@ public final class Benchmark {
     progress.printLine("Killed " + leader + ", the leader of the busiest zone");
   }
 
-  private BenchReport createReport(Measurement measurement) throws IOException {
+  private BenchReport createReport(
+      Measurement measurement, BenchReport.@Nullable WalletLatencies walletLatencies)
+      throws IOException {
     BenchReport.ShardState shardState =
         options.shard().count() == 1
             ? null
@@ -207,7 +239,8 @@ public final class Benchmark {
                 options.shard().index(),
                 Objects.requireNonNull(options.startAt()).toEpochMilli(),
                 recorder.tally.encode(),
-                measurement.expected.encode());
+                measurement.expected.encode(),
+                measurement.wallets);
     return BenchReport.of(
         recorder.tally,
         new BenchReport.Details(
@@ -218,6 +251,7 @@ public final class Benchmark {
             measurement.audit,
             measurement.servers,
             List.of(measurement.generator),
+            walletLatencies,
             shardState));
   }
 
@@ -241,12 +275,20 @@ public final class Benchmark {
         workload.getWarmUp().toNanos() / 1e9,
         workload.getInitialBalance(0),
         options.seed(),
-        options.submitter().format().name().toLowerCase(Locale.ROOT),
+        options.firstMerchant() == null ? "batch" : "wallets",
+        target.config().topology().listGateways().size(),
+        options.firstMerchant() != null
+            ? "json"
+            : options.submitter().format().name().toLowerCase(Locale.ROOT),
         options.submitter().backoff(),
         options.shard().count());
   }
 
-  private static Duration getOwnCpuTime() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  private static Duration getOwnCpuTime(@Nullable WalletClients wallets) {
+    return ProcessHandle.current()
+        .info()
+        .totalCpuDuration()
+        .orElse(Duration.ZERO)
+        .plus(wallets == null ? Duration.ZERO : wallets.merchants().getCpuTime());
   }
 }

@@ -22,6 +22,8 @@ final class ResourceMonitor {
     Duration initialCpuTime = Duration.ZERO;
     long initialDiskBytes;
     long peakRssMib;
+    long initialWrittenBytes;
+    long writtenBytes;
   }
 
   private final LocalCluster cluster;
@@ -33,6 +35,8 @@ final class ResourceMonitor {
     for (NodeId node : cluster.listNodes()) {
       NodeUsage usage = new NodeUsage();
       usage.initialCpuTime = cluster.getCpuTime(node);
+      usage.initialWrittenBytes = readWrittenBytes(cluster.getNode(node).pid()).orElse(0L);
+      usage.writtenBytes = usage.initialWrittenBytes;
       nodes.put(node, usage);
     }
     for (Map.Entry<NodeId, NodeUsage> entry : nodes.entrySet()) {
@@ -40,12 +44,14 @@ final class ResourceMonitor {
     }
   }
 
-  /** Must be called before a process ends, since its peak is lost with it. */
-  void sampleMemory() {
+  /** Must be called before a process ends, since its counters are lost with it. */
+  void sampleProcesses() {
     nodes.forEach(
-        (node, usage) ->
-            usage.peakRssMib =
-                Math.max(usage.peakRssMib, readPeakRssMib(cluster.getNode(node).pid()).orElse(0L)));
+        (node, usage) -> {
+          long pid = cluster.getNode(node).pid();
+          usage.peakRssMib = Math.max(usage.peakRssMib, readPeakRssMib(pid).orElse(0L));
+          usage.writtenBytes = Math.max(usage.writtenBytes, readWrittenBytes(pid).orElse(0L));
+        });
   }
 
   /** Returns the usage of each role, divided among {@code paymentCount} payments. */
@@ -55,16 +61,18 @@ final class ResourceMonitor {
         (node, usage) -> cpuTimes.put(node, cluster.getCpuTime(node).minus(usage.initialCpuTime)));
     double elapsedNanos = (double) (System.nanoTime() - startTime);
     double divisor = (double) Math.max(1, paymentCount);
-    sampleMemory();
+    sampleProcesses();
     Map<String, BenchReport.RoleUsage> roles = new LinkedHashMap<>();
     for (NodeId.Role role : NodeId.Role.values()) {
       int processCount = 0;
       long cpuNanos = 0;
       long diskBytes = 0;
+      long writtenBytes = 0;
       long peakRssMib = 0;
       for (Map.Entry<NodeId, NodeUsage> entry : nodes.entrySet()) {
         if (entry.getKey().role() == role) {
           processCount++;
+          writtenBytes += entry.getValue().writtenBytes - entry.getValue().initialWrittenBytes;
           cpuNanos += cpuTimes.getOrDefault(entry.getKey(), Duration.ZERO).toNanos();
           diskBytes += measureDirectory(entry.getKey()) - entry.getValue().initialDiskBytes;
           peakRssMib = Math.max(peakRssMib, entry.getValue().peakRssMib);
@@ -77,17 +85,26 @@ final class ResourceMonitor {
               BenchReport.round(cpuNanos / 1e3 / divisor),
               BenchReport.round(cpuNanos / elapsedNanos),
               peakRssMib == 0 ? null : peakRssMib,
-              BenchReport.round(diskBytes / divisor)));
+              BenchReport.round(diskBytes / divisor),
+              BenchReport.round(writtenBytes / divisor)));
     }
     return roles;
   }
 
   /** Returns empty if the process has ended, or if the system has no {@code /proc}. */
   static Optional<Long> readPeakRssMib(long pid) {
+    return readMaxField(pid, "status", "VmHWM|VmRSS").map(kib -> kib / 1_024);
+  }
+
+  private static Optional<Long> readWrittenBytes(long pid) {
+    return readMaxField(pid, "io", "write_bytes");
+  }
+
+  private static Optional<Long> readMaxField(long pid, String file, String namePattern) {
     try {
-      return Files.readAllLines(Path.of("/proc", String.valueOf(pid), "status")).stream()
-          .filter(line -> line.startsWith("VmHWM:") || line.startsWith("VmRSS:"))
-          .map(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1_024)
+      return Files.readAllLines(Path.of("/proc", String.valueOf(pid), file)).stream()
+          .filter(line -> line.matches("(" + namePattern + "):.*"))
+          .map(line -> Long.parseLong(line.replaceAll("\\D", "")))
           .max(Comparator.naturalOrder());
     } catch (IOException e) {
       return Optional.empty();

@@ -30,6 +30,13 @@ final class ResultTable {
         ((result.latencyNanos() / 1_000) << STATUS_BITS) | (STATUSES.indexOf(result.status()) + 1L);
   }
 
+  /** Returns 0 for a payment that has no result. */
+  long getLatencyNanos(long index) {
+    return index / PAGE_ROWS < pages.size()
+        ? (pages.get((int) (index / PAGE_ROWS))[(int) (index % PAGE_ROWS)] >> STATUS_BITS) * 1_000
+        : 0;
+  }
+
   /** Rows count from the first measured payment. */
   void write(Path file) throws IOException {
     List<String> names =

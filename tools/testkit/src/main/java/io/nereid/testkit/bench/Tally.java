@@ -66,6 +66,16 @@ public final class Tally {
         getSecond(payment.offsetNanos() / NANOS_PER_SECOND).latency, latencyNanos);
   }
 
+  /** Counts a final payment as a miss. */
+  void recordMiss(String reason) {
+    missCount++;
+    reasons.merge(reason, 1L, Long::sum);
+  }
+
+  Histogram copyLatency() {
+    return latency.copy();
+  }
+
   void recordStall(long nanos) {
     longestStallNanos = Math.max(longestStallNanos, nanos);
   }

@@ -57,7 +57,7 @@ final class Funding {
     this.shard = shard;
     this.accountCount = shard.countAccounts(workload.getAccountCount());
     this.startTime = loop.nanoTime();
-    this.driver = new PaymentDriver(context, startTime, this::handleResult);
+    this.driver = new PaymentDriver(context, SigningPipeline::new, startTime, this::handleResult);
   }
 
   /** The table must hold the current state of the shard's accounts. */

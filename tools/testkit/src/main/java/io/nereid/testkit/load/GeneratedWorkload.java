@@ -69,6 +69,11 @@ public record GeneratedWorkload(
   }
 
   @Override
+  public double computeMeanRate() {
+    return rate;
+  }
+
+  @Override
   public Duration getDuration() {
     return duration;
   }

@@ -96,7 +96,18 @@ public final class LoadEngine {
    * @param drainTimeout how long after the last send a payment's outcome becomes unknown
    */
   public CompletableFuture<ExpectedAccounts> offerLoad(long startTime, Duration drainTimeout) {
-    OpenLoopRun run = new OpenLoopRun(context, workload, shard, startTime);
+    return offerLoad(SigningPipeline::new, startTime, drainTimeout);
+  }
+
+  /** Like {@link #offerLoad}, with each payment as one of {@code visits}. */
+  public CompletableFuture<ExpectedAccounts> offerVisits(
+      WalletVisits visits, long startTime, Duration drainTimeout) {
+    return offerLoad(visits::createPath, startTime, drainTimeout);
+  }
+
+  private CompletableFuture<ExpectedAccounts> offerLoad(
+      SubmissionPath.Factory pathFactory, long startTime, Duration drainTimeout) {
+    OpenLoopRun run = new OpenLoopRun(context, pathFactory, workload, shard, startTime);
     loadRun = run;
     return run.start(drainTimeout)
         .thenApply(

@@ -16,6 +16,7 @@ public interface LoadObserver {
     DEPOSITING,
     /** Its payments are to and from the treasury channels. */
     FUNDING,
+    OPENING_STREAMS,
     LOAD,
     CHECKING_BALANCES
   }

@@ -64,6 +64,11 @@ public final class LoadRuntime implements AutoCloseable {
     return startSubmitter(name, 1, SubmitterOptions.DEFAULT, SubmitterObserver.NONE).getNetwork();
   }
 
+  /** Fails every wait, as the failure of a loop does. */
+  public void reportFailure(Throwable failure) {
+    loopFailure.completeExceptionally(failure);
+  }
+
   /** Starts {@code step} on the engine's loop. */
   public <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> step) {
     return loops.getFirst().call(step);

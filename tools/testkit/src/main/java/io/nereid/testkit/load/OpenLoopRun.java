@@ -3,6 +3,8 @@ package io.nereid.testkit.load;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +16,7 @@ final class OpenLoopRun {
   private static final long MIN_TICK_NANOS = 250_000;
 
   /** After a stall, outcomes are processed between parts of the backlog. */
-  private static final int MAX_PAYMENTS_PER_TICK = 2_048;
+  private static final int MAX_EVENTS_PER_TICK = 4_096;
 
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
 
@@ -27,15 +29,21 @@ final class OpenLoopRun {
   private final CompletableFuture<List<UnknownPayment>> result = new CompletableFuture<>();
   private final Cancellable progressTimer;
   private Cancellable drainTimer = () -> {};
+  private final Deque<Payment> prepared = new ArrayDeque<>();
   private @Nullable Payment next;
 
-  OpenLoopRun(LoadContext context, Workload workload, Shard shard, long startTime) {
+  OpenLoopRun(
+      LoadContext context,
+      SubmissionPath.Factory pathFactory,
+      Workload workload,
+      Shard shard,
+      long startTime) {
     this.context = context;
     this.loop = context.getLoop();
     this.workload = workload;
     this.payments = workload.iteratePayments(shard);
     this.startTime = startTime;
-    this.driver = new PaymentDriver(context, startTime, _ -> finishIfDrained());
+    this.driver = new PaymentDriver(context, pathFactory, startTime, _ -> finishIfDrained());
     this.progressTimer = loop.scheduleRepeating(PROGRESS_INTERVAL, this::reportProgress);
   }
 
@@ -50,24 +58,40 @@ final class OpenLoopRun {
   private void offerDuePayments(Duration drainTimeout) {
     long offset = loop.nanoTime() - startTime;
     int count = 0;
-    while (next != null && next.offsetNanos() <= offset && count < MAX_PAYMENTS_PER_TICK) {
-      if (workload.obeysBackpressure() && context.isBacklogged(next.sender())) {
-        driver.decline(next);
-      } else {
-        driver.offer(next);
+    while (getNextEventOffset() <= offset && count < MAX_EVENTS_PER_TICK) {
+      if (!prepared.isEmpty() && prepared.element().offsetNanos() <= offset) {
+        offer(prepared.remove());
+      } else if (next != null) {
+        driver.prepare(next);
+        prepared.add(next);
+        next = pollPayment();
       }
-      next = pollPayment();
       count++;
     }
-    if (next == null) {
+    if (next == null && prepared.isEmpty()) {
       drainTimer = loop.schedule(drainTimeout, this::finish);
       finishIfDrained();
     } else {
       long delay =
-          count == MAX_PAYMENTS_PER_TICK
+          count == MAX_EVENTS_PER_TICK
               ? 0
-              : Math.max(next.offsetNanos() - offset, count > 0 ? MIN_TICK_NANOS : 0);
+              : Math.max(getNextEventOffset() - offset, count > 0 ? MIN_TICK_NANOS : 0);
       loop.schedule(Duration.ofNanos(delay), () -> offerDuePayments(drainTimeout));
+    }
+  }
+
+  /** Returns when the next payment is to be prepared or offered. */
+  private long getNextEventOffset() {
+    return Math.min(
+        prepared.isEmpty() ? Long.MAX_VALUE : prepared.element().offsetNanos(),
+        next == null ? Long.MAX_VALUE : next.offsetNanos() - driver.getLeadNanos());
+  }
+
+  private void offer(Payment payment) {
+    if (workload.obeysBackpressure() && context.isBacklogged(payment.sender())) {
+      driver.decline(payment);
+    } else {
+      driver.offer(payment);
     }
   }
 
@@ -76,7 +100,7 @@ final class OpenLoopRun {
   }
 
   private void finishIfDrained() {
-    if (next == null && driver.getOutstandingCount() == 0) {
+    if (next == null && prepared.isEmpty() && driver.getOutstandingCount() == 0) {
       loop.execute(this::finish);
     }
   }

@@ -55,7 +55,7 @@ final class PaymentDriver {
   private final AccountTable accounts;
   private final long startTime;
   private final Consumer<PaymentResult> resultListener;
-  private final SigningPipeline pipeline;
+  private final SubmissionPath path;
   private final SplittableRandom saltSource;
   private final Map<Integer, Sender> senders = new LinkedHashMap<>();
   private final Set<Attempt> debitedAttempts = new LinkedHashSet<>();
@@ -69,19 +69,32 @@ final class PaymentDriver {
   private int outstandingCount;
 
   /** Offsets count from {@code startTime}. {@code resultListener} must not offer a payment. */
-  PaymentDriver(LoadContext context, long startTime, Consumer<PaymentResult> resultListener) {
+  PaymentDriver(
+      LoadContext context,
+      SubmissionPath.Factory pathFactory,
+      long startTime,
+      Consumer<PaymentResult> resultListener) {
     this.context = context;
     this.loop = context.getLoop();
     this.accounts = context.accounts();
     this.startTime = startTime;
     this.blockTimes = new long[context.getZoneCount()];
     this.resultListener = resultListener;
-    this.pipeline = new SigningPipeline(context, this::handleOutcome);
+    this.path = pathFactory.create(context, this::handleOutcome);
     this.saltSource = new SplittableRandom(loop.getRandom().nextLong());
   }
 
   int getOutstandingCount() {
     return outstandingCount;
+  }
+
+  long getLeadNanos() {
+    return path.getLeadNanos();
+  }
+
+  /** Precedes {@link #offer} or {@link #decline} by {@link #getLeadNanos}. */
+  void prepare(Payment payment) {
+    path.prepare(payment, startTime + payment.offsetNanos());
   }
 
   void offer(Payment payment) {
@@ -117,7 +130,7 @@ final class PaymentDriver {
       unknown.add(
           new UnknownPayment(payment.sender(), payment.recipient(), payment.amount(), debited));
       closeAttempt(attempt);
-      pipeline.cancel(attempt);
+      path.cancel(attempt);
       finish(payment, Status.UNKNOWN, debited ? "pending" : "timeout", null);
     }
     unsigned.forEach(payment -> finish(payment, Status.ABANDONED, "timeout", null));
@@ -146,7 +159,7 @@ final class PaymentDriver {
       }
       sender.unsigned.remove();
       sender.undecided.add(attempt);
-      pipeline.send(attempt);
+      path.send(attempt);
     }
     if (sender.unsigned.isEmpty() && sender.undecided.isEmpty()) {
       senders.remove(account);
@@ -183,7 +196,7 @@ final class PaymentDriver {
             (prior == null ? accounts.getSequence(account) : prior.terms.sequence()) + 1,
             prior == null ? accounts.getStateHash(account) : prior.terms.nextStateHash(),
             estimateZoneTime(account) + TRANSFER_LIFETIME_MILLIS,
-            "",
+            path.getReference(payment),
             opening);
     return new Attempt(payment, terms, opening);
   }
@@ -277,7 +290,7 @@ final class PaymentDriver {
           last != attempt;
           last = sender.undecided.removeLast()) {
         closeAttempt(last);
-        pipeline.cancel(last);
+        path.cancel(last);
         context.observer().onSuperseded(last.payment, last.terms);
         sender.unsigned.addFirst(last.payment);
         sender.depthLimit = 1;
@@ -301,6 +314,7 @@ final class PaymentDriver {
 
   private void finish(Payment payment, Status status, String reason, @Nullable Outcome outcome) {
     outstandingCount--;
+    path.finish(payment);
     if (status != Status.FINAL
         && payment.funded()
         && payment.creditLimit() != Payment.NO_CREDIT_LIMIT) {

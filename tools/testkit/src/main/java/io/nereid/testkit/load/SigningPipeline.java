@@ -7,6 +7,7 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.Mailbox;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Signs transfers on worker threads, passes them to their zones' submitters in the order of {@link
  * #send}, and brings the outcomes back to the engine's loop.
  */
-final class SigningPipeline {
+final class SigningPipeline implements SubmissionPath {
   /** About 1 ms of signing: more would delay the first transfer, less would waste wake-ups. */
   private static final int MAX_TASK_SIZE = 48;
 
@@ -43,7 +44,6 @@ final class SigningPipeline {
   private final Deque<Task> runningTasks = new ArrayDeque<>();
   private Task nextTask = new Task();
 
-  /** {@code receiver} also gets {@link Outcome.Pending}. */
   SigningPipeline(LoadContext context, BiConsumer<Attempt, Outcome> receiver) {
     this.context = context;
     this.loop = context.getLoop();
@@ -58,7 +58,8 @@ final class SigningPipeline {
     }
   }
 
-  void send(Attempt attempt) {
+  @Override
+  public void send(Attempt attempt) {
     if (nextTask.attempts.isEmpty()) {
       loop.execute(this::startTask);
     }
@@ -68,8 +69,8 @@ final class SigningPipeline {
     }
   }
 
-  /** Stops the retries of {@code attempt}, which is closed. */
-  void cancel(Attempt attempt) {
+  @Override
+  public void cancel(Attempt attempt) {
     getRoute(attempt).requests.post(() -> attempt.retries.cancel());
   }
 

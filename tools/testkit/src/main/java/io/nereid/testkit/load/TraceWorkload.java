@@ -30,6 +30,7 @@ public final class TraceWorkload implements Workload {
   }
 
   /** Returns the payments a second. A trace that is shorter than a second counts as one second. */
+  @Override
   public double computeMeanRate() {
     return (double) payments.size() / Math.max(1, getDuration().toSeconds());
   }

@@ -21,6 +21,11 @@ public interface Workload {
     return false;
   }
 
+  /** Returns the payments a second, or infinity if that is not known in advance. */
+  default double computeMeanRate() {
+    return Double.POSITIVE_INFINITY;
+  }
+
   /** Returns the length of the measured interval. */
   Duration getDuration();
 

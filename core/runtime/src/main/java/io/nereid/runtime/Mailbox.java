@@ -1,25 +1,24 @@
-package io.nereid.testkit.load;
+package io.nereid.runtime;
 
-import io.nereid.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Passes items from one event loop to another in order, with one task for many items. */
-final class Mailbox<T> {
+public final class Mailbox<T> {
   private final EventLoop source;
   private final EventLoop destination;
   private final Consumer<T> receiver;
   private List<T> items = new ArrayList<>();
 
-  Mailbox(EventLoop source, EventLoop destination, Consumer<T> receiver) {
+  public Mailbox(EventLoop source, EventLoop destination, Consumer<T> receiver) {
     this.source = source;
     this.destination = destination;
     this.receiver = receiver;
   }
 
   /** Must be called on the source loop. */
-  void post(T item) {
+  public void post(T item) {
     if (source.equals(destination)) {
       receiver.accept(item);
       return;

@@ -1,0 +1,170 @@
+package io.nereid.testkit.bench.merchants;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.testkit.load.LoadEngine;
+import io.nereid.testkit.load.OrderReference;
+import io.nereid.testkit.load.ReferenceClock;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+
+/** The listening merchants of one generator, in {@link MerchantProcess}es. Thread-safe. */
+public final class Merchants implements AutoCloseable {
+  /** The share of a process's descriptors that streams take. Catching up needs the rest. */
+  private static final double STREAM_SHARE = 0.85;
+
+  private static final int MAX_STREAMS_PER_PROCESS = 50_000;
+  private static final int MAX_LOOPS_PER_PROCESS = 4;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "--add-modules=jdk.incubator.vector",
+          "--enable-native-access=ALL-UNNAMED",
+          "-XX:+UseZGC",
+          "-Xms1g",
+          "-XX:SoftMaxHeapSize=1g",
+          "-XX:+PerfDisableSharedMem",
+          "-Xlog:disable",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  /** Is called on several threads. */
+  public interface Listener {
+    /** A merchant verified the payment {@code index}, {@code nanos} after its scheduled send. */
+    void onVerified(long index, long nanos);
+
+    void onViolation(String description);
+  }
+
+  private final ReferenceClock clock;
+  private final Listener listener;
+  private final List<Process> processes = new ArrayList<>();
+  private final AtomicInteger connectedCount = new AtomicInteger();
+  private final AtomicLong reconnectionCount = new AtomicLong();
+  private int merchantCount;
+  private volatile boolean closed;
+
+  public Merchants(ReferenceClock clock, Listener listener) {
+    this.clock = clock;
+    this.listener = listener;
+  }
+
+  /** Returns how many processes of this machine {@code streamCount} open streams need. */
+  public static int countProcesses(int streamCount) {
+    long descriptorLimit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    return Math.ceilDiv(
+        streamCount, (int) Math.min(MAX_STREAMS_PER_PROCESS, descriptorLimit * STREAM_SHARE));
+  }
+
+  /** Starts the merchants {@code accounts}. Reads {@code engine}'s accounts, so it must be idle. */
+  public void start(ClientConfig config, LoadEngine engine, int[] accounts) throws IOException {
+    merchantCount = accounts.length;
+    int processCount = countProcesses(accounts.length);
+    for (int index = 0; index < processCount; index++) {
+      List<MerchantProcess.Merchant> merchants = new ArrayList<>();
+      for (int i = index; i < accounts.length; i += processCount) {
+        merchants.add(
+            new MerchantProcess.Merchant(
+                engine.getKeys().getZone(accounts[i]),
+                engine.getKeys().getSigningKey(accounts[i]).getSeed(),
+                engine.getAccounts().getCreditSequence(accounts[i]) + 1));
+      }
+      int loopCount =
+          Math.clamp(
+              Runtime.getRuntime().availableProcessors() / processCount, 1, MAX_LOOPS_PER_PROCESS);
+      startProcess(new MerchantProcess.Assignment(config, loopCount, merchants));
+    }
+  }
+
+  /** Returns once every stream is open, or throws if none has opened for a minute. */
+  public void waitUntilConnected(IntConsumer progressListener) throws InterruptedException {
+    long progressTime = System.nanoTime();
+    for (int count = 0; count < merchantCount; ) {
+      progressListener.accept(count);
+      Thread.sleep(100);
+      if (connectedCount.get() > count) {
+        count = connectedCount.get();
+        progressTime = System.nanoTime();
+      } else if (System.nanoTime() - progressTime > CONNECT_TIMEOUT.toNanos()) {
+        throw new IllegalArgumentException(
+            "only %d of %d merchants could open a stream; add gateways or use fewer --merchants"
+                .formatted(count, merchantCount));
+      }
+    }
+    progressListener.accept(merchantCount);
+  }
+
+  /** Returns how many streams were opened again after a failure. */
+  public long getReconnectionCount() {
+    return reconnectionCount.get();
+  }
+
+  public Duration getCpuTime() {
+    return processes.stream()
+        .map(process -> process.info().totalCpuDuration().orElse(Duration.ZERO))
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    processes.forEach(Process::destroyForcibly);
+  }
+
+  private void startProcess(MerchantProcess.Assignment assignment) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JVM_OPTIONS);
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), MerchantProcess.class.getName()));
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    processes.add(process);
+    byte[] json = Json.encode(assignment);
+    // It stays open, so that the process ends when this one does.
+    DataOutputStream input = new DataOutputStream(process.getOutputStream());
+    input.writeInt(json.length);
+    input.write(json);
+    input.flush();
+    Thread.ofPlatform().daemon().name("merchant-events").start(() -> readEvents(process));
+  }
+
+  private void readEvents(Process process) {
+    try (DataInputStream events = new DataInputStream(process.getInputStream())) {
+      while (true) {
+        byte[] frame = new byte[events.readInt()];
+        events.readFully(frame);
+        handleEvent(Codec.of(MerchantProcess.Event.class).decode(frame));
+      }
+    } catch (IOException e) {
+      if (!closed) {
+        listener.onViolation("the merchants' process " + process.pid() + " ended: " + e);
+      }
+    }
+  }
+
+  private void handleEvent(MerchantProcess.Event event) {
+    switch (event) {
+      case MerchantProcess.Event.Connected _ -> connectedCount.incrementAndGet();
+      case MerchantProcess.Event.Reconnected _ -> reconnectionCount.incrementAndGet();
+      case MerchantProcess.Event.Verified(OrderReference order, long verifiedMicros) ->
+          listener.onVerified(
+              order.index(),
+              (verifiedMicros + clock.getOffsetMicros() - order.sendMicros()) * 1_000);
+      case MerchantProcess.Event.Violation(String description) -> listener.onViolation(description);
+    }
+  }
+}
