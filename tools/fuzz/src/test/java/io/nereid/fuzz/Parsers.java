@@ -14,6 +14,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.codec.NewerVersionException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -22,6 +23,7 @@ import io.nereid.replication.SnapshotFileParser;
 import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.DiskFile;
+import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.SocketParsers;
@@ -237,7 +239,9 @@ public final class Parsers {
             reader.accept(host);
           } catch (CorruptDataException e) {
             assertThat(e).hasMessageContaining(fileName);
-          } catch (IllegalStateException e) {
+          } catch (ForeignDataException e) {
+            assertThat(e).hasMessageContaining(fileName);
+          } catch (IllegalStateException | NewerVersionException e) {
             assertThat(e).hasMessageContaining("format version");
           }
         };

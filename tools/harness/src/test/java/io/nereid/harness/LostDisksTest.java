@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.OperatorOrder;
@@ -54,6 +55,27 @@ class LostDisksTest extends ZoneFixture {
     replicas.forEach(ZoneFixture::wipeDisk);
     replicas.forEach(Host::start);
     simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void ignoresAnEmptyWatchtowerBesideALaggingOne() {
+    rebuildZone();
+    network.isolate(watchtowers.get(2));
+    Submission second = alice.sign(bob, 10_000);
+    pay(alice, carol, 10_000);
+
+    replicas.forEach(ZoneFixture::wipeDisk);
+    wipeDisk(watchtowers.getFirst());
+    network.heal();
+    network.isolate(watchtowers.get(1));
+    watchtowers.getFirst().start();
+    replicas.forEach(Host::start);
+    sentBlocks.clear();
+    simulation.runFor(Duration.ofSeconds(10));
+    replicas.forEach(replica -> alice.send(replica.getNodeId(), second));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(sentBlocks).isEmpty();
   }
 
   private void rebuildZone() {

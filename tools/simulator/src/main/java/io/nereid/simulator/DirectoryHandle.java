@@ -1,5 +1,6 @@
 package io.nereid.simulator;
 
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
 import java.io.IOException;
@@ -33,6 +34,14 @@ final class DirectoryHandle implements Disk {
       getState().changeEntry(file, null, name);
     }
     return new FileHandle(name, file);
+  }
+
+  @Override
+  public DiskFile openForReading(String name) {
+    if (findFile(name) == null) {
+      throw new CorruptDataException(this + "/" + name + " is missing");
+    }
+    return open(name);
   }
 
   @Override
@@ -114,8 +123,10 @@ final class DirectoryHandle implements Disk {
     @Override
     public void read(long position, ByteBuffer destination) {
       long endPosition = position + destination.remaining();
-      if (endPosition > size()) {
-        throw createFailure(name, "cannot read up to " + endPosition + " of " + size() + " bytes");
+      if (endPosition > size() || !file.isReadable(position, endPosition)) {
+        throw new CorruptDataException(
+            "cannot read bytes %d to %d of %s/%s, which has %d"
+                .formatted(position, endPosition, DirectoryHandle.this, name, size()));
       }
       file.read(Math.toIntExact(position), destination);
     }

@@ -4,6 +4,7 @@ import io.nereid.protocol.codec.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ final class FileState {
   }
 
   private final List<Change> unsyncedChanges = new ArrayList<>();
+  private final BitSet unreadableSectors = new BitSet();
   private byte[] data; // Zero from size on.
   private int size;
 
@@ -49,7 +51,27 @@ final class FileState {
     destination.put(data, offset, destination.remaining());
   }
 
+  boolean isReadable(long from, long to) {
+    int sector = unreadableSectors.nextSetBit((int) (from / SECTOR_BYTES));
+    return sector < 0 || from == to || (long) sector * SECTOR_BYTES >= to;
+  }
+
+  /** Fails reads of the sector that holds {@code offset}, until it is written again. */
+  void markUnreadable(int offset) {
+    unreadableSectors.set(offset / SECTOR_BYTES);
+  }
+
+  /** Durably replaces the content in place, so that open handles see it. */
+  void replaceContent(byte[] content) {
+    unsyncedChanges.clear();
+    unreadableSectors.clear();
+    data = content.clone();
+    size = content.length;
+  }
+
   void write(int offset, byte[] bytes) {
+    unreadableSectors.clear(
+        offset / SECTOR_BYTES, Math.ceilDiv(offset + bytes.length, SECTOR_BYTES));
     unsyncedChanges.add(new Change(offset, bytes, copyRange(offset, offset + bytes.length), size));
     store(offset, bytes, 0, bytes.length);
   }

@@ -71,9 +71,9 @@ public final class SimulatedDrive {
   }
 
   private void restoreFile(String path, Bytes content) {
-    int separatorIndex = path.lastIndexOf('/');
-    getDirectory(path.substring(0, separatorIndex))
-        .changeEntry(new FileState(content.array()), null, path.substring(separatorIndex + 1));
+    getParent(path)
+        .changeEntry(
+            new FileState(content.array()), null, path.substring(path.lastIndexOf('/') + 1));
   }
 
   /** Removes all files. The host must be stopped. */
@@ -93,11 +93,42 @@ public final class SimulatedDrive {
 
   /** Flips a random bit of the byte at {@code offset} in the file {@code path}. */
   public void corruptByte(String path, int offset) {
+    getFile(path, offset).flipBit(offset, random.nextInt(Byte.SIZE));
+  }
+
+  /** Fails reads of the sector at {@code offset} of the file {@code path}, until it is written. */
+  public void makeUnreadable(String path, int offset) {
+    getFile(path, offset).markUnreadable(offset);
+  }
+
+  /** Durably overwrites or creates the file {@code path}. Open handles see {@code content}. */
+  public void writeFile(String path, Bytes content) {
+    FileState file = collectFiles().get(path);
+    if (file == null) {
+      restoreFile(path, content);
+      getParent(path).sync();
+    } else {
+      file.replaceContent(content.array());
+    }
+  }
+
+  /** Durably deletes the file {@code path}. Open handles stay readable. */
+  public void deleteFile(String path) {
+    FileState file = Objects.requireNonNull(collectFiles().get(path), path);
+    getParent(path).changeEntry(file, path.substring(path.lastIndexOf('/') + 1), null);
+    getParent(path).sync();
+  }
+
+  private DirectoryState getParent(String path) {
+    return getDirectory(path.substring(0, path.lastIndexOf('/')));
+  }
+
+  private FileState getFile(String path, int offset) {
     FileState file = collectFiles().get(path);
     if (file == null || offset < 0 || offset >= file.getSize()) {
       throw new IllegalArgumentException(hostName + ":" + path + " has no offset " + offset);
     }
-    file.flipBit(offset, random.nextInt(Byte.SIZE));
+    return file;
   }
 
   /** Corrupts a random file outside its zero padding, and returns its path if there was one. */

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.disk.RecordLog;
 import java.io.UncheckedIOException;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RecordLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final int HEADER_BYTES = 76;
   private static final String FIRST_SEGMENT = "0000000000000000.log";
 
   private final Simulation simulation = new Simulation(1);
@@ -36,10 +40,94 @@ class RecordLogTest {
     log.sync();
 
     byte[] stored = host.getDrive().copyImage().files().get("/" + FIRST_SEGMENT).array();
-    assertThat(HexFormat.of().formatHex(stored, 0, 40))
+    assertThat(HexFormat.of().formatHex(stored, 0, HEADER_BYTES + 12))
         .isEqualTo(
-            "4e524c47000000010000000000000000000000000000000b07245508"
-                + "0000000b3b85e79c01020300");
+            "4e524c47000000020000000000000000000000000000000000000000000000000000000000000000"
+                + "e3b0c44298fc1c140000000000000000000000000000000b7eebb2bd16214bbbcade50d4"
+                + "0000000b6e13e3e801020300");
+  }
+
+  @Test
+  void logOfFormatVersion1IsReadAndContinued() {
+    String stored =
+        "4e524c47000000010000000000000000000000000000000b07245508" + "0000000b3b85e79c01020300";
+    host.getDrive().writeFile("/" + FIRST_SEGMENT, new Bytes(HexFormat.of().parseHex(stored)));
+    long logId = writeRecords(1).getId();
+
+    RecordLog log = openLog();
+
+    assertThat(log.getId()).isEqualTo(logId);
+    assertThat(log.read(0)).containsExactly(1, 2, 3);
+    assertThat(log.read(11)).hasSize(17);
+  }
+
+  @Test
+  void detectsASegmentAndFramesOfAnEarlierLog() {
+    writeRecords(12);
+    byte[] earlier = host.getDrive().copyImage().files().get("/" + FIRST_SEGMENT).array();
+    host.getDrive().wipe();
+    writeRecords(12);
+    byte[] mixed = host.getDrive().copyImage().files().get("/" + FIRST_SEGMENT).array();
+    System.arraycopy(earlier, HEADER_BYTES, mixed, HEADER_BYTES, 100);
+
+    for (byte[] content : List.of(earlier, mixed)) {
+      host.getDrive().writeFile("/" + FIRST_SEGMENT, new Bytes(content));
+      assertThatThrownBy(() -> openLog().read(0))
+          .isInstanceOf(CorruptDataException.class)
+          .hasMessageContaining(FIRST_SEGMENT);
+    }
+  }
+
+  @Test
+  void refusesASegmentOfAnotherNetwork() {
+    writeRecords(1);
+    FileIdentity identity = new FileIdentity(new Hash(1, 0, 0, 0), "");
+
+    assertThatThrownBy(() -> RecordLog.openTolerant(host.getLoop(), host.getDisk(), identity, 100))
+        .isInstanceOf(ForeignDataException.class)
+        .hasMessageContaining(FIRST_SEGMENT);
+  }
+
+  @Test
+  void tolerantLogLosesOnlyTheRecordWithACorruptByte() {
+    writeRecords(12);
+    DiskImage image = host.getDrive().copyImage();
+
+    for (String path : image.files().keySet()) {
+      for (int offset = 0; offset < HEADER_BYTES + 4 * 25; offset++) {
+        host.getDrive().restoreImage(image);
+        host.getDrive().corruptByte(path, offset);
+        assertThat(countReadableRecords())
+            .as("%s at %d", path, offset)
+            .isEqualTo(offset < HEADER_BYTES ? 12 : 11);
+      }
+    }
+  }
+
+  @Test
+  void tolerantLogLosesOnlyTheRecordsOfAMissingSegment() {
+    writeRecords(12);
+    DiskImage image = host.getDrive().copyImage();
+
+    for (String path : image.files().keySet()) {
+      host.getDrive().restoreImage(image);
+      host.getDrive().deleteFile(path);
+      assertThat(countReadableRecords()).as(path).isEqualTo(8);
+    }
+  }
+
+  private int countReadableRecords() {
+    RecordLog log = RecordLog.openTolerant(host.getLoop(), host.getDisk(), FileIdentity.NONE, 100);
+    int recordCount = 0;
+    for (long position = 0; position < log.getEndPosition(); ) {
+      try {
+        position = RecordLog.getNextPosition(position, log.read(position));
+        recordCount++;
+      } catch (CorruptDataException e) {
+        position = log.findNextRecord(position);
+      }
+    }
+    return recordCount;
   }
 
   @Test
@@ -74,7 +162,7 @@ class RecordLogTest {
     DiskImage image = host.getDrive().copyImage();
     assertThat(image.files()).hasSize(3);
     for (String path : image.files().keySet()) {
-      for (int offset = 0; offset < 28 + 4 * 25; offset++) {
+      for (int offset = 0; offset < HEADER_BYTES + 4 * 25; offset++) {
         host.getDrive().restoreImage(image);
         host.getDrive().corruptByte(path, offset);
 
@@ -87,7 +175,7 @@ class RecordLogTest {
   @Test
   void detectsAShortenedSegment() {
     writeRecords(3);
-    host.getDisk().open(FIRST_SEGMENT).truncate(28 + 2 * 25);
+    host.getDisk().open(FIRST_SEGMENT).truncate(HEADER_BYTES + 2 * 25);
 
     assertThatThrownBy(this::openLog).isInstanceOf(CorruptDataException.class);
   }

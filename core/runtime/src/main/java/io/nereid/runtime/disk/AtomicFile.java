@@ -9,12 +9,19 @@ import java.util.Optional;
  */
 public final class AtomicFile {
   static final String TEMPORARY_SUFFIX = ".tmp";
-  private static final Envelope ENVELOPE = new Envelope(0x4e524146, 1); // "NRAF"
+  private static final int MAGIC = 0x4e524146; // "NRAF"
 
   private final Disk directory;
   private final String name;
+  private final Envelope envelope;
 
   public AtomicFile(Disk directory, String name) {
+    this(directory, name, FileIdentity.NONE);
+  }
+
+  /** The file is valid only under {@code identity} and {@code name}. */
+  public AtomicFile(Disk directory, String name, FileIdentity identity) {
+    this.envelope = new Envelope(MAGIC, identity.resolve(name));
     this.directory = directory;
     this.name = name;
   }
@@ -22,7 +29,8 @@ public final class AtomicFile {
   /**
    * Returns the content, which is durable, or empty if the file does not exist.
    *
-   * @throws CorruptDataException if the file fails its checksum
+   * @throws CorruptDataException if the file is unreadable, fails its checksum or has another role
+   * @throws ForeignDataException if it belongs to another network
    */
   public synchronized Optional<byte[]> read() {
     // An earlier process may have been killed between its rename and its directory sync.
@@ -31,13 +39,13 @@ public final class AtomicFile {
       return Optional.empty();
     }
     try (DiskFile file = directory.open(name)) {
-      return Optional.of(ENVELOPE.read(file, file.size(), directory + "/" + name));
+      return Optional.of(envelope.read(file, file.size(), directory + "/" + name));
     }
   }
 
   /** Replaces the content, and returns once {@code content} is durable. */
   public synchronized void write(byte[] content) {
-    replaceFile(directory, name, ENVELOPE.wrap(content));
+    replaceFile(directory, name, envelope.wrap(Envelope.VERSION, content));
   }
 
   static void replaceFile(Disk directory, String name, byte[] bytes) {

@@ -4,13 +4,20 @@ import java.util.List;
 
 /**
  * A directory of files. Calls block and are thread-safe. A failure throws {@link
- * UncheckedIOException}, which servers never catch.
+ * UncheckedIOException}. Servers catch only its subclass {@link CorruptDataException}.
  */
 public interface Disk {
   /**
    * Opens {@code name}, creating it if absent. Creation is durable after {@link #syncDirectory}.
    */
   DiskFile open(String name);
+
+  /**
+   * Opens {@code name} for reads only.
+   *
+   * @throws CorruptDataException if it is absent
+   */
+  DiskFile openForReading(String name);
 
   /** Returns the names of the files, sorted. */
   List<String> listFiles();

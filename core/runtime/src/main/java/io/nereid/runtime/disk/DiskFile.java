@@ -6,7 +6,11 @@ import java.nio.ByteBuffer;
 public interface DiskFile extends AutoCloseable {
   long size();
 
-  /** Fills {@code destination} from {@code position}; the range must be inside the file. */
+  /**
+   * Fills {@code destination} from {@code position}.
+   *
+   * @throws CorruptDataException if the range is unreadable or not inside the file
+   */
   void read(long position, ByteBuffer destination);
 
   /** Writes all of {@code source} at {@code position}. */

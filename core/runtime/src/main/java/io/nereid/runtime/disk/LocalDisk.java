@@ -4,8 +4,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -39,6 +41,20 @@ public final class LocalDisk implements Disk {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     return new LocalFile(
         path, callIo("open", path, () -> FileChannel.open(path, options, permissions)));
+  }
+
+  @Override
+  public DiskFile openForReading(String name) {
+    Path path = resolveName(name);
+    return new LocalFile(path, callIo("open", path, () -> openExisting(path)));
+  }
+
+  private static FileChannel openExisting(Path path) throws IOException {
+    try {
+      return FileChannel.open(path, StandardOpenOption.READ);
+    } catch (NoSuchFileException e) {
+      throw new CorruptDataException(path + " is missing", e);
+    }
   }
 
   @Override
@@ -156,7 +172,13 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void read(long position, ByteBuffer destination) {
-      runIo("read", path, () -> transferAll(position, destination, false));
+      try {
+        transferAll(position, destination, false);
+      } catch (ClosedChannelException e) {
+        throw new UncheckedIOException("cannot read " + path + ": " + e, e);
+      } catch (IOException e) {
+        throw new CorruptDataException("cannot read " + path + ": " + e, e);
+      }
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.nereid.runtime.disk;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -11,19 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * file   = header, frames, zero padding
- * header = magic, version, start position, watermark, CRC32C
- * frame  = frame length, CRC32C of (position, record), record
+ * frame  = frame length, CRC32C of (log id, position, record), record
  * </pre>
  *
  * <p>The watermark is a position below which every frame was synced. It is written after each sync
  * and is never ahead of the durable data, so an invalid frame below it is corruption, and one above
- * it is a torn tail. The header lies within one sector, which a disk writes atomically.
+ * it is a torn tail. See {@link SegmentHeader}.
  */
 final class LogSegment {
   static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final Envelope HEADER = new Envelope(0x4e524c47, 1); // "NRLG"
-  private static final int HEADER_BYTES = Envelope.OVERHEAD_BYTES + 2 * Long.BYTES;
+  private static final int SEARCH_WINDOW_BYTES = 4 << 10;
+
+  /** Bounds the checksum work at each offset of a damaged range. */
+  private static final int MAX_SEARCHED_FRAME_BYTES = 1 << 20;
+
   private static final int MIN_PADDING_BYTES = 4 << 10;
   private static final int MAX_PADDING_BYTES = 256 << 10;
   private static final int MAX_PADDED_WRITE_BYTES = 64 << 10;
@@ -32,33 +35,69 @@ final class LogSegment {
 
   private final Disk directory;
   private final DiskFile file;
+  private final Envelope envelope;
   private final long startPosition;
+  private SegmentHeader header;
   private volatile long endPosition;
   private long fileSize;
 
-  /** Opens an existing segment, with its end at the watermark. */
-  LogSegment(Disk directory, long startPosition) {
+  /** Why the stored header is not this segment's, or null if it is. */
+  private @Nullable CorruptDataException headerFailure;
+
+  /** The stored header is intact, but that of another segment. */
+  private boolean misplaced;
+
+  /** Opens an existing segment. {@link #joinLog} must follow. */
+  LogSegment(Disk directory, Envelope envelope, long startPosition) {
     this.directory = directory;
+    this.envelope = envelope;
     this.startPosition = startPosition;
+    this.endPosition = startPosition;
+    this.header = SegmentHeader.createEmpty(startPosition, 0);
     this.file = directory.open(formatName(startPosition));
     try {
-      ByteBuffer header = ByteBuffer.wrap(HEADER.read(file, HEADER_BYTES, toString()));
-      long storedStart = header.getLong();
-      if (storedStart != startPosition) {
-        throw new CorruptDataException(this + " has the header of segment " + storedStart);
-      }
       fileSize = file.size();
-      setSyncedEnd(header.getLong());
+      header = SegmentHeader.read(envelope, file, toString());
+    } catch (CorruptDataException e) {
+      headerFailure = e;
     } catch (RuntimeException e) {
       file.close();
       throw e;
     }
   }
 
-  static LogSegment create(Disk directory, long startPosition) {
-    AtomicFile.replaceFile(
-        directory, formatName(startPosition), encodeHeader(startPosition, startPosition));
-    return new LogSegment(directory, startPosition);
+  static LogSegment create(Disk directory, Envelope envelope, long startPosition, long logId) {
+    byte[] header = SegmentHeader.createEmpty(startPosition, logId).encode(envelope, startPosition);
+    AtomicFile.replaceFile(directory, formatName(startPosition), header);
+    LogSegment segment = new LogSegment(directory, envelope, startPosition);
+    segment.verifyHeader();
+    return segment;
+  }
+
+  OptionalLong findLogId() {
+    return headerFailure == null && header.hasLogId()
+        ? OptionalLong.of(header.logId())
+        : OptionalLong.empty();
+  }
+
+  /** Makes frames valid only under {@code logId} and this file's name, whatever its header says. */
+  void joinLog(long logId) {
+    if (header.startPosition() != startPosition || findLogId().orElse(logId) != logId) {
+      misplaced = true;
+      headerFailure =
+          new CorruptDataException(
+              "%s has the header of segment %d of log %x, expected log %x"
+                  .formatted(this, header.startPosition(), header.logId(), logId));
+    }
+    if (headerFailure != null) {
+      header = SegmentHeader.createEmpty(startPosition, logId);
+    }
+  }
+
+  void verifyHeader() {
+    if (headerFailure != null) {
+      throw headerFailure;
+    }
   }
 
   /** Returns the start positions of the segments in {@code directory}, in ascending order. */
@@ -79,16 +118,32 @@ final class LogSegment {
 
   /** Declares that every frame below {@code position} was synced. */
   void setSyncedEnd(long position) {
-    if (toOffset(position) > fileSize || position < endPosition) {
+    if (toOffset(position) > fileSize || position < header.watermark()) {
       throw new CorruptDataException(
           this + " has " + fileSize + " bytes, but its synced data ends at " + toOffset(position));
     }
     endPosition = position;
   }
 
+  /** Ends the segment at {@code position}, whether or not the file holds that much. */
+  void forceEnd(long position) {
+    endPosition = position;
+  }
+
+  /** Returns a position above the start and above every frame that the file may have held. */
+  long getUpperBound() {
+    return Math.max(Math.max(header.watermark(), startPosition + 1), getFileEnd());
+  }
+
+  private long getFileEnd() {
+    return startPosition + fileSize - header.getSize();
+  }
+
   /** Keeps the valid frames that follow the watermark, removes the rest and syncs the result. */
   void recoverTail() {
-    long limit = startPosition + fileSize - HEADER_BYTES;
+    verifyHeader();
+    setSyncedEnd(header.watermark());
+    long limit = getFileEnd();
     for (byte[] record; (record = tryRead(endPosition, limit)) != null; ) {
       // After a failed sync, Linux keeps pages that it will not write again unless they are
       // dirtied.
@@ -118,19 +173,74 @@ final class LogSegment {
     return bytes;
   }
 
+  /**
+   * Returns the position of a valid frame after the invalid one at {@code position}, or the end.
+   */
+  long findNextFrame(long position) {
+    long limit = misplaced ? startPosition : Math.min(endPosition, getFileEnd());
+    long next = position + Math.max(0, peekFrameLength(position, limit));
+    if (next == endPosition || isValidFrame(next, limit)) {
+      return next;
+    }
+    for (long start = position + 1; start < limit; start += SEARCH_WINDOW_BYTES) {
+      ByteBuffer window = peekBytes(start, SEARCH_WINDOW_BYTES + Integer.BYTES - 1, limit);
+      for (int offset = 0; offset + Integer.BYTES <= window.capacity(); offset++) {
+        int length = window.getInt(offset);
+        if (length >= FRAME_HEADER_BYTES
+            && length <= MAX_SEARCHED_FRAME_BYTES
+            && (start + offset + length == endPosition
+                || peekFrameLength(start + offset + length, limit) > 0)
+            && isValidFrame(start + offset, limit)) {
+          return start + offset;
+        }
+      }
+    }
+    return endPosition;
+  }
+
+  /**
+   * Returns the length stated at {@code position}, or 0 unless such a frame ends by {@code limit}.
+   */
+  private int peekFrameLength(long position, long limit) {
+    ByteBuffer bytes = peekBytes(position, Integer.BYTES, limit);
+    int length = bytes.capacity() < Integer.BYTES ? 0 : bytes.getInt(0);
+    return length >= FRAME_HEADER_BYTES && length <= limit - position ? length : 0;
+  }
+
+  /** Returns up to {@code byteCount} bytes below {@code limit}, or none if they are unreadable. */
+  private ByteBuffer peekBytes(long position, int byteCount, long limit) {
+    ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(limit - position, 0, byteCount));
+    try {
+      file.read(toOffset(position), bytes);
+      return bytes;
+    } catch (CorruptDataException e) {
+      return ByteBuffer.allocate(0);
+    }
+  }
+
+  private boolean isValidFrame(long position, long limit) {
+    try {
+      return tryRead(position, limit) != null;
+    } catch (CorruptDataException e) {
+      return false;
+    }
+  }
+
   private byte @Nullable [] tryRead(long position, long limit) {
     if (limit - position < FRAME_HEADER_BYTES) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
-    file.read(toOffset(position), header);
-    int frameLength = header.getInt(0);
-    if (frameLength < FRAME_HEADER_BYTES || frameLength > limit - position) {
+    ByteBuffer prefix = ByteBuffer.allocate(FRAME_HEADER_BYTES);
+    file.read(toOffset(position), prefix);
+    int frameLength = prefix.getInt(0);
+    if (frameLength < FRAME_HEADER_BYTES
+        || frameLength
+            > Math.min(limit - position, FRAME_HEADER_BYTES + RecordLog.MAX_RECORD_BYTES)) {
       return null;
     }
     byte[] record = new byte[frameLength - FRAME_HEADER_BYTES];
     file.read(toOffset(position) + FRAME_HEADER_BYTES, ByteBuffer.wrap(record));
-    return header.getInt(Integer.BYTES) == computeChecksum(position, record) ? record : null;
+    return prefix.getInt(Integer.BYTES) == computeChecksum(position, record) ? record : null;
   }
 
   /** Appends {@code records} with one write and one sync. */
@@ -184,7 +294,7 @@ final class LogSegment {
   }
 
   private void writeWatermark() {
-    file.write(0, ByteBuffer.wrap(encodeHeader(startPosition, endPosition)));
+    file.write(0, ByteBuffer.wrap(header.encode(envelope, endPosition)));
   }
 
   /** Deletes the file durably, so that a power loss cannot leave a gap between segments. */
@@ -204,27 +314,26 @@ final class LogSegment {
   }
 
   private long toOffset(long position) {
-    return HEADER_BYTES + position - startPosition;
+    return header.getSize() + position - startPosition;
   }
 
   private static String formatName(long startPosition) {
     return HexFormat.of().toHexDigits(startPosition) + ".log";
   }
 
-  private static byte[] encodeHeader(long startPosition, long watermark) {
-    return HEADER.wrap(
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(startPosition).putLong(watermark).array());
-  }
-
-  private static void encodeFrame(ByteBuffer buffer, long position, byte[] record) {
+  private void encodeFrame(ByteBuffer buffer, long position, byte[] record) {
     buffer.putInt(FRAME_HEADER_BYTES + record.length);
     buffer.putInt(computeChecksum(position, record)).put(record);
   }
 
-  /** Covers the position, so that a misdirected write is detected. */
-  private static int computeChecksum(long position, byte[] record) {
+  /** Covers the log and the position, so that a misdirected write or a stale extent is detected. */
+  private int computeChecksum(long position, byte[] record) {
     CRC32C checksum = new CRC32C();
-    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
+    ByteBuffer identity = ByteBuffer.allocate(2 * Long.BYTES);
+    if (header.hasLogId()) {
+      identity.putLong(header.logId());
+    }
+    checksum.update(identity.putLong(position).flip());
     checksum.update(record);
     return (int) checksum.getValue();
   }

@@ -1,24 +1,49 @@
 package io.nereid.runtime.disk;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The contiguous segment files of a {@link RecordLog}. Every change is durable when it returns. One
  * thread at a time changes the tail, while others read or delete from the head.
  */
 final class LogSegments {
+  private static final Logger LOG = LoggerFactory.getLogger(LogSegments.class);
+
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
   private final WriteBuffer writeBuffer = new WriteBuffer();
   private final Disk directory;
+  private final Envelope envelope;
   private final int segmentBytes;
+  private final boolean toleratesDamage;
+  private final long logId;
 
-  LogSegments(Disk directory, int segmentBytes) {
+  /** {@code newLogId} is used unless a segment has an id. */
+  LogSegments(
+      Disk directory,
+      FileIdentity identity,
+      int segmentBytes,
+      boolean toleratesDamage,
+      long newLogId) {
     this.directory = directory;
+    this.envelope = SegmentHeader.createEnvelope(identity);
     this.segmentBytes = segmentBytes;
+    this.toleratesDamage = toleratesDamage;
     try {
+      // An earlier process may have been killed before it synced a creation or a deletion.
+      directory.syncDirectory();
+      for (long startPosition : LogSegment.listStartPositions(directory)) {
+        segments.put(startPosition, new LogSegment(directory, envelope, startPosition));
+      }
+      this.logId = findCommonestLogId().orElse(newLogId);
       recoverSegments();
     } catch (RuntimeException e) {
       close();
@@ -26,24 +51,69 @@ final class LogSegments {
     }
   }
 
+  private Optional<Long> findCommonestLogId() {
+    Map<Long, Integer> counts = new LinkedHashMap<>();
+    segments
+        .values()
+        .forEach(it -> it.findLogId().ifPresent(id -> counts.merge(id, 1, Integer::sum)));
+    return counts.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+  }
+
   private void recoverSegments() {
-    // An earlier process may have been killed before it synced a creation or a deletion.
-    directory.syncDirectory();
-    for (long startPosition : LogSegment.listStartPositions(directory)) {
-      if (!segments.isEmpty()) {
-        getTail().setSyncedEnd(startPosition);
-      }
-      segments.put(startPosition, new LogSegment(directory, startPosition));
-    }
     if (segments.isEmpty()) {
       addSegment(0);
-    } else {
-      getTail().recoverTail();
+      return;
+    }
+    for (LogSegment segment : List.copyOf(segments.values())) {
+      segment.joinLog(logId);
+      recoverSegment(segment, segments.higherKey(segment.getStartPosition()));
+    }
+    if (getTail().findLogId().isEmpty()) {
+      addSegment(getEndPosition()); // Stores the id of a log of format version 1.
     }
   }
 
+  private void recoverSegment(LogSegment segment, @Nullable Long nextStartPosition) {
+    try {
+      if (nextStartPosition == null) {
+        segment.recoverTail();
+      } else {
+        segment.verifyHeader();
+        segment.setSyncedEnd(nextStartPosition);
+      }
+    } catch (CorruptDataException e) {
+      if (!toleratesDamage) {
+        throw e;
+      }
+      LOG.warn("Opened a damaged segment: {}", e.getMessage());
+      segment.forceEnd(nextStartPosition == null ? segment.getUpperBound() : nextStartPosition);
+      if (nextStartPosition == null) {
+        addSegment(segment.getEndPosition());
+      }
+    }
+  }
+
+  long getLogId() {
+    return logId;
+  }
+
   long getStartPosition() {
-    return segments.firstKey();
+    return toleratesDamage ? 0 : segments.firstKey();
+  }
+
+  long getSegmentStart(long position) {
+    return Objects.requireNonNullElse(segments.floorKey(position), 0L);
+  }
+
+  long findNextRecord(long position) {
+    Map.Entry<Long, LogSegment> entry = segments.floorEntry(position);
+    return entry == null ? segments.firstKey() : entry.getValue().findNextFrame(position);
+  }
+
+  void skipTo(long position) {
+    LogSegment tail = getTail();
+    addSegment(position);
+    tail.forceEnd(position);
   }
 
   long getEndPosition() {
@@ -52,7 +122,9 @@ final class LogSegments {
 
   LogSegment getSegment(long position) {
     Map.Entry<Long, LogSegment> entry = segments.floorEntry(position);
-    if (entry == null) {
+    if (entry == null && toleratesDamage) {
+      throw new CorruptDataException(directory + " has no segment for position " + position);
+    } else if (entry == null) {
       throw new IllegalArgumentException(
           "position is " + position + ", but the log starts at " + getStartPosition());
     }
@@ -100,6 +172,10 @@ final class LogSegments {
   }
 
   private void addSegment(long startPosition) {
-    segments.put(startPosition, LogSegment.create(directory, startPosition));
+    LogSegment replaced =
+        segments.put(startPosition, LogSegment.create(directory, envelope, startPosition, logId));
+    if (replaced != null) {
+      replaced.close();
+    }
   }
 }

@@ -59,9 +59,17 @@ public final class RecordLog implements AutoCloseable {
   private long changeCount;
   private long durableChangeCount;
 
-  private RecordLog(EventLoop loop, LogSegments segments) {
+  private RecordLog(
+      EventLoop loop,
+      Disk directory,
+      FileIdentity identity,
+      int segmentBytes,
+      boolean toleratesDamage) {
+    checkRange("segmentBytes", segmentBytes, 1, MAX_SEGMENT_BYTES);
     this.loop = loop;
-    this.segments = segments;
+    this.segments =
+        new LogSegments(
+            directory, identity, segmentBytes, toleratesDamage, loop.getRandom().nextLong());
     this.retainedPosition = segments.getStartPosition();
     this.endPosition = segments.getEndPosition();
     this.durablePosition = endPosition;
@@ -72,16 +80,68 @@ public final class RecordLog implements AutoCloseable {
    * result is durable. It reads only the segment headers and the tail; other records are verified
    * when they are read.
    *
-   * @throws CorruptDataException if a header is invalid or synced data is missing
+   * @param segmentBytes a new segment starts once the last one holds this much
+   * @throws CorruptDataException if a header is invalid or of another log, or synced data is
+   *     missing
+   * @throws ForeignDataException if a segment belongs to another network
    */
-  public static RecordLog open(EventLoop loop, Disk directory) {
-    return open(loop, directory, DEFAULT_SEGMENT_BYTES);
+  public static RecordLog open(
+      EventLoop loop, Disk directory, FileIdentity identity, int segmentBytes) {
+    return new RecordLog(loop, directory, identity, segmentBytes, false);
   }
 
-  /** Opens a log that starts a new segment once the last one holds {@code segmentBytes}. */
+  public static RecordLog open(EventLoop loop, Disk directory, FileIdentity identity) {
+    return open(loop, directory, identity, DEFAULT_SEGMENT_BYTES);
+  }
+
   public static RecordLog open(EventLoop loop, Disk directory, int segmentBytes) {
-    checkRange("segmentBytes", segmentBytes, 1, MAX_SEGMENT_BYTES);
-    return new RecordLog(loop, new LogSegments(directory, segmentBytes));
+    return open(loop, directory, FileIdentity.NONE, segmentBytes);
+  }
+
+  public static RecordLog open(EventLoop loop, Disk directory) {
+    return open(loop, directory, FileIdentity.NONE);
+  }
+
+  /**
+   * Opens a log that is never truncated or trimmed, and whose owner can fetch lost records again.
+   * Damaged and missing segments are left as they are, and only reads of their lost records fail.
+   *
+   * @throws ForeignDataException if a segment belongs to another network
+   */
+  public static RecordLog openTolerant(
+      EventLoop loop, Disk directory, FileIdentity identity, int segmentBytes) {
+    return new RecordLog(loop, directory, identity, segmentBytes, true);
+  }
+
+  /** Returns the random id that tells this log from an earlier or later one in its directory. */
+  public long getId() {
+    return segments.getLogId();
+  }
+
+  /**
+   * Returns where a scan resumes after the unreadable durable record at {@code position}: at a
+   * later record, or at the end of its segment.
+   */
+  public long findNextRecord(long position) {
+    return segments.findNextRecord(position);
+  }
+
+  /** Returns the first position of the segment that holds, or precedes, {@code position}. */
+  public long getSegmentStart(long position) {
+    return segments.getSegmentStart(position);
+  }
+
+  /**
+   * Declares the records between the end and {@code position} lost, so that no append reuses their
+   * positions. Only for a log from {@link #openTolerant}, before its first append. Blocks.
+   */
+  public void skipTo(long position) {
+    checkRange("position", position, getEndPosition() + 1, Long.MAX_VALUE);
+    segments.skipTo(position);
+    synchronized (this) {
+      endPosition = position;
+      durablePosition = position;
+    }
   }
 
   /** Returns the position that follows {@code record}, which is at {@code position}. */

@@ -3,6 +3,8 @@ package io.nereid.runtime.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.protocol.codec.NewerVersionException;
+import io.nereid.protocol.core.Hash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -86,11 +89,37 @@ class LocalDiskTest {
 
   @Test
   void anUnknownFormatVersionIsNotReportedAsCorruption() throws IOException {
-    Files.write(directory.resolve("term"), new Envelope(0x4e524146, 2).wrap(new byte[1]));
+    Files.write(
+        directory.resolve("term"),
+        new Envelope(0x4e524146, FileIdentity.NONE).wrap(3, new byte[1]));
 
     assertThatThrownBy(new AtomicFile(new LocalDisk(directory), "term")::read)
-        .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("format version 2, expected 1");
+        .isInstanceOf(NewerVersionException.class)
+        .hasMessageContaining("format version 3, expected 2");
+  }
+
+  @Test
+  void atomicFileIsValidOnlyUnderItsIdentityAndName() throws IOException {
+    Disk disk = new LocalDisk(directory);
+    FileIdentity identity = new FileIdentity(new Hash(1, 2, 3, 4), "zone-0");
+    new AtomicFile(disk, "term", identity).write(new byte[] {7});
+    Files.copy(directory.resolve("term"), directory.resolve("vote"));
+
+    assertThat(new AtomicFile(disk, "term", identity).read()).contains(new byte[] {7});
+    assertThatThrownBy(new AtomicFile(disk, "vote", identity)::read)
+        .isInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(new AtomicFile(disk, "term", identity.resolve("other"))::read)
+        .isInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(new AtomicFile(disk, "term", new FileIdentity(Hash.ZERO, "zone-0"))::read)
+        .isInstanceOf(ForeignDataException.class)
+        .hasMessageContaining(directory.resolve("term").toString());
+  }
+
+  @Test
+  void atomicFileOfFormatVersion1IsRead() throws IOException {
+    Files.write(directory.resolve("term"), HexFormat.of().parseHex("4e52414600000001075fa59852"));
+
+    assertThat(new AtomicFile(new LocalDisk(directory), "term").read()).contains(new byte[] {7});
   }
 
   private String getPermissions(String path) throws IOException {

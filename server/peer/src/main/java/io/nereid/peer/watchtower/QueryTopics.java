@@ -28,7 +28,7 @@ public final class QueryTopics {
   public static final Codec<List<SnapshotId>> SNAPSHOT_IDS =
       Codec.of(SnapshotId.class).toListCodec();
   public static final Codec<Integer> CHUNK_INDEX = Codec.of(Integer.class);
-  public static final Codec<Long> HEIGHT = Codec.of(Long.class);
+  public static final Codec<BlockId> BLOCK_ID = Codec.of(BlockId.class);
 
   public record Request(long requestId, int zone, Query query) {}
 
@@ -80,11 +80,12 @@ public final class QueryTopics {
   public record PutChunk(SnapshotId snapshot, int index, Bytes chunk) implements Query {}
 
   /**
-   * {@link #HEIGHT}: the last stored block, released or not. A watchtower that has not seen {@code
-   * generation} gives no answer, since it may hold blocks that the cut made void.
+   * {@link #BLOCK_ID}: the last stored block, released or not. A watchtower gives no answer until
+   * it has recovered, since it may lack blocks that it acknowledged, nor until it has seen {@code
+   * generation}, since it may hold blocks that the cut made void.
    */
   @Variant(9)
-  public record StoredHeight(int generation) implements Query {}
+  public record RecoveredHead(int generation) implements Query {}
 
   private QueryTopics() {}
 }

@@ -12,7 +12,6 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,21 +153,20 @@ public final class WatchtowerClient {
   }
 
   /**
-   * Reads the highest block that any of at least two watchtowers stores, or null if fewer answer.
-   * One answer is not enough, since that watchtower may have lost its disk.
+   * Reads the last stored blocks of at least two recovered watchtowers, or null if fewer answer.
+   * Every released block is in the chain of one of them.
    */
-  public void queryStoredHeight(int zone, int generation, Consumer<@Nullable Long> callback) {
-    Consumer<List<Long>> onHeights =
-        heights ->
-            callback.accept(
-                heights.size() < Topology.WATCHTOWER_QUORUM ? null : Collections.max(heights));
-    new QuorumQuery<>(environment.loop(), LAST_HEIGHT_TIMEOUT, onHeights)
+  public void queryRecoveredHeads(
+      int zone, int generation, Consumer<@Nullable List<BlockId>> callback) {
+    Consumer<List<BlockId>> onHeads =
+        heads -> callback.accept(heads.size() < Topology.WATCHTOWER_QUORUM ? null : heads);
+    new QuorumQuery<>(environment.loop(), LAST_HEIGHT_TIMEOUT, onHeads)
         .send(
             dispatcher,
             topology.getWatchtowers(zone),
             zone,
-            new QueryTopics.StoredHeight(generation),
-            QueryTopics.HEIGHT);
+            new QueryTopics.RecoveredHead(generation),
+            QueryTopics.BLOCK_ID);
   }
 
   /**

@@ -74,10 +74,10 @@ final class QueryEndpoint {
                       QueryTopics.ENCODED_BLOCKS.encode(
                           blocks.readPayloads(fromHeight, Long.MAX_VALUE))),
               responder);
-      case QueryTopics.StoredHeight(int generation) ->
+      case QueryTopics.RecoveredHead(int generation) ->
           responder.accept(
-              tracker.hasValidChain(generation)
-                  ? new Bytes(QueryTopics.HEIGHT.encode(zoneStore.getChain().getLastHeight()))
+              tracker.isWitness(generation)
+                  ? new Bytes(QueryTopics.BLOCK_ID.encode(zoneStore.getChain().getLastId()))
                   : null);
       case FindSnapshot(long maxHeight) -> snapshots.findSnapshot(maxHeight, responder);
       case GetChunk get -> snapshots.getChunk(get.snapshot(), get.index(), responder);

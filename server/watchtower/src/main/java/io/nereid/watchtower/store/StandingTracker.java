@@ -4,6 +4,7 @@ import io.nereid.peer.watchtower.ReleaseTopics.Standing;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.PeerTopics.ChainReport;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,10 +112,17 @@ final class StandingTracker {
   }
 
   /**
-   * Returns whether the stored blocks are known to be valid under the cut of {@code generation}.
+   * Returns whether the chain holds every block that this watchtower has acknowledged, and is known
+   * to be valid under the cut of {@code generation}.
    */
-  boolean hasValidChain(int generation) {
-    return fence != null && fence.getGeneration() >= generation && !contradictsLedger;
+  boolean isWitness(int generation) {
+    return fence != null && fence.getGeneration() >= generation && hasRecovered(Set.of());
+  }
+
+  /** See {@link ZoneArchive#hasRecovered}. */
+  boolean hasRecovered(Set<NodeId> lostPeers) {
+    return !contradictsLedger
+        && (!isRecovering() || recovery.hasCaughtUpWithPeers(chain.getSyncedHeight(), lostPeers));
   }
 
   private boolean isSealed() {

@@ -3,9 +3,11 @@ package io.nereid.watchtower.store;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.ZoneChain.KnownHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +41,11 @@ final class StoredArchive implements ZoneArchive {
   @Override
   public ArchiveStatus getStatus() {
     return tracker.getStatus();
+  }
+
+  @Override
+  public boolean hasRecovered(Set<NodeId> lostPeers) {
+    return tracker.hasRecovered(lostPeers);
   }
 
   @Override

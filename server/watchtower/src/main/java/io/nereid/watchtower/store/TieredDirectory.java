@@ -78,6 +78,11 @@ final class TieredDirectory implements Disk {
   }
 
   @Override
+  public DiskFile openForReading(String name) {
+    return (archivedNames.contains(name) ? archive : local).openForReading(name);
+  }
+
+  @Override
   public List<String> listFiles() {
     return Stream.concat(local.listFiles().stream(), archivedNames.stream())
         .distinct()

@@ -3,6 +3,8 @@ package io.nereid.watchtower.store;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.net.NodeId;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +22,13 @@ public interface ZoneArchive {
   @Nullable ZoneHead getHead();
 
   ArchiveStatus getStatus();
+
+  /**
+   * Returns whether this watchtower again holds every block that it acknowledged before its start,
+   * as far as the peers outside {@code lostPeers} can tell. Only an attestation may leave out a
+   * peer, and only one whose slot the operator has declared lost.
+   */
+  boolean hasRecovered(Set<NodeId> lostPeers);
 
   /**
    * Runs {@code query} off the event loop, on at least the blocks that are actionable now. {@code

@@ -4,6 +4,7 @@ import io.nereid.runtime.net.NodeId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides when a started watchtower again holds every block of a zone that it may have acknowledged
@@ -39,10 +40,19 @@ final class ZoneRecovery {
 
   boolean isComplete(long syncedHeight) {
     complete =
-        complete
-            || syncedHeight >= leaderHeight
-            || peers.stream()
-                .allMatch(peer -> syncedHeight >= peerHeights.getOrDefault(peer, UNKNOWN));
+        complete || syncedHeight >= leaderHeight || hasCaughtUpWithPeers(syncedHeight, Set.of());
     return complete;
+  }
+
+  /**
+   * Returns whether the chain is as long as those of the peers that are not lost; one must remain.
+   */
+  boolean hasCaughtUpWithPeers(long syncedHeight, Set<NodeId> lostPeers) {
+    return !lostPeers.containsAll(peers)
+        && peers.stream()
+            .allMatch(
+                peer ->
+                    lostPeers.contains(peer)
+                        || syncedHeight >= peerHeights.getOrDefault(peer, UNKNOWN));
   }
 }

@@ -13,6 +13,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.store.ArchiveStatus;
 import io.nereid.watchtower.store.ZoneArchive;
@@ -20,6 +21,7 @@ import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -141,6 +143,11 @@ class PayoutComparisonTest {
     @Override
     public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
       throw new UnsupportedOperationException("findHeader");
+    }
+
+    @Override
+    public boolean hasRecovered(Set<NodeId> lostPeers) {
+      return true;
     }
 
     @Override

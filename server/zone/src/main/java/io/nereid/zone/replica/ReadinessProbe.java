@@ -48,10 +48,10 @@ public final class ReadinessProbe {
     }
     context
         .watchtowers()
-        .queryStoredHeight(
+        .queryRecoveredHeads(
             context.getZone(),
             replica.getGeneration(),
-            height -> reportReadiness(replica, height != null));
+            heads -> reportReadiness(replica, heads != null));
   }
 
   private void reportReadiness(Replica replica, boolean hasQuorum) {

@@ -219,20 +219,20 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
     long height = current.getState().getHead().height();
     context
         .watchtowers()
-        .queryStoredHeight(
+        .queryRecoveredHeads(
             context.getZone(),
             generation,
             scope.bind(
-                storedHeight -> {
-                  if (storedHeight == null) {
+                heads -> {
+                  if (heads == null) {
                     scope.schedule(Duration.ofMillis(50), () -> checkWatchtowers(scope, current));
-                  } else if (storedHeight <= height) {
+                  } else if (heads.stream().allMatch(head -> head.height() <= height)) {
                     startLeading(current);
                   } else {
                     LOG.error(
-                        "The log ends at block {}, but a watchtower holds block {}; the zone needs a rebuild",
+                        "The log ends at block {}, but the watchtowers hold {}; the zone needs a rebuild",
                         height,
-                        storedHeight);
+                        heads);
                   }
                 }));
   }

@@ -3,6 +3,8 @@ package io.nereid.testkit.simulation;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * three at a time, and never the ledger.
  */
 final class DiskLosses {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
+
   private final RunContext context;
   private final Supervisor supervisor;
   private final Wallets wallets;
@@ -72,7 +76,10 @@ final class DiskLosses {
     }
   }
 
-  /** The watchtower stays away to the end of the run, unless a rebuild needs its replacement. */
+  /**
+   * The watchtower stays away to the end of the run, unless a rebuild or a restarted peer needs its
+   * replacement.
+   */
   void loseWatchtower(Host watchtower) {
     if (isLossAllowed(watchtower) && supervisor.tryHold(watchtower)) {
       context.traceEvent(watchtower + " is lost");
@@ -80,6 +87,21 @@ final class DiskLosses {
       watchtower.losePower();
       loseDisk(watchtower, Fault.EMPTY_DISK);
       lostWatchtower = watchtower;
+      replaceIfPeerCannotRecover(watchtower, List.of());
+    }
+  }
+
+  /** Without its third peer, a restarted watchtower recovers only from a leader that serves. */
+  private void replaceIfPeerCannotRecover(Host lost, List<Host> priorUnrecovered) {
+    List<Host> unrecovered =
+        context.listServers().stream()
+            .filter(host -> !host.equals(lost) && shareGroup(host, lost))
+            .filter(supervisor::isRecoveringWatchtower)
+            .toList();
+    if (!Collections.disjoint(unrecovered, priorUnrecovered)) {
+      replaceWatchtower();
+    } else if (lost.equals(lostWatchtower)) {
+      context.schedule(RECOVERY_TIMEOUT, () -> replaceIfPeerCannotRecover(lost, unrecovered));
     }
   }
 

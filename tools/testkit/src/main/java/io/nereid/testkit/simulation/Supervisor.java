@@ -69,6 +69,13 @@ final class Supervisor {
             .allMatch(active -> active == 1);
   }
 
+  boolean isRecoveringWatchtower(Host watchtower) {
+    return watchtower.isRunning()
+        && listZoneValues(
+                watchtower.getNodeId(), watchtower.getMetrics(), "nereid_watchtower_recovering")
+            .contains(1L);
+  }
+
   /** Adds every process's counters to the coverage, and reports the stops that had no cause. */
   void finish() {
     Coverage coverage = context.coverage();
