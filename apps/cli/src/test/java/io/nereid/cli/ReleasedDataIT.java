@@ -1,0 +1,135 @@
+package io.nereid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The current build opens everything that the first release stored. */
+@Timeout(300)
+class ReleasedDataIT {
+  private static final String GENESIS = " --genesis @cluster/genesis.json";
+  private static final long STRANDED_AMOUNT = 900;
+
+  @TempDir private Path directory;
+
+  @Test
+  void exitInItsWindowIsPaidAndRepeatedCommandsMoveNoMoney() throws IOException {
+    try (ReleasedNetwork network = ReleasedNetwork.start("exit-in-window", directory)) {
+      assertProofsVerify(network);
+      assertThat(network.runWalletCommand("bob", "exit-status --wait 3m").get("paid_total"))
+          .isEqualTo(network.expected().at("/wallets/bob/balance"));
+      assertThat(readBalance(network, "bob", "--ledger-account"))
+          .isEqualTo(getReleasedBalance(network, "bob"));
+      assertHistoryIsIntact(network, "bob", "");
+
+      for (JsonNode command : network.expected().get("repeatable_commands")) {
+        network.runCommand(command.asString());
+      }
+      for (String wallet : List.of("alice", "shop", "vault")) {
+        assertWalletIsIntact(network, wallet, 0);
+      }
+      assertThat(readBalance(network, "shop", "--ledger-account")).isEqualTo(400);
+      assertNetworkIsHealthy(network);
+    }
+  }
+
+  @Test
+  void pendingTransferCompletesAndAnExportedKeyRecognizesItsPayments() throws IOException {
+    try (ReleasedNetwork network = ReleasedNetwork.start("pending-transfer", directory)) {
+      assertProofsVerify(network);
+      JsonNode payment =
+          network.runCommand(network.expected().get("stranded_payment").asString() + " --timeout 2m");
+      assertThat(payment.get("status").asString()).isEqualTo("final");
+      assertThat(payment.get("duplicate").asBoolean()).isTrue();
+
+      String shop = network.expected().at("/addresses/shop").asString();
+      network.runWalletCommand(
+          "restored",
+          "restore --key @exports/key.json --evidence @exports/evidence.json --cluster @cluster/client.json");
+      assertThat(
+              network
+                  .runWalletCommand("restored", "pay " + shop + " 7 -r 000451")
+                  .get("duplicate")
+                  .asBoolean())
+          .isTrue();
+      assertWalletIsIntact(network, "alice", -STRANDED_AMOUNT);
+      assertWalletIsIntact(network, "shop", STRANDED_AMOUNT);
+      assertWalletIsIntact(network, "bob", 0);
+      assertWalletIsIntact(network, "vault", 0);
+
+      network.runWalletCommand("vault", "pay " + shop + " 1 -r after-upgrade");
+      assertThat(readBalance(network, "shop", ""))
+          .isEqualTo(getReleasedBalance(network, "shop") + STRANDED_AMOUNT + 100);
+      assertNetworkIsHealthy(network);
+    }
+  }
+
+  @Test
+  void reclaimStaysWithThePayerAndTheSealedZoneCanExit() throws IOException {
+    try (ReleasedNetwork network = ReleasedNetwork.start("sealed-zone", directory)) {
+      assertProofsVerify(network);
+      network.runWalletCommand("shop", "exit --yes");
+      assertThat(network.runWalletCommand("shop", "exit-status --wait 3m").get("paid_total"))
+          .isEqualTo(network.expected().at("/wallets/shop/balance"));
+
+      assertThat(network.expected().at("/wallets/alice/history").toString()).contains("reclaimed");
+      assertWalletIsIntact(network, "alice", 0);
+      assertWalletIsIntact(network, "bob", 0);
+      assertHistoryIsIntact(network, "shop", "--watchtowers");
+      assertHistoryIsIntact(network, "vault", "--watchtowers");
+      assertNetworkIsHealthy(network);
+    }
+  }
+
+  private static void assertProofsVerify(ReleasedNetwork network) throws IOException {
+    assertThat(network.listFiles("receipts"))
+        .hasSize(4)
+        .allSatisfy(file -> network.runCommand("receipt verify " + file + GENESIS));
+    assertThat(network.listFiles("audits"))
+        .isNotEmpty()
+        .allSatisfy(file -> network.runCommand("audit --proof " + file + GENESIS));
+  }
+
+  private static void assertNetworkIsHealthy(ReleasedNetwork network) {
+    network.runCommand("audit --fresh --timeout 2m --cluster @cluster/cluster.json");
+    network.cluster().waitUntilReady();
+  }
+
+  private static void assertWalletIsIntact(ReleasedNetwork network, String wallet, long change) {
+    assertThat(readBalance(network, wallet, ""))
+        .as("balance of %s", wallet)
+        .isEqualTo(getReleasedBalance(network, wallet) + change);
+    assertHistoryIsIntact(network, wallet, "");
+    assertHistoryIsIntact(network, wallet, "--watchtowers");
+  }
+
+  /** Each released entry must come back with all its fields. A later build may add fields. */
+  private static void assertHistoryIsIntact(
+      ReleasedNetwork network, String wallet, String options) {
+    JsonNode entries =
+        network
+            .runWalletCommand(wallet, ("history --limit 1000 " + options).strip())
+            .get("entries");
+    assertThat(network.expected().at("/wallets/" + wallet + "/history"))
+        .isNotEmpty()
+        .allSatisfy(
+            released ->
+                assertThat(entries)
+                    .as("history of %s must contain %s", wallet, released)
+                    .anyMatch(entry -> entry.properties().containsAll(released.properties())));
+  }
+
+  private static long readBalance(ReleasedNetwork network, String wallet, String options) {
+    return network.runWalletCommand(wallet, ("balance " + options).strip()).get("balance").asLong();
+  }
+
+  private static long getReleasedBalance(ReleasedNetwork network, String wallet) {
+    return network.expected().at("/wallets/" + wallet + "/balance").asLong();
+  }
+}

@@ -1,0 +1,165 @@
+#!/usr/bin/env python3
+"""Writes one fixture with a released build: generate.py LAUNCHER SCENARIO. See README.md."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import zipfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+# Low thresholds, so that a few payments leave snapshots, several segments and index files.
+NODE_SETTINGS = {
+    "zone": {"zone": {"snapshots": {"log_entry_count": 20, "min_log_bytes": 16384}, "entries_per_upload": 30}},
+    "watchtower": {"store": {"flush_records": 16, "segment_bytes": 32768, "local_segments": 2}},
+}
+WALLET_ZONES = {"alice": 0, "bob": 0, "shop": 1, "vault": 1}
+PAYOUT_COUNT = 40
+PENDING_EXIT_CODE = 3
+
+# The clock is set back, so that the certificates have expired for every later reader.
+launcher = ["faketime", "-m", "-f", "-450d", str(Path(sys.argv[1]).resolve())]
+os.environ.update(FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0", NO_FAKE_STAT="1", LC_ALL="C.UTF-8")
+scenario = sys.argv[2]
+repeatable_commands: list[str] = []
+
+
+def run_command(command_line: str, expected_exit_code: int = 0) -> Any:
+    """Runs the CLI. An argument @NAME is a path in the fixture, which is the working directory."""
+    arguments = [word.removeprefix("@") for word in command_line.split()]
+    result = subprocess.run([*launcher, *arguments, "--json"], capture_output=True, text=True, check=False)
+    if result.returncode != expected_exit_code:
+        raise RuntimeError(f"'{command_line}' exited with {result.returncode}: {result.stdout}{result.stderr}")
+    return json.loads(result.stdout)
+
+
+def run_repeatable(command_line: str) -> None:
+    """Runs a command that must move no money when a later build repeats it."""
+    run_command(command_line)
+    repeatable_commands.append(command_line)
+
+
+def format_wallet(name: str) -> str:
+    return f"-w @wallets/{name}" + (" --passphrase-file @passphrase" if name == "vault" else "")
+
+
+@contextmanager
+def run_cluster() -> Iterator[list[dict[str, Any]]]:
+    interval_millis = 50 if scenario == "sealed-zone" else 200
+    options = f"dev --data-dir cluster --block-interval {interval_millis}ms --challenge-window {20_000 // interval_millis}"
+    with subprocess.Popen([*launcher, *options.split()], stdout=subprocess.PIPE, text=True, process_group=0) as process:
+        try:
+            next(line for line in process.stdout or [] if line.startswith("Ready"))
+            yield json.loads(Path("cluster/cluster.json").read_text())["nodes"]
+        finally:
+            os.killpg(process.pid, signal.SIGTERM)
+            process.communicate()
+
+
+def write_history() -> dict[str, str]:
+    """Creates the wallets and the payments that every scenario has, and returns the addresses."""
+    Path("passphrase").write_text("correct horse\n")
+    addresses = {}
+    for name, zone in WALLET_ZONES.items():
+        network = "client.json" if name == "vault" else "cluster.json"
+        created = run_command(f"wallet create {format_wallet(name)} --zone {zone} --cluster @cluster/{network}")
+        addresses[name] = created["address"]
+    alice, bob, shop, vault = map(format_wallet, WALLET_ZONES)
+    run_repeatable(f"wallet deposit {alice} 100 -r first --from @cluster/operator/treasury.key")
+    run_repeatable(f"wallet deposit {vault} 50 -r first --from @cluster/operator/treasury.key")
+    for wallet, payee, amount, reference in [
+        (alice, "shop", "12.50", "order-1"),
+        (alice, "bob", "20", "Miete-März"),
+        (bob, "shop", "3", "order-2"),
+        (vault, "shop", "7", "000451"),
+    ]:
+        payment = f"wallet pay {wallet} {addresses[payee]} {amount} -r {reference}"
+        run_command(f"{payment} --receipt @receipts/{len(repeatable_commands)}.json")
+        repeatable_commands.append(payment)
+    run_command(f"wallet refund {shop} -r order-1 2.50 --key cup")
+    repeatable_commands.append(f"wallet refund {shop} -r order-1 2.50 --key cup")
+    payees = [addresses["bob"], addresses["shop"], addresses["vault"]]
+    rows = [f"{payees[row % 3]},0.{row + 10}" for row in range(PAYOUT_COUNT)]
+    Path("payouts.csv").write_text("\n".join(["recipient,amount", *rows, ""]))
+    run_repeatable(f"wallet payouts {alice} @payouts.csv --batch january")
+    run_command(f"wallet withdraw {shop} 4")
+    run_command(f"wallet watch {shop} --from 3 --count 1")
+    run_command(f"wallet export {vault} --key @exports/key.json --evidence @exports/evidence.json")
+    run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/paid.json")
+    return addresses
+
+
+def pay_into_stopped_zone(nodes: list[dict[str, Any]], recipient: str) -> str:
+    payment = f"wallet pay {format_wallet('alice')} {recipient} 9 -r stranded"
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(run_command, f"{payment} --timeout 5s", PENDING_EXIT_CODE)
+        # The wallet stores a transfer before it sends it. An earlier kill would get it refused.
+        while not any(b"stranded" in path.read_bytes() for path in Path("wallets/alice/store").rglob("*") if path.is_file()):
+            time.sleep(0.001)
+        for node in nodes:
+            if node.get("zone") == 1:
+                os.kill(node["pid"], signal.SIGKILL)
+        result.result()
+    return payment
+
+
+def read_wallet(name: str) -> dict[str, Any]:
+    history = run_command(f"wallet history {format_wallet(name)} --limit 1000")["entries"]
+    return {"balance": run_command(f"wallet balance {format_wallet(name)}")["balance"], "history": history}
+
+
+def run_scenario(nodes: list[dict[str, Any]]) -> dict[str, Any]:
+    addresses = write_history()
+    expected: dict[str, Any] = {"addresses": addresses, "repeatable_commands": repeatable_commands}
+    expected["wallets"] = {name: read_wallet(name) for name in WALLET_ZONES}
+    if scenario == "exit-in-window":
+        run_command(f"wallet exit --yes {format_wallet('bob')}")
+        while run_command(f"wallet exit-status {format_wallet('bob')}")["phase"] != "challenge_window":
+            time.sleep(0.2)
+        run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/exiting.json")
+    else:
+        expected["stranded_payment"] = pay_into_stopped_zone(nodes, addresses["shop"])
+    if scenario == "sealed-zone":
+        balance = expected["wallets"]["alice"]["balance"]
+        while run_command(f"wallet balance {format_wallet('alice')}")["balance"] != balance:
+            time.sleep(2)
+        # The ledger writes its first snapshot after 2,000 blocks.
+        while not any(Path("cluster/data/ledger").rglob("*snapshot*")):
+            time.sleep(1)
+        expected["wallets"]["alice"] = read_wallet("alice")
+        run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/reclaimed.json")
+    return expected
+
+
+def write_archive(archive_file: Path) -> None:
+    with zipfile.ZipFile(archive_file, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
+        for path in sorted(Path().rglob("*")):
+            if "logs" not in path.parts and path.name != "classpath.options":
+                archive.write(path)
+
+
+def main() -> None:
+    archive_file = Path(__file__).resolve().with_name(f"{scenario}.zip")
+    with tempfile.TemporaryDirectory() as directory:
+        os.chdir(directory)
+        for name in ("receipts", "audits", "exports"):
+            Path(name).mkdir()
+        with run_cluster() as nodes:
+            for node in nodes:
+                settings_file = Path("cluster/nodes", node["name"], "node.json")
+                settings = json.loads(settings_file.read_text()) | NODE_SETTINGS.get(node["role"], {})
+                settings_file.write_text(json.dumps(settings))
+        with run_cluster() as nodes:
+            expected = run_scenario(nodes)
+        Path("expected.json").write_text(json.dumps(expected, indent=1))
+        write_archive(archive_file)
+
+
+main()
