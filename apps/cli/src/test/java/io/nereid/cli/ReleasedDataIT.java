@@ -44,7 +44,8 @@ class ReleasedDataIT {
     try (ReleasedNetwork network = ReleasedNetwork.start("pending-transfer", directory)) {
       assertProofsVerify(network);
       JsonNode payment =
-          network.runCommand(network.expected().get("stranded_payment").asString() + " --timeout 2m");
+          network.runCommand(
+              network.expected().get("stranded_payment").asString() + " --timeout 2m");
       assertThat(payment.get("status").asString()).isEqualTo("final");
       assertThat(payment.get("duplicate").asBoolean()).isTrue();
 

@@ -240,7 +240,7 @@ class AccessControlIT {
       throws Exception {
     ClientConfig network = cluster.getClientConfig();
     X509Certificate authority = Pem.parseCertificate(network.caCertificate());
-    return new RawPeer(network.topology().getNode(node), authority, credentials);
+    return new RawPeer(network.topology().getNode(node), networkId, authority, credentials);
   }
 
   private static TlsCredentials readCredentials(NodeId node) throws IOException {

@@ -1,7 +1,9 @@
 package io.nereid.cluster;
 
 import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.VersionRange;
 import io.nereid.runtime.tls.TlsCredentials;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -22,14 +24,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to a node's peer port, which presents any certificate or none. */
 final class RawPeer implements AutoCloseable {
-  private static final int GREETING_MARKER = -1;
+  private static final int GREETING_MARKER = -2;
   private static final long PROCESS_ID = 1;
 
   private final Socket socket;
+  private final Hash networkId;
   private boolean hasGreeted;
 
-  RawPeer(Topology.Node node, X509Certificate authority, @Nullable TlsCredentials credentials)
+  RawPeer(
+      Topology.Node node,
+      Hash networkId,
+      X509Certificate authority,
+      @Nullable TlsCredentials credentials)
       throws IOException, GeneralSecurityException {
+    this.networkId = networkId;
     char[] password = new char[0];
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
@@ -52,7 +60,11 @@ final class RawPeer implements AutoCloseable {
     if (!hasGreeted) {
       hasGreeted = true;
       out.writeInt(GREETING_MARKER);
+      out.writeShort(Long.BYTES + 2 * Short.BYTES + Hash.BYTES);
       out.writeLong(PROCESS_ID);
+      out.writeShort(VersionRange.SUPPORTED.min());
+      out.writeShort(VersionRange.SUPPORTED.max());
+      out.write(networkId.toBytes());
     }
     out.write(
         new Encoder()
@@ -76,7 +88,7 @@ final class RawPeer implements AutoCloseable {
         socket.setSoTimeout(1 + (int) Math.max(0, (deadline - System.nanoTime()) / 1_000_000));
         int length = in.readInt();
         if (length == GREETING_MARKER) {
-          in.skipNBytes(Long.BYTES);
+          in.skipNBytes(in.readUnsignedShort());
           continue;
         }
         byte[] frame = in.readNBytes(length);

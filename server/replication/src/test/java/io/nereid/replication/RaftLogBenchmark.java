@@ -1,6 +1,7 @@
 package io.nereid.replication;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
@@ -148,7 +149,7 @@ public final class RaftLogBenchmark {
       NodeId node = NodeId.ofReplica(0, index);
       var credentials =
           AUTHORITY.issue(node, List.of("127.0.0.1"), Instant.now(), Duration.ofDays(1));
-      network = new NettyNetwork(loop, credentials, new Topology(List.of(), List.of()));
+      network = new NettyNetwork(loop, credentials, new Topology(List.of(), List.of()), Hash.ZERO);
       int port = network.listen(new InetSocketAddress("127.0.0.1", 0)).getPort();
       address = new Topology.Node(node, "127.0.0.1", port, "");
       Disk disk = new LocalDisk(directory).openDirectory(diskName);

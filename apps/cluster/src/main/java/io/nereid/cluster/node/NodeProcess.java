@@ -15,6 +15,7 @@ import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.PrometheusMetrics;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.netty.Descriptors;
 import io.nereid.runtime.netty.HttpLimits;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpServer;
@@ -72,13 +73,17 @@ final class NodeProcess {
             "node",
             Objects.requireNonNullElse(settings.workerCount(), defaultWorkerCount),
             NodeProcess::halt);
-    NettyNetwork network = new NettyNetwork(loop, credentials, description.topology());
+    NettyNetwork network =
+        new NettyNetwork(loop, credentials, description.topology(), health.networkId);
     reloadPeers(config, loop, network);
     Router router = new Router();
     URI url = URI.create(self.url());
     NettyHttpServer http =
         new NettyHttpServer(
-            loop, router, url.getScheme().equals("https") ? credentials : null, HttpLimits.DEFAULT);
+            loop,
+            router,
+            url.getScheme().equals("https") ? credentials : null,
+            HttpLimits.DEFAULT.fitTo(Descriptors.ofProcess()));
     PrometheusMetrics metrics = new PrometheusMetrics();
     metrics.addRoute(router);
     network.registerMetrics(metrics);

@@ -24,6 +24,8 @@ public enum HealthCheck {
   RELEASE_STALLED(false),
   /** A transfer has been pending for longer than a healthy link needs. */
   TRANSFER_OVERDUE(false),
+  /** A leader cannot reach an unsealed zone, and refuses payments to it. */
+  LINK_DOWN(false),
   AUDIT_STALE(false),
   AUDIT_FAILED(false);
 

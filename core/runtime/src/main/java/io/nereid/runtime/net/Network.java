@@ -22,6 +22,14 @@ public interface Network {
   /** Sets the only receiver of {@code topicId}. Messages without a receiver are dropped. */
   void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver);
 
+  /**
+   * Returns the protocol version to use in messages for {@code peer}: the highest that both speak,
+   * or this node's lowest until they have connected.
+   */
+  default int getPeerVersion(NodeId peer) {
+    return VersionRange.SUPPORTED.max();
+  }
+
   default <M> void send(NodeId destination, Topic<M> topic, M message) {
     sendBytes(destination, topic.id(), topic.codec().encode(message));
   }

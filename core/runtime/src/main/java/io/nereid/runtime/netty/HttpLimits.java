@@ -25,4 +25,14 @@ public record HttpLimits(
   public static final HttpLimits DEFAULT =
       new HttpLimits(
           16_384, 64 << 20, Duration.ofSeconds(60), Duration.ofSeconds(15), Duration.ofSeconds(30));
+
+  /** Returns these limits with no more connections than {@code descriptors} allows. */
+  public HttpLimits fitTo(Descriptors descriptors) {
+    return new HttpLimits(
+        Math.min(maxConnections, descriptors.getMaxHttpConnections()),
+        maxBufferedBytes,
+        idleTimeout,
+        requestTimeout,
+        writeTimeout);
+  }
 }

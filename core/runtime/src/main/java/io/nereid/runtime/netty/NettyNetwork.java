@@ -1,10 +1,13 @@
 package io.nereid.runtime.netty;
 
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.VersionRange;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -18,6 +21,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,11 +35,11 @@ import org.slf4j.LoggerFactory;
 public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
-  private static final int MAX_INBOUND_HANDSHAKES = 1024;
 
   private final NettyEventLoop loop;
   private final NodeId localNode;
-  private final long processId = new SecureRandom().nextLong();
+  private final Greeting greeting;
+  private final int maxInboundHandshakes;
   private final SslContext serverContext;
   private final SslContext clientContext;
   private final Map<NodeId, Peer> peers = new HashMap<>();
@@ -49,8 +53,20 @@ public final class NettyNetwork implements Network {
   private long handshakeCount;
 
   /** Creates the network of the node that {@code credentials} name. */
-  public NettyNetwork(NettyEventLoop loop, TlsCredentials credentials, Topology topology) {
+  public NettyNetwork(
+      NettyEventLoop loop, TlsCredentials credentials, Topology topology, Hash networkId) {
+    this(loop, credentials, topology, networkId, VersionRange.SUPPORTED);
+  }
+
+  NettyNetwork(
+      NettyEventLoop loop,
+      TlsCredentials credentials,
+      Topology topology,
+      Hash networkId,
+      VersionRange versions) {
     this.loop = loop;
+    this.greeting = new Greeting(new SecureRandom().nextLong() | 1, versions, networkId);
+    this.maxInboundHandshakes = Descriptors.ofProcess().getMaxPeerHandshakes();
     this.localNode = TlsCredentials.getNodeId(credentials.certificate());
     this.serverContext = TlsContexts.createPeerServer(credentials);
     this.clientContext = TlsContexts.createPeerClient(credentials);
@@ -87,6 +103,14 @@ public final class NettyNetwork implements Network {
         "nereid_network_connected_peers",
         "Peers with a responsive connection.",
         () -> peers.values().stream().filter(peer -> peer.isConnected(loop.nanoTime())).count());
+    metrics.registerHealthCheck(
+        HealthCheck.PEER_INCOMPATIBLE,
+        () ->
+            peers.values().stream()
+                .map(peer -> peer.findIncompatibility(loop.nanoTime()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
   }
 
   @Override
@@ -112,8 +136,13 @@ public final class NettyNetwork implements Network {
     receivers.put(topicId & 0xff, receiver);
   }
 
-  long getProcessId() {
-    return processId;
+  @Override
+  public int getPeerVersion(NodeId peer) {
+    return getPeer(peer).getVersion().orElse(greeting.versions().min());
+  }
+
+  Greeting getGreeting() {
+    return greeting;
   }
 
   void deliver(NodeId sender, int topicId, byte[] payload) {
@@ -170,7 +199,7 @@ public final class NettyNetwork implements Network {
 
   private void accept(Channel channel) {
     // Evicting the oldest keeps idle sockets from locking real peers out.
-    if (inboundHandshakes.size() == MAX_INBOUND_HANDSHAKES) {
+    if (inboundHandshakes.size() == maxInboundHandshakes) {
       inboundHandshakes.removeFirst().close();
     }
     SslHandler tls = serverContext.newHandler(channel.alloc());
@@ -211,13 +240,13 @@ public final class NettyNetwork implements Network {
     }
 
     @Override
-    public void onGreeting(PeerConnection connection) {
+    public void onGreeting(PeerConnection connection, Greeting received) {
       inboundHandshakes.remove(connection);
       if (node == null || connection.hasSerialIn(revokedSerials)) {
         connection.close();
       } else {
         peer = getPeer(node);
-        peer.acceptInbound(connection);
+        peer.acceptInbound(connection, received);
       }
     }
 

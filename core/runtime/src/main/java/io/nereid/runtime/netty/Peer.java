@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class Peer implements PeerConnection.Listener {
 
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final long MESSAGE_LIFETIME_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long INCOMPATIBILITY_LIFETIME_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
   private static final Duration REFUSED_RETRY_DELAY = Duration.ofMillis(50);
 
@@ -53,6 +55,8 @@ final class Peer implements PeerConnection.Listener {
   /** The last process that was found not to have the node's address, or 0. */
   private long duplicateId;
 
+  private @Nullable String incompatibility;
+  private long greetingTime;
   private @Nullable PeerConnection outbound;
   private @Nullable PeerConnection inbound;
 
@@ -106,8 +110,12 @@ final class Peer implements PeerConnection.Listener {
   }
 
   /** Adopts a connection that the peer opened, which supersedes its earlier one. */
-  void acceptInbound(PeerConnection connection) {
-    if (!admitProcess(connection.getProcessId())) {
+  void acceptInbound(PeerConnection connection, Greeting greeting) {
+    if (!acceptGreeting(greeting)) {
+      connection.sendGreeting(network.getGreeting());
+      connection.refuse();
+      return;
+    } else if (!admitProcess(connection.getProcessId())) {
       connection.close();
       return;
     }
@@ -116,8 +124,33 @@ final class Peer implements PeerConnection.Listener {
     }
     inbound = connection;
     // Tells the peer that its certificate was accepted, which TLS 1.3 does not.
-    connection.sendGreeting(network.getProcessId());
+    connection.sendGreeting(network.getGreeting());
     onConnected();
+  }
+
+  /** Returns the version agreed on the active connection, or empty before the peer's greeting. */
+  OptionalInt getVersion() {
+    PeerConnection connection = getActiveConnection();
+    Greeting greeting = connection == null ? null : connection.getGreeting();
+    return greeting == null
+        ? OptionalInt.empty()
+        : network.getGreeting().versions().negotiate(greeting.versions());
+  }
+
+  /** Returns why the peer's last greeting was refused, if that was recent. */
+  @Nullable String findIncompatibility(long now) {
+    return now - greetingTime < INCOMPATIBILITY_LIFETIME_NANOS ? incompatibility : null;
+  }
+
+  private boolean acceptGreeting(Greeting greeting) {
+    String reason = network.getGreeting().findIncompatibility(greeting);
+    String message = reason == null ? null : node + " " + reason;
+    if (message != null && !message.equals(incompatibility)) {
+      LOG.error("Refused a peer: {}", message);
+    }
+    incompatibility = message;
+    greetingTime = loop.nanoTime();
+    return message == null;
   }
 
   /** A working connection yields to another process only if the node's address does not answer. */
@@ -141,7 +174,11 @@ final class Peer implements PeerConnection.Listener {
 
   /** Takes the greeting of the process that has the node's address. */
   @Override
-  public void onGreeting(PeerConnection connection) {
+  public void onGreeting(PeerConnection connection, Greeting greeting) {
+    if (!acceptGreeting(greeting)) {
+      connection.refuse();
+      return;
+    }
     long otherId = candidateId;
     candidateId = 0;
     if (inbound != null && inbound.reachesOtherProcess(connection.getProcessId())) {
@@ -168,7 +205,7 @@ final class Peer implements PeerConnection.Listener {
       outbound.close();
     }
     outbound = connection;
-    connection.sendGreeting(network.getProcessId());
+    connection.sendGreeting(network.getGreeting());
     onConnected();
   }
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One TLS connection to another node. A frame is a 32-bit length, then a topic byte and the
  * payload. A frame of length 0 is a heartbeat, sent only if received data has had no reply for a
- * while. Each end's first frame is a greeting: the length -1, then the random id of its process.
+ * while. Each end's first frame is a {@link Greeting}.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class PeerConnection extends ByteToMessageDecoder {
@@ -31,7 +31,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   interface Listener {
     void onHandshake(PeerConnection connection, X509Certificate certificate);
 
-    void onGreeting(PeerConnection connection);
+    void onGreeting(PeerConnection connection, Greeting greeting);
 
     void onMessage(PeerConnection connection, int topicId, byte[] payload);
 
@@ -40,7 +40,6 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   static final int MAX_QUEUED_BYTES = 2 * Network.MAX_MESSAGE_BYTES;
 
-  private static final int GREETING_MARKER = -1;
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final long HEARTBEAT_DELAY_NANOS = Duration.ofMillis(400).toNanos();
   private static final long UNRESPONSIVE_AFTER_NANOS = Duration.ofMillis(1200).toNanos();
@@ -51,9 +50,10 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final Listener listener;
   private @Nullable X509Certificate certificate;
 
-  /** The id of the process at the other end, or 0 before its greeting. */
-  private long processId;
+  /** The other end's greeting, once it has arrived. */
+  private @Nullable Greeting greeting;
 
+  private boolean isRefused;
   private boolean closed;
   private boolean hasReceived;
   private boolean hasTlsError;
@@ -92,18 +92,23 @@ final class PeerConnection extends ByteToMessageDecoder {
     return true;
   }
 
-  void sendGreeting(long localProcessId) {
-    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + Long.BYTES);
-    write(frame.writeInt(GREETING_MARKER).writeLong(localProcessId));
+  /** Flushes at once, so that a peer that is refused next learns why. */
+  void sendGreeting(Greeting local) {
+    channel.writeAndFlush(local.writeTo(channel.alloc().directBuffer()), channel.voidPromise());
   }
 
+  @Nullable Greeting getGreeting() {
+    return greeting;
+  }
+
+  /** Returns the id of the process at the other end, or 0 before its greeting. */
   long getProcessId() {
-    return processId;
+    return greeting == null ? 0 : greeting.processId();
   }
 
   /** Returns true if this connection is open, and is known to end at another process. */
   boolean reachesOtherProcess(long otherId) {
-    return !closed && processId != 0 && processId != otherId;
+    return !closed && greeting != null && greeting.processId() != otherId;
   }
 
   void sendHeartbeatIfDue(long now) {
@@ -128,9 +133,14 @@ final class PeerConnection extends ByteToMessageDecoder {
     return !awaitsReply && now - lastDataTime >= UNRESPONSIVE_AFTER_NANOS;
   }
 
-  /** Returns true if either end refused the other's certificate. */
+  /** Returns true if either end refused the other's certificate or greeting. */
   boolean wasRejected() {
-    return !hasReceived && (hasTlsError || certificate != null);
+    return isRefused || (!hasReceived && (hasTlsError || certificate != null));
+  }
+
+  void refuse() {
+    isRefused = true;
+    close();
   }
 
   boolean hasSerialIn(Set<BigInteger> serials) {
@@ -165,15 +175,17 @@ final class PeerConnection extends ByteToMessageDecoder {
     awaitsReply = false;
     hasReceived = true;
     while (!closed && input.readableBytes() >= Integer.BYTES) {
-      int length = input.getInt(input.readerIndex());
-      if (length == GREETING_MARKER && processId == 0) {
-        if (input.readableBytes() < Integer.BYTES + Long.BYTES) {
+      if (greeting == null) {
+        Greeting received = Greeting.read(input);
+        if (received == null) {
           return;
         }
-        processId = input.skipBytes(Integer.BYTES).readLong() | 1;
-        loop.runGuarded(() -> listener.onGreeting(this));
+        greeting = received;
+        loop.runGuarded(() -> listener.onGreeting(this, received));
         continue;
-      } else if (length < 0 || length > 1 + Network.MAX_MESSAGE_BYTES) {
+      }
+      int length = input.getInt(input.readerIndex());
+      if (length < 0 || length > 1 + Network.MAX_MESSAGE_BYTES) {
         throw new CorruptedFrameException("frame length " + length + " is out of range");
       } else if (length == 0) {
         input.skipBytes(Integer.BYTES);

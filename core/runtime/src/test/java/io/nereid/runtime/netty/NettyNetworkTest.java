@@ -7,12 +7,16 @@ import static io.nereid.runtime.netty.NettyFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.PrometheusMetrics;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.VersionRange;
 import io.nereid.runtime.tls.CertificateAuthority;
 import io.nereid.runtime.tls.TlsCredentials;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -32,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NettyNetworkTest {
   private static final NodeId FIRST = NodeId.ofReplica(0, 0);
   private static final NodeId SECOND = NodeId.ofWatchtower(1);
+  private static final VersionRange VERSIONS = new VersionRange(3, 5);
   private static final int TOPIC = 200;
   private static final byte[] PAYLOAD = {1, 2, 3};
 
@@ -52,8 +57,14 @@ class NettyNetworkTest {
     }
 
     Endpoint(TlsCredentials credentials, int port) {
+      this(credentials, port, Hash.ZERO, VERSIONS);
+    }
+
+    Endpoint(TlsCredentials credentials, int port, Hash networkId, VersionRange versions) {
       this.credentials = credentials;
-      this.network = new NettyNetwork(loop, credentials, new Topology(List.of(), List.of()));
+      this.network =
+          new NettyNetwork(
+              loop, credentials, new Topology(List.of(), List.of()), networkId, versions);
       network.registerMetrics(metrics);
       network.subscribeBytes(
           TOPIC, (sender, payload) -> inbox.add(new Delivery(sender, new Bytes(payload))));
@@ -77,6 +88,10 @@ class NettyNetworkTest {
           () ->
               loop.scheduleRepeating(
                   Duration.ofMillis(20), () -> network.sendBytes(destination, TOPIC, payload)));
+    }
+
+    String readFailures() {
+      return loop.call(metrics::runHealthChecks).toString();
     }
 
     long getMetric(String name) {
@@ -230,5 +245,53 @@ class NettyNetworkTest {
     first.send(NodeId.LEDGER, PAYLOAD);
     waitUntil(() -> first.getMetric("dropped_messages_total") == 1);
     assertThat(second.inbox).isEmpty();
+  }
+
+  @Test
+  void peersAgreeOnTheHighestCommonVersion() throws Exception {
+    Endpoint newer = new Endpoint(second.credentials, 0, Hash.ZERO, new VersionRange(4, 9));
+    newer.setPeer(FIRST, first.port);
+    first.setPeer(SECOND, newer.port);
+    assertThat(first.loop.call(() -> first.network.getPeerVersion(SECOND))).isEqualTo(3);
+
+    first.send(SECOND, PAYLOAD);
+    takeNext(newer.inbox);
+    newer.send(FIRST, PAYLOAD);
+    takeNext(first.inbox);
+    assertThat(first.loop.call(() -> first.network.getPeerVersion(SECOND))).isEqualTo(5);
+    assertThat(newer.loop.call(() -> newer.network.getPeerVersion(FIRST))).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"version", "genesis"})
+  void bothEndsReportAnIncompatiblePeerAndDeliverNothing(String difference) throws Exception {
+    Endpoint other =
+        difference.equals("version")
+            ? new Endpoint(second.credentials, 0, Hash.ZERO, new VersionRange(6, 7))
+            : new Endpoint(second.credentials, 0, Hash.generate(new Random(1)), VERSIONS);
+    other.setPeer(FIRST, first.port);
+    first.setPeer(SECOND, other.port);
+    other.sendRepeatedly(FIRST, PAYLOAD);
+    waitUntil(() -> other.readFailures().contains(difference));
+    assertThat(first.readFailures()).contains("peer_incompatible", SECOND.toString(), difference);
+
+    first.send(SECOND, PAYLOAD);
+    waitUntil(() -> other.getMetric("handshakes_total") >= 4);
+    assertThat(first.inbox).isEmpty();
+    assertThat(other.inbox).isEmpty();
+  }
+
+  @Test
+  void greetingOfTheFirstReleaseIsVersionOneAndLaterFieldsAreSkipped() {
+    Greeting local = new Greeting(7, VERSIONS, Hash.ZERO);
+    assertThat(
+            local.findIncompatibility(Greeting.read(Unpooled.buffer().writeInt(-1).writeLong(9))))
+        .isEqualTo("speaks peer protocol version 1, but this node speaks 3 to 5");
+
+    ByteBuf extended = local.writeTo(Unpooled.buffer());
+    extended.setShort(Integer.BYTES, extended.getShort(Integer.BYTES) + Long.BYTES);
+    assertThat(Greeting.read(extended)).isNull();
+    assertThat(Greeting.read(extended.writeLong(0))).isEqualTo(local);
+    assertThat(extended.readableBytes()).isZero();
   }
 }

@@ -1,5 +1,7 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.net.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiException;
@@ -29,7 +31,13 @@ public final class SocketParsers {
   /** The frames that are delivered must account for no more than the bytes that are consumed. */
   public static void readPeerFrames(byte[] input) {
     FrameCounter counter = new FrameCounter();
-    ByteBuf buffer = Unpooled.wrappedBuffer(input);
+    Greeting greeting = new Greeting(1, VersionRange.SUPPORTED, Hash.ZERO);
+    ByteBuf buffer = greeting.writeTo(Unpooled.buffer()).writeBytes(input);
+    try {
+      Greeting.read(Unpooled.wrappedBuffer(input));
+    } catch (CorruptedFrameException e) {
+      assertThat(e).hasMessageContaining("the greeting has marker");
+    }
     try {
       new PeerConnection(LOOP, null, null, counter).decode(null, buffer, List.of());
     } catch (CorruptedFrameException e) {
@@ -74,7 +82,7 @@ public final class SocketParsers {
     public void onHandshake(PeerConnection connection, X509Certificate certificate) {}
 
     @Override
-    public void onGreeting(PeerConnection connection) {}
+    public void onGreeting(PeerConnection connection, Greeting greeting) {}
 
     @Override
     public void onClose(PeerConnection connection) {}
