@@ -1,5 +1,6 @@
 package io.nereid.simulator;
 
+import io.nereid.runtime.metrics.HealthChecks;
 import io.nereid.runtime.metrics.Metrics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ public final class SimulatedMetrics implements Metrics {
   private record Series(String name, List<String> labels) {}
 
   private final Map<Series, LongSupplier> values = new LinkedHashMap<>();
+  private final HealthChecks healthChecks = new HealthChecks();
 
   SimulatedMetrics() {}
 
@@ -31,6 +33,11 @@ public final class SimulatedMetrics implements Metrics {
     AtomicLong sampleCount = new AtomicLong();
     registerCounter(name, help, sampleCount::get, labels);
     return _ -> sampleCount.incrementAndGet();
+  }
+
+  @Override
+  public HealthChecks getHealthChecks() {
+    return healthChecks;
   }
 
   public long getValue(String name, String... labels) {

@@ -26,11 +26,14 @@ public interface Metrics {
    */
   default void registerHealthCheck(
       HealthCheck check, Supplier<@Nullable String> findFailure, String... labels) {
+    getHealthChecks().register(check, findFailure, labels);
     registerGauge(
         "nereid_health_check_failed",
-        "1 while the check fails. GET /v1/checks gives the cause.",
+        "1 while the check fails. GET /v1/node gives the cause.",
         () -> findFailure.get() == null ? 0 : 1,
         Stream.concat(Stream.of("check", check.getLabel()), Stream.of(labels))
             .toArray(String[]::new));
   }
+
+  HealthChecks getHealthChecks();
 }

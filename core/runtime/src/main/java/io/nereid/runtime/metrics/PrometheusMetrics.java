@@ -6,17 +6,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Metrics in the Prometheus text format. Owned by the event loop; timers are thread-safe. */
 public final class PrometheusMetrics implements Metrics {
@@ -58,7 +55,7 @@ public final class PrometheusMetrics implements Metrics {
 
   private final Map<String, Family> families = new TreeMap<>();
 
-  private final Map<String, Supplier<Optional<HealthReport.Failure>>> checks = new TreeMap<>();
+  private final HealthChecks healthChecks = new HealthChecks();
 
   /** Serves {@code GET /metrics}. */
   public void addRoute(Router router) {
@@ -99,19 +96,8 @@ public final class PrometheusMetrics implements Metrics {
   }
 
   @Override
-  public void registerHealthCheck(
-      HealthCheck check, Supplier<@Nullable String> findFailure, String... labels) {
-    Metrics.super.registerHealthCheck(check, findFailure, labels);
-    checks.put(
-        check.getLabel() + formatLabels(labels),
-        () ->
-            Optional.ofNullable(findFailure.get())
-                .map(
-                    it -> new HealthReport.Failure(check.getLabel(), check.isDisqualifying(), it)));
-  }
-
-  public HealthReport runHealthChecks() {
-    return new HealthReport(checks.values().stream().flatMap(it -> it.get().stream()).toList());
+  public HealthChecks getHealthChecks() {
+    return healthChecks;
   }
 
   public String render() {

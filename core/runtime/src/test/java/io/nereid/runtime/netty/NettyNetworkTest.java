@@ -91,7 +91,7 @@ class NettyNetworkTest {
     }
 
     String readFailures() {
-      return loop.call(metrics::runHealthChecks).toString();
+      return loop.call(metrics.getHealthChecks()::listFailures).toString();
     }
 
     long getMetric(String name) {

@@ -1,12 +1,12 @@
 package io.nereid.runtime.netty;
 
-import io.nereid.protocol.core.Hash;
-import io.nereid.runtime.net.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.net.VersionRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
