@@ -3,8 +3,7 @@ import { existsSync } from 'node:fs';
 import { mkdir, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { parseArgs } from 'node:util';
-import { parseAddress } from '@nereid/sdk';
-import { FileStore, loadClient, loadKey } from '@nereid/sdk/node';
+import { FileStore, loadClient, loadKeyFile } from '@nereid/sdk/node';
 import { createShopServer } from './server.js';
 import { Shop } from './shop.js';
 
@@ -17,17 +16,21 @@ const { values: options } = parseArgs({
 });
 const adminToken = process.env.SHOP_ADMIN_TOKEN;
 if (!options.wallet || !adminToken) {
-  console.error('Usage: SHOP_ADMIN_TOKEN=TOKEN node main.js --wallet DIR [--data DIR] [--port PORT]');
+  console.error(
+    'Usage: SHOP_ADMIN_TOKEN=TOKEN [NEREID_PASSPHRASE=TEXT] node main.js --wallet DIR [--data DIR] [--port PORT]',
+  );
   process.exit(2);
 }
 
 // The wallet directory comes from `nereid wallet create`. `nereid listen` reads the same secret.
-const keyFile = join(options.wallet, 'key.json');
 const secretFile = join(options.wallet, 'webhook.secret');
 const nereid = await loadClient(join(options.wallet, 'client.json'));
+const keyFile = join(options.wallet, 'key.json');
+const { key, zone } = await loadKeyFile(keyFile, { passphrase: process.env.NEREID_PASSPHRASE });
+if (zone === undefined) throw new Error(`${keyFile} names no zone`);
 const wallet = await nereid.openWallet({
-  key: await loadKey(keyFile),
-  zone: parseAddress(JSON.parse(await readFile(keyFile, 'utf8')).address).zone,
+  key,
+  zone,
   store: await FileStore.open(join(options.data, 'wallet')),
 });
 if (!existsSync(secretFile)) {

@@ -54,9 +54,10 @@ async function routeRequest(shop, adminToken, request) {
 function describePayment(result) {
   const { status } = result;
   if (status === 'abandoned') return [409, { status, reason: result.reason }];
-  if (status === 'unknown') return [503, { status, error: 'repeat this request; it pays at most once' }];
+  if (status === 'unknown' || status === 'not_sent')
+    return [503, { status, error: 'repeat this request; it pays at most once' }];
   return [
-    { final: 200, withdrawal: 200, pending: 202, reclaimed: 409 }[status],
+    { final: 200, delivered: 200, withdrawal: 200, pending: 202, reclaimed: 409 }[status],
     { status, id: result.id, duplicate: result.duplicate },
   ];
 }

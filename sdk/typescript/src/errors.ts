@@ -26,6 +26,39 @@ export class TimeoutError extends NereidError {
   override name = 'TimeoutError';
 }
 
+/** The ledger has sealed the zone, so it will never answer again. */
+export class ZoneSealedError extends NereidError {
+  override name = 'ZoneSealedError';
+
+  constructor(readonly zone: number) {
+    super(`zone_sealed: zone ${zone} is sealed. Exit, then deposit the payout in another zone`);
+  }
+}
+
+/** A reference was repeated with another amount. The amounts are formatted with their currency. */
+export class ReferenceConflictError extends InputError {
+  constructor(
+    readonly reference: string,
+    readonly earlierAmount: string,
+    requestedAmount: string,
+  ) {
+    super(
+      `${describeValue(reference)} is already used for a payment of ${earlierAmount} to this recipient, not ${requestedAmount}`,
+      'reference',
+    );
+  }
+}
+
+/** A wallet's store cannot be written. `cause` is the store's own error. */
+export class StoreError extends NereidError {
+  override name = 'StoreError';
+}
+
+/** Another process or browser tab has the store open. */
+export class StoreLockedError extends NereidError {
+  override name = 'StoreLockedError';
+}
+
 /** Prefixes the field path of an `InputError`, and returns any other error unchanged. */
 export function prefixField(error: unknown, field: string): unknown {
   if (!(error instanceof InputError)) return error;

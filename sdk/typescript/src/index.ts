@@ -1,17 +1,28 @@
 export type { Chain, ListOptions, Page, PageOptions, StreamOptions } from './client/chain.js';
 export type { Channel } from './client/channel.js';
+export type { ConnectionState } from './client/connection-monitor.js';
 export type { CallOptions } from './client/deadline.js';
 export type { Credit, Debit } from './client/entries.js';
 export type { Ledger } from './client/ledger.js';
 export { type AuditOptions, type ChannelOptions, Nereid } from './client/nereid.js';
 export type { ClientOptions } from './client/network.js';
-export { ApiError, ConnectionError, type Fetch } from './client/node-group.js';
+export { ApiError, ConnectionError, type Fetch, type FetchResponse } from './client/http.js';
 export { type Address, formatAddress, LEDGER_ZONE, parseAddress } from './encoding/address.js';
 export { type Codec, decode, encode, type Json } from './encoding/codec.js';
 export type { Hex } from './encoding/primitives.js';
-export { InputError, NereidError, TimeoutError, VerificationError } from './errors.js';
+export {
+  InputError,
+  NereidError,
+  ReferenceConflictError,
+  StoreError,
+  StoreLockedError,
+  TimeoutError,
+  VerificationError,
+  ZoneSealedError,
+} from './errors.js';
 export { formatAmount, parseAmount } from './merchant/amounts.js';
 export type { Invoice } from './merchant/invoice.js';
+export type { InvoiceState } from './merchant/invoice-state.js';
 export type { WebhookEvent, WebhookRequest } from './merchant/webhook.js';
 export type { ChannelView, ErrorCode } from './protocol/api-types.js';
 export type { AuditResult, Liabilities, ZoneAudit } from './protocol/audit.js';
@@ -26,15 +37,26 @@ export {
   TitleProof,
   Transfer,
 } from './protocol/channel-types.js';
+export type { ExitView } from './protocol/claims.js';
 export { SigningKey } from './protocol/ed25519.js';
 export { AuditProof, type Currency, Genesis, LedgerHead } from './protocol/ledger-types.js';
 export { Delegation } from './protocol/signing.js';
 export { Verifier } from './protocol/verifier.js';
+export type { DepositParams, DepositResult } from './wallet/deposit.js';
 export { IndexedDbStore } from './wallet/indexed-db-store.js';
-export type { PaymentResult } from './wallet/payment.js';
+export {
+  formatKeyFile,
+  formatSeedPhrase,
+  type KeyFile,
+  parseKeyFile,
+  parseSeedPhrase,
+  type PassphraseOptions,
+} from './wallet/key-file.js';
+export type { AbandonReason, PaymentResult, PaymentStatus, UnresolvedPayment } from './wallet/payment.js';
+export type { PaymentKey } from './wallet/references.js';
+export type { RestoreOptions } from './wallet/restore.js';
 export { MemoryStore, type WalletStore } from './wallet/store.js';
 export type {
-  DepositParams,
   InvoiceParams,
   PaymentParams,
   RefundParams,

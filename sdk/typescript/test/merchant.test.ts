@@ -87,6 +87,16 @@ test("the CLI's webhook verifies only with its body, secret and time", async (co
     event,
   );
 
+  const validSignature = webhook.headers['webhook-signature'] ?? '';
+  for (const signatures of [
+    `v1,AAAA ${validSignature}`,
+    `${validSignature}, v1,AAAA`,
+    ['v1,AAAA', validSignature],
+  ]) {
+    const headers = { ...webhook.headers, 'webhook-signature': signatures };
+    assert.deepEqual(await verifyWebhook({ ...webhook, headers }, verifier), event);
+  }
+
   const body = webhook.body.replace('"amount":"1250"', '"amount":"9250"');
   const signature = createHmac('sha256', Buffer.from(webhook.secret.slice(6), 'base64'))
     .update(`${id}.${timestamp}.${body}`)
@@ -100,7 +110,7 @@ test("the CLI's webhook verifies only with its body, secret and time", async (co
     [{ body: {} }, /raw request body/],
     [{ secret: `whsec_${'A'.repeat(44)}` }, /webhook-signature does not match/],
     [{ secret: '' }, /secret: expected whsec_/],
-    [{ headers: {} }, /expected one webhook-timestamp header/],
+    [{ headers: {} }, /the webhook-timestamp header is missing/],
   ];
   for (const [change, expected] of scenarios)
     await assert.rejects(verifyWebhook({ ...webhook, ...change }, verifier), expected);

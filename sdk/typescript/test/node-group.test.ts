@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { type Fetch, NodeGroup } from '../src/client/node-group.js';
+import type { Fetch } from '../src/client/http.js';
+import { NodeGroup } from '../src/client/node-group.js';
 
 /** Answers from a table, ignores the request's signal, and records the URLs. */
 function createGroup(responses: Record<string, () => Response>) {
@@ -17,6 +18,7 @@ const createRedirect = (leaderUrl: string) =>
     { code: 'not_leader', message: '', outcome_known: false, retry_after_millis: 0, leader_url: leaderUrl },
     { status: 503 },
   );
+const keepBytes = (body: Uint8Array) => body;
 const request = { path: '', signal: undefined, idleTimeoutMillis: 50 };
 
 test('a request follows only a configured leader, and later ones start there', async () => {
@@ -26,8 +28,8 @@ test('a request follows only a configured leader, and later ones start there', a
     c: () => new Response('follower'),
     d: () => new Response('leader'),
   });
-  await group.fetchBytes(request);
-  await group.fetchBytes(request);
+  await group.fetchValue(keepBytes, request);
+  await group.fetchValue(keepBytes, request);
   assert.deepEqual(requestedUrls, ['a', 'b', 'd', 'd']);
 });
 
@@ -38,7 +40,7 @@ test('a node is skipped if its proxy fails or its body stalls', async () => {
     b: () => new Response(new ReadableStream({ cancel: () => void (isCancelled = true) })),
     c: () => new Response(Uint8Array.of(7)),
   });
-  assert.deepEqual(await group.fetchBytes(request), Uint8Array.of(7));
+  assert.deepEqual(await group.fetchValue(keepBytes, request), Uint8Array.of(7));
   assert.ok(isCancelled);
 });
 
@@ -51,5 +53,5 @@ test('a timeout during a retry names the failure that caused the retry', async (
       return new Response('too late');
     },
   });
-  await assert.rejects(group.fetchBytes({ ...request, signal: controller.signal }), /HTTP 502/);
+  await assert.rejects(group.fetchValue(keepBytes, { ...request, signal: controller.signal }), /HTTP 502/);
 });

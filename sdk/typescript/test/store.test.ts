@@ -1,11 +1,12 @@
 import 'fake-indexeddb/auto';
 import assert from 'node:assert/strict';
-import { spawnSync } from 'node:child_process';
-import { mkdtemp, rename, rm, stat, writeFile } from 'node:fs/promises';
+import { spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtemp, readdir, rm, stat } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
-import { IndexedDbStore } from '../src/index.js';
+import { IndexedDbStore, StoreLockedError } from '../src/index.js';
 import { FileStore } from '../src/node/index.js';
 
 const directory = await mkdtemp(join(tmpdir(), 'nereid-store-'));
@@ -26,14 +27,37 @@ for (const Store of [FileStore, IndexedDbStore]) {
   });
 }
 
-test('FileStore has one owner, and takes over from a dead one', async () => {
-  const liveLock = join(directory, `lock-${process.ppid}`);
-  await writeFile(liveLock, '');
-  await assert.rejects(FileStore.open(directory), /is held by process/);
-  await rename(liveLock, join(directory, `lock-${spawnSync(process.execPath, ['--version']).pid}`));
-  const store = await FileStore.open(directory);
-  await assert.rejects(FileStore.open(directory), /already open in this process/);
-  await store.save('private');
-  assert.equal((await stat(join(directory, 'state.json'))).mode & 0o077, 0);
+for (const name of ['short', 'long'.repeat(40)]) {
+  test(`FileStore has one owner, and takes over from a killed one, in a path of ${name.length} characters`, async () => {
+    const path = join(directory, name);
+    // As in two containers, both processes have the same id.
+    const script = `
+      Object.defineProperty(process, 'pid', { value: ${process.pid} });
+      const { FileStore } = await import(${JSON.stringify(new URL('../src/node/index.js', import.meta.url))});
+      await FileStore.open(${JSON.stringify(path)});
+      console.log('open');
+      process.stdin.resume();`;
+    const owner = spawn(process.execPath, ['--input-type=module', '-e', script]);
+    try {
+      await once(owner.stdout, 'data');
+      await assert.rejects(FileStore.open(path), StoreLockedError);
+    } finally {
+      owner.kill('SIGKILL');
+    }
+    await once(owner, 'exit');
+    const store = await FileStore.open(path);
+    await assert.rejects(FileStore.open(path), StoreLockedError);
+    await store.save('private');
+    assert.equal((await stat(join(path, 'state.json'))).mode & 0o077, 0);
+    await store.close();
+    assert.deepEqual(await readdir(path), ['state.json']);
+  });
+}
+
+test('IndexedDbStore asks the browser not to evict it', async () => {
+  const navigator = { storage: { persist: () => Promise.resolve(true) } };
+  Object.defineProperty(globalThis, 'navigator', { value: navigator, configurable: true });
+  const store = await IndexedDbStore.open('persistent');
+  assert.equal(await store.isPersistent, true);
   await store.close();
 });

@@ -1,20 +1,35 @@
+import { type Address, address, parseAddress } from '../encoding/address.js';
 import { checkField, parseJson } from '../encoding/codec.js';
-import { positiveU64 } from '../encoding/primitives.js';
-import { InputError, NereidError, requireEqual, requireEvidence, TimeoutError } from '../errors.js';
+import { hash, type Hex, positiveU64 } from '../encoding/primitives.js';
+import { InputError, requireEqual, requireEvidence, TimeoutError } from '../errors.js';
 import { referenceText } from '../protocol/channel-types.js';
 import type { ChannelEndpoint } from './channel-endpoint.js';
-import type { CallOptions } from './deadline.js';
+import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js';
+import { type CallOptions, sleep } from './deadline.js';
 import type { ChainEntry, ChainFormat } from './entries.js';
-import { backOff, ConnectionError, isTransient } from './node-group.js';
+import { ConnectionError, decodeAnswer, isTransient } from './http.js';
+import { splitLines } from './lines.js';
 
 export const MAX_PAGE_SIZE = 1000;
-const MAX_LINE_LENGTH = 1 << 20;
+/** About 40 KB, which takes under 3 s at 128 kbit/s. */
+const FIRST_PAGE_SIZE = 32;
+const TARGET_PAGE_MILLIS = 2000;
+/** A search's page with fewer entries than this, or than its limit, holds every match. */
+const MIN_FULL_SEARCH_PAGE = 16;
+const POLL_INTERVAL_MILLIS = 1000;
 
+/** A node is trusted to omit no entry that matches a filter. */
 export interface ListOptions extends CallOptions {
   /** The first sequence. Default: 1. */
   readonly from?: bigint;
-  /** Only the entries with this reference. The node is trusted to omit none. */
+  /** Only the entries with exactly this reference. */
   readonly reference?: string;
+  /** With `reference`, only the debits to this recipient. */
+  readonly recipient?: Address;
+  /** Only the credit of the deposit with this id. */
+  readonly depositId?: Hex;
+  /** Only the debits that refund the payment with this id. */
+  readonly refundsOf?: Hex;
 }
 
 export interface PageOptions extends ListOptions {
@@ -27,6 +42,8 @@ export interface StreamOptions {
   readonly from?: bigint;
   /** Ends the stream, without an error. */
   readonly signal?: AbortSignal;
+  /** Called at the first connection, and whenever it is lost or restored. */
+  readonly onConnectionChange?: (state: ConnectionState) => void;
 }
 
 export interface Page<E> {
@@ -36,25 +53,27 @@ export interface Page<E> {
   readonly next: bigint | undefined;
 }
 
-/** Checks that entries follow each other by sequence and hash. */
+const isSearch = ({ reference, depositId, refundsOf }: ListOptions): boolean =>
+  (reference ?? depositId ?? refundsOf) !== undefined;
+
+/** Checks that entries follow each other by sequence and hash. A search's entries only ascend. */
 class Cursor {
   #stateHash: string | undefined;
 
   constructor(
     public sequence: bigint,
-    private readonly reference?: string,
+    private readonly allowsGaps = false,
   ) {}
 
   advance(entry: ChainEntry): void {
-    if (this.reference === undefined) {
-      requireEqual('the next sequence', entry.sequence, this.sequence);
-      requireEqual('the prior hash', entry.priorStateHash, this.#stateHash ?? entry.priorStateHash);
-    } else {
+    if (this.allowsGaps) {
       requireEvidence(
         entry.sequence >= this.sequence,
         `sequence ${entry.sequence} is below ${this.sequence}`,
       );
-      requireEvidence(entry.reference === this.reference, `entry ${entry.sequence} has another reference`);
+    } else {
+      requireEqual('the next sequence', entry.sequence, this.sequence);
+      requireEqual('the prior hash', entry.priorStateHash, this.#stateHash ?? entry.priorStateHash);
     }
     this.sequence = entry.sequence + 1n;
     this.#stateHash = entry.stateHash;
@@ -63,37 +82,38 @@ class Cursor {
 
 /** Reads one of a channel's two chains. Every entry is verified before it is returned. */
 export class Chain<E extends ChainEntry> {
+  /** Verified entries pass through `acceptEntries`, with which a wallet stores them first. */
   constructor(
     private readonly endpoint: ChannelEndpoint,
     private readonly format: ChainFormat<unknown, E>,
+    private readonly acceptEntries?: (entries: readonly E[]) => Promise<readonly E[]>,
   ) {}
 
   async getPage(options: PageOptions = {}): Promise<Page<E>> {
-    const { from = 1n, limit = 100, reference } = options;
-    if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_SIZE) {
-      throw new InputError(`expected 1 to ${MAX_PAGE_SIZE}, got ${limit}`, 'limit');
-    }
-    let path = `${this.format.path}?from=${checkField('from', positiveU64, from)}&limit=${limit}`;
-    if (reference !== undefined) {
-      path += `&reference=${encodeURIComponent(checkField('reference', referenceText, reference))}`;
-    }
+    const { from = 1n, limit = 100 } = options;
+    const path = `${this.format.path}?${formatQuery(from, limit, options)}`;
     const { records, headSequence } = await this.endpoint.network.runCall(options, (signal) =>
       this.endpoint.read(this.format.pageCodec, path, signal),
     );
     const entries = await this.#verifyRecords(records);
-    const cursor = new Cursor(from, reference);
+    const cursor = new Cursor(from, isSearch(options));
     for (const entry of entries) cursor.advance(entry);
-    const hasMore = cursor.sequence <= headSequence;
+    const isLastSearchPage = isSearch(options) && entries.length < Math.min(limit, MIN_FULL_SEARCH_PAGE);
+    const hasMore = cursor.sequence <= headSequence && !isLastSearchPage;
     requireEvidence(
-      entries.length > 0 || !hasMore || reference !== undefined,
+      entries.length > 0 || !hasMore,
       `the page from ${from} is empty, but head_sequence is ${headSequence}`,
     );
-    return { entries, headSequence, next: hasMore && entries.length > 0 ? cursor.sequence : undefined };
+    return {
+      entries: entries.filter((entry) => matchesFilters(entry, options)),
+      headSequence,
+      next: hasMore ? cursor.sequence : undefined,
+    };
   }
 
   /** Iterates up to the chain's head. The timeout applies to each page. */
   async *list(options: ListOptions = {}): AsyncGenerator<E, void> {
-    const cursor = new Cursor(options.from ?? 1n, options.reference);
+    const cursor = new Cursor(options.from ?? 1n, isSearch(options));
     for await (const entries of this.#readPages(cursor.sequence, options)) {
       for (const entry of entries) {
         cursor.advance(entry);
@@ -104,34 +124,51 @@ export class Chain<E extends ChainEntry> {
 
   /**
    * Iterates over past and future entries with no gap or duplicate, reconnecting for as long as it
-   * takes. It throws only if evidence is invalid or a node rejects the request.
+   * takes. It throws only if evidence is invalid or cannot be stored, a node rejects the request, or
+   * the zone is sealed.
    */
-  async *stream({ from = 1n, signal }: StreamOptions = {}): AsyncGenerator<E, void> {
+  async *stream({ from = 1n, signal, onConnectionChange }: StreamOptions = {}): AsyncGenerator<E, void> {
+    const { nodes } = this.endpoint;
     const cursor = new Cursor(from);
-    for (let attemptIndex = 0; !signal?.aborted; attemptIndex++) {
-      let failure: Error = new ConnectionError('the stream ended');
-      try {
-        for await (const entries of this.#followChain(cursor, signal)) {
-          for (const entry of entries) {
-            if (signal?.aborted) return;
-            cursor.advance(entry);
-            attemptIndex = 0;
-            yield entry;
+    const monitor = new ConnectionMonitor(onConnectionChange, () => nodes.lastFailure);
+    try {
+      for (let attemptIndex = 0; !signal?.aborted; attemptIndex++) {
+        monitor.startConnecting();
+        try {
+          for await (const entries of this.#followChain(cursor, signal)) {
+            monitor.acceptAnswer();
+            for (const entry of entries) {
+              if (signal?.aborted) return;
+              cursor.advance(entry);
+              attemptIndex = 0;
+              yield entry;
+            }
           }
+          monitor.startConnecting();
+          await (nodes.canStream
+            ? nodes.backOff(attemptIndex, new ConnectionError('the stream ended'), signal)
+            : sleep(POLL_INTERVAL_MILLIS, signal, 'the next poll'));
+        } catch (error) {
+          if (!isTransient(error) && !(error instanceof TimeoutError)) throw error;
+          monitor.startConnecting();
+          // An abort rejects this wait, and the loop's condition then ends the stream.
+          await nodes.backOff(attemptIndex, error, signal).catch(() => undefined);
         }
-      } catch (error) {
-        if (!isTransient(error) && !(error instanceof TimeoutError)) throw error;
-        failure = error;
       }
-      // An abort rejects this wait, and the loop's condition then ends the stream.
-      await backOff(attemptIndex, failure, signal).catch(() => undefined);
+    } finally {
+      monitor.stopTimer();
     }
   }
 
+  /** Sizes each page by the time that the last one took, so that a slow link makes progress. */
   async *#readPages(first: bigint, options: ListOptions): AsyncGenerator<readonly E[]> {
     let from: bigint | undefined = first;
+    let limit = FIRST_PAGE_SIZE;
     while (from !== undefined) {
-      const page: Page<E> = await this.getPage({ ...options, from, limit: MAX_PAGE_SIZE });
+      const startTime = performance.now();
+      const page: Page<E> = await this.getPage({ ...options, from, limit });
+      const growth = Math.min(TARGET_PAGE_MILLIS / (performance.now() - startTime), 8);
+      limit = Math.min(Math.max(Math.floor(limit * growth), FIRST_PAGE_SIZE), MAX_PAGE_SIZE);
       yield page.entries;
       from = page.next;
     }
@@ -140,30 +177,54 @@ export class Chain<E extends ChainEntry> {
   /** Catches up with binary pages, which are cheaper to decode, then reads the live stream. */
   async *#followChain(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
     yield* this.#readPages(cursor.sequence, { signal });
-    const decoder = new TextDecoder();
-    let partialLine = '';
-    for await (const chunk of this.endpoint.streamChunks(
-      `${this.format.path}/stream?from=${cursor.sequence}`,
-      signal,
-    )) {
-      const lines = (partialLine + decoder.decode(chunk, { stream: true })).split('\n');
-      partialLine = lines.pop() ?? '';
-      if (partialLine.length > MAX_LINE_LENGTH)
-        throw new NereidError(`a stream line exceeds ${MAX_LINE_LENGTH} characters`);
-      const records = lines
-        .filter((line) => line.trim() !== '')
-        .map((line) => parseJson(this.format.recordCodec, line));
-      yield await this.#verifyRecords(records);
+    if (!this.endpoint.nodes.canStream) return;
+    const chunks = this.endpoint.streamChunks(`${this.format.path}/stream?from=${cursor.sequence}`, signal);
+    for await (const lines of splitLines(chunks)) {
+      yield await this.#verifyRecords(
+        decodeAnswer('a stream', () => lines.map((line) => parseJson(this.format.recordCodec, line))),
+      );
     }
   }
 
-  #verifyRecords(records: readonly unknown[]): Promise<E[]> {
-    return Promise.all(
+  async #verifyRecords(records: readonly unknown[]): Promise<readonly E[]> {
+    const entries = await Promise.all(
       records.map(async (record) => {
-        const entry = await this.format.verifyRecord(this.endpoint.network.verifier, record);
+        const entry = await this.format.verifyRecord(this.endpoint.network.answerVerifier, record);
         requireEqual("the entry's channel", entry.channel, this.endpoint.address);
         return entry;
       }),
     );
+    return this.acceptEntries && entries.length > 0 ? this.acceptEntries(entries) : entries;
   }
+}
+
+function formatQuery(
+  from: bigint,
+  limit: number,
+  { reference, recipient, depositId, refundsOf }: ListOptions,
+): string {
+  if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_SIZE) {
+    throw new InputError(`expected 1 to ${MAX_PAGE_SIZE}, got ${limit}`, 'limit');
+  }
+  if (recipient !== undefined && !reference) throw new InputError('it needs a reference', 'recipient');
+  let query = `from=${checkField('from', positiveU64, from)}&limit=${limit}`;
+  if (reference !== undefined) {
+    query += `&reference=${encodeURIComponent(checkField('reference', referenceText, reference))}`;
+  }
+  if (recipient !== undefined) query += `&recipient=${checkField('recipient', address, recipient)}`;
+  if (depositId !== undefined) query += `&deposit=${checkField('depositId', hash, depositId)}`;
+  if (refundsOf !== undefined) query += `&refunds_of=${checkField('refundsOf', hash, refundsOf)}`;
+  return query;
+}
+
+function matchesFilters(
+  entry: ChainEntry & { recipient?: Address },
+  { reference, recipient, depositId, refundsOf }: ListOptions,
+): boolean {
+  return (
+    (reference === undefined || entry.reference === reference) &&
+    (recipient === undefined || entry.recipient === parseAddress(recipient).address) &&
+    (depositId === undefined || entry.id === depositId) &&
+    (refundsOf === undefined || entry.reference?.startsWith(`refund:${refundsOf}:`) === true)
+  );
 }

@@ -1,27 +1,29 @@
 import { type Address, parseAddress } from '../encoding/address.js';
-import { type Codec, decodeVersioned } from '../encoding/codec.js';
+import type { Codec } from '../encoding/codec.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { type Delegation, signReadRequest } from '../protocol/signing.js';
+import { BINARY_MEDIA_TYPE, hasErrorCode } from './http.js';
 import type { Network } from './network.js';
-import { BINARY_MEDIA_TYPE, hasErrorCode, type NodeGroup } from './node-group.js';
+import type { NodeGroup } from './node-group.js';
 
-/** Half of the 10 minutes that nodes allow, so that the local clock may be off in either direction. */
+/** Half of the 10 minutes that nodes allow, so that the clock may be off in either direction. */
 const TOKEN_LIFETIME_MILLIS = 300_000;
 const TOKEN_REUSE_MILLIS = 30_000;
-/** Three keep-alive intervals. */
-const STREAM_IDLE_TIMEOUT_MILLIS = 15_000;
 
 export interface ChannelAccess {
   readonly address: Address;
   readonly key: SigningKey;
   readonly delegation?: Delegation;
   readonly useWatchtowers?: boolean;
+  /** Reads whatever this one watchtower holds, which may lack final payments. */
+  readonly staleWatchtower?: NodeGroup;
 }
 
 /** Makes the authorized requests for one channel. It verifies nothing. */
 export class ChannelEndpoint {
   readonly address: Address;
   readonly nodes: NodeGroup;
+  readonly #streamNodes: NodeGroup;
   #token: { header: Promise<string>; signedAt: number } | undefined;
 
   constructor(
@@ -30,43 +32,53 @@ export class ChannelEndpoint {
   ) {
     const { address, zone } = parseAddress(access.address);
     this.address = address;
-    this.nodes = network.getZone(zone)[access.useWatchtowers ? 'watchtowers' : 'replicas'];
+    this.nodes =
+      access.staleWatchtower ?? network.getZone(zone)[access.useWatchtowers ? 'watchtowers' : 'replicas'];
+    this.#streamNodes = access.useWatchtowers ? this.nodes : network.getZone(zone).streams;
   }
 
   async read<T>(codec: Codec<T>, subpath: string, signal: AbortSignal | undefined): Promise<T> {
-    for (;;) {
-      const headers = { authorization: await this.#getToken(), accept: BINARY_MEDIA_TYPE };
+    for (let attemptIndex = 0; ; attemptIndex++) {
+      const authorization = await this.#getToken();
       try {
-        return decodeVersioned(
-          codec,
-          await this.nodes.fetchBytes({ path: this.#getPath(subpath), headers, signal }),
-        );
+        const headers = { authorization, accept: BINARY_MEDIA_TYPE };
+        return await this.nodes.fetchBinary(codec, { path: this.#getPath(subpath), headers, signal });
       } catch (error) {
-        // A long outage can outlast the token.
-        const isRenewed =
-          hasErrorCode(error, 'unauthorized') && headers.authorization !== (await this.#getToken());
-        if (!isRenewed) throw error;
+        if (!(await this.#renewToken(error, authorization))) throw error;
+        if (attemptIndex > 0) await this.nodes.backOff(attemptIndex, error as Error, signal);
       }
     }
   }
 
-  /** Makes one attempt. */
+  /** Makes one attempt, which ends without a chunk if its token needed renewal. */
   async *streamChunks(subpath: string, signal: AbortSignal | undefined): AsyncGenerator<Uint8Array> {
-    const headers = { authorization: await this.#getToken() };
-    yield* this.nodes.streamChunks({
-      path: this.#getPath(subpath),
-      headers,
-      signal,
-      idleTimeoutMillis: STREAM_IDLE_TIMEOUT_MILLIS,
-    });
+    const authorization = await this.#getToken();
+    try {
+      yield* this.#streamNodes.streamChunks({
+        path: this.#getPath(subpath),
+        headers: { authorization },
+        signal,
+        idleTimeoutMillis: this.network.streamIdleMillis,
+      });
+    } catch (error) {
+      if (!(await this.#renewToken(error, authorization))) throw error;
+    }
+  }
+
+  /** Returns whether another token may succeed, since the clock was wrong or an outage outlasted the token. */
+  async #renewToken(error: unknown, rejectedToken: string): Promise<boolean> {
+    if (!hasErrorCode(error, 'unauthorized')) return false;
+    if (error.body.zoneTime !== undefined) this.network.clock.setTime(error.body.zoneTime);
+    return rejectedToken !== (await this.#getToken());
   }
 
   #getPath(subpath: string): string {
-    return `/v1/channels/${this.address}${subpath}`;
+    const query = this.access.staleWatchtower ? `${subpath.includes('?') ? '&' : '?'}consistency=stale` : '';
+    return `/v1/channels/${this.address}${subpath}${query}`;
   }
 
   #getToken(): Promise<string> {
-    const now = Date.now();
+    const now = this.network.clock.getTime();
     if (!this.#token || Math.abs(now - this.#token.signedAt) > TOKEN_REUSE_MILLIS) {
       const request = {
         networkId: this.network.verifier.networkId,

@@ -2,70 +2,113 @@ import type { Address } from '../encoding/address.js';
 import { requireEqual } from '../errors.js';
 import { ChannelView } from '../protocol/api-types.js';
 import { ChannelEvidence, TitleProof, type Totals } from '../protocol/channel-types.js';
+import type { Verifier } from '../protocol/verifier.js';
 import { Chain } from './chain.js';
 import { type ChannelAccess, ChannelEndpoint } from './channel-endpoint.js';
-import type { CallOptions } from './deadline.js';
+import { type CallOptions, ignoreTimeout } from './deadline.js';
 import { type Credit, CREDIT_CHAIN, type Debit, DEBIT_CHAIN } from './entries.js';
+import { Ledger } from './ledger.js';
 import type { Network } from './network.js';
 
 const ZERO_TOTALS: Totals = { debitTotal: 0n, creditTotal: 0n, depositTotal: 0n };
+const EXIT_READ_TIMEOUT_MILLIS = 5000;
+
+export const findMaximum = (first: bigint, second: bigint): bigint => (first > second ? first : second);
 
 /** Returns the highest of each total that the two chains' heads prove. */
 export function mergeTotals({ state, credit }: ChannelEvidence): Totals {
   const first = state?.state.opening.totals ?? ZERO_TOTALS;
   const second = credit?.credit.state.opening.totals ?? ZERO_TOTALS;
-  const getMaximum = (name: keyof Totals) => (first[name] > second[name] ? first[name] : second[name]);
   return {
-    debitTotal: getMaximum('debitTotal'),
-    creditTotal: getMaximum('creditTotal'),
-    depositTotal: getMaximum('depositTotal'),
+    debitTotal: findMaximum(first.debitTotal, second.debitTotal),
+    creditTotal: findMaximum(first.creditTotal, second.creditTotal),
+    depositTotal: findMaximum(first.depositTotal, second.depositTotal),
   };
 }
 
-export const computeBalance = (totals: Totals): bigint =>
-  totals.depositTotal + totals.creditTotal - totals.debitTotal;
+/** An exit's payout can exceed the totals, since the ledger also pays deposits that no zone credited. */
+export const computeBalance = (totals: Totals, exitPayout = 0n): bigint =>
+  findMaximum(totals.depositTotal + totals.creditTotal - totals.debitTotal - exitPayout, 0n);
+
+/** Sees each verified value before a read returns it. A failure fails the read. */
+export interface ChannelObserver {
+  acceptEntries(debits: readonly Debit[], credits: readonly Credit[]): Promise<void>;
+  acceptExit(): Promise<void>;
+  annotateCredit(credit: Credit): Credit;
+}
+
+export async function verifyEvidence(
+  verifier: Verifier,
+  address: Address,
+  evidence: ChannelEvidence,
+): Promise<{ debits: Debit[]; credits: Credit[] }> {
+  const [debit, credit] = await Promise.all([
+    evidence.state && DEBIT_CHAIN.verifyRecord(verifier, evidence.state),
+    evidence.credit && CREDIT_CHAIN.verifyRecord(verifier, evidence.credit),
+  ]);
+  for (const head of [debit, credit]) if (head) requireEqual("the evidence's channel", head.channel, address);
+  return { debits: debit ? [debit] : [], credits: credit ? [credit] : [] };
+}
 
 /** Read access to a channel, for its owner or a delegate. */
 export class Channel {
   readonly address: Address;
   /** Outgoing payments and withdrawals: the state chain. */
   readonly debits: Chain<Debit>;
-  /** Incoming payments, deposits and reclaims: the credit chain. */
+  /** Incoming payments and deposits: the credit chain. */
   readonly credits: Chain<Credit>;
   readonly #endpoint: ChannelEndpoint;
+  readonly #observer: ChannelObserver | undefined;
+  readonly #usesWatchtowers: boolean;
 
   constructor(
     protected readonly network: Network,
     access: ChannelAccess,
+    observer?: ChannelObserver,
   ) {
     this.#endpoint = new ChannelEndpoint(network, access);
+    this.#observer = observer;
+    this.#usesWatchtowers = access.useWatchtowers ?? false;
     this.address = this.#endpoint.address;
-    this.debits = new Chain(this.#endpoint, DEBIT_CHAIN);
-    this.credits = new Chain(this.#endpoint, CREDIT_CHAIN);
+    this.debits = new Chain(this.#endpoint, DEBIT_CHAIN, async (debits) => {
+      await observer?.acceptEntries(debits, []);
+      return debits;
+    });
+    this.credits = new Chain(this.#endpoint, CREDIT_CHAIN, async (credits) => {
+      await observer?.acceptEntries([], credits);
+      return observer ? credits.map((credit) => observer.annotateCredit(credit)) : credits;
+    });
   }
 
-  /** Returns the balance that the latest signed states prove, in minor units. */
-  async getBalance(options: CallOptions = {}): Promise<bigint> {
-    return computeBalance(mergeTotals(await this.getEvidence(options)));
+  /** Returns the balance that the latest signed states prove, minus what an exit has paid. */
+  getBalance(options: CallOptions = {}): Promise<bigint> {
+    return this.network.runCall(options, async (signal) => {
+      const callOptions = { ...options, signal };
+      const [evidence, exitPayout] = await Promise.all([
+        this.getEvidence(callOptions),
+        this.#getExitPayout(callOptions),
+      ]);
+      return computeBalance(mergeTotals(evidence), exitPayout);
+    });
   }
 
-  /** Returns the verified head of each chain, which is all that an exit needs. */
+  /** Returns the verified head of each chain. */
   async getEvidence(options: CallOptions = {}): Promise<ChannelEvidence> {
-    const { verifier } = this.network;
     const evidence = await this.network.runCall(options, (signal) =>
       this.#endpoint.read(ChannelEvidence, '/evidence', signal),
     );
-    const heads = await Promise.all([
-      evidence.state && DEBIT_CHAIN.verifyRecord(verifier, evidence.state),
-      evidence.credit && CREDIT_CHAIN.verifyRecord(verifier, evidence.credit),
-    ]);
-    for (const head of heads) if (head) requireEqual("the evidence's channel", head.channel, this.address);
+    const { debits, credits } = await verifyEvidence(this.network.answerVerifier, this.address, evidence);
+    await this.#observer?.acceptEntries(debits, credits);
     return evidence;
   }
 
   /** Returns the zone's unsigned summary of the channel, with `exiting` and the zone's clock. */
-  getView(options: CallOptions = {}): Promise<ChannelView> {
-    return this.network.runCall(options, (signal) => this.#endpoint.read(ChannelView, '', signal));
+  async getView(options: CallOptions = {}): Promise<ChannelView> {
+    const view = await this.network.runCall(options, (signal) =>
+      this.#endpoint.read(ChannelView, '', signal),
+    );
+    this.network.clock.advanceTo(view.zoneTime);
+    return view;
   }
 
   /** Returns a verified proof that the channel's title is inside its zone's newest checkpoint. */
@@ -76,5 +119,18 @@ export class Channel {
     requireEqual("the title proof's channel", proof.channel, this.address);
     await this.network.verifier.verifyTitleProof(proof);
     return proof;
+  }
+
+  async #getExitPayout(options: CallOptions): Promise<bigint> {
+    const ledger = new Ledger(this.network);
+    if (this.#usesWatchtowers) return (await ledger.findExit(this.address, options))?.paidTotal ?? 0n;
+    const view = await this.getView(options);
+    if (!view.exiting) return 0n;
+    await this.#observer?.acceptExit();
+    // The zone learns of a payout some blocks after the ledger made it.
+    const exit = await ignoreTimeout(
+      ledger.findExit(this.address, { ...options, timeoutMillis: EXIT_READ_TIMEOUT_MILLIS }),
+    );
+    return findMaximum(computeBalance(view.totals) - view.balance, exit?.paidTotal ?? 0n);
   }
 }

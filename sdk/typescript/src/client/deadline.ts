@@ -42,6 +42,11 @@ export class Deadline {
 
   readonly abort = (): void => this.#controller.abort();
 
+  /** React Native's `AbortSignal` lacks this method. */
+  throwIfAborted(): void {
+    if (this.signal.aborted) throw new Error('aborted');
+  }
+
   restartTimer(): void {
     this.stopTimer();
     this.#timer = setTimeout(this.abort, this.timeoutMillis);
@@ -66,7 +71,19 @@ export async function runWithDeadline<T>(
   try {
     return await run(deadline.signal);
   } finally {
+    // Ends the concurrent requests that the call no longer waits for.
+    deadline.abort();
     deadline.dispose();
+  }
+}
+
+/** Resolves to undefined if `promise` times out, unless `parent`, the caller's own deadline, has passed. */
+export async function ignoreTimeout<T>(promise: Promise<T>, parent?: AbortSignal): Promise<T | undefined> {
+  try {
+    return await promise;
+  } catch (error) {
+    if (error instanceof TimeoutError && !parent?.aborted) return undefined;
+    throw error;
   }
 }
 

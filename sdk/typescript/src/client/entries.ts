@@ -4,6 +4,7 @@ import type { Codec } from '../encoding/codec.js';
 import type { Hex } from '../encoding/primitives.js';
 import { CreditPage, StatePage } from '../protocol/api-types.js';
 import { CreditRecord, type Receipt, StateRecord } from '../protocol/channel-types.js';
+import { hashCreditState } from '../protocol/hashes.js';
 import type { Verifier } from '../protocol/verifier.js';
 
 export interface ChainEntry {
@@ -33,6 +34,8 @@ export interface Debit extends ChainEntry {
 export interface Credit extends ChainEntry {
   readonly source: CreditRecord['source'];
   readonly sender?: Address;
+  /** Whether it arrived after its invoice expired. Present for a wallet's 256 newest invoices. */
+  readonly isLate?: boolean;
   readonly record: CreditRecord;
 }
 
@@ -68,6 +71,14 @@ export const DEBIT_CHAIN: ChainFormat<StateRecord, Debit> = {
   },
 };
 
+/** Returns the receipt of a credit, if it is a payment. */
+export function buildReceipt(
+  { debit, credit }: CreditRecord,
+  creditStateHash = hashCreditState(credit.state),
+): Receipt | undefined {
+  return debit && { debit, credit: { creditStateHash, inclusion: credit.inclusion } };
+}
+
 export const CREDIT_CHAIN: ChainFormat<CreditRecord, Credit> = {
   path: '/credits',
   recordCodec: CreditRecord,
@@ -88,7 +99,7 @@ export const CREDIT_CHAIN: ChainFormat<CreditRecord, Credit> = {
       amount: state.amount,
       reference: debit?.transfer.terms.reference,
       time: new Date(Number(inclusion.block.header.time)),
-      receipt: debit && { debit, credit: { creditStateHash, inclusion } },
+      receipt: buildReceipt(record, creditStateHash),
       stateHash: creditStateHash,
       priorStateHash: state.opening.priorCreditHash,
       record,

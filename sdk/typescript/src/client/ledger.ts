@@ -1,36 +1,43 @@
-import { parseAddress } from '../encoding/address.js';
-import { checkField, decodeVersioned, encodeVersioned, list, union } from '../encoding/codec.js';
-import { type Hex, publicKey } from '../encoding/primitives.js';
+import { type Address, address, parseAddress } from '../encoding/address.js';
+import { checkField, type Codec } from '../encoding/codec.js';
+import { hash, type Hex, publicKey } from '../encoding/primitives.js';
 import { InputError } from '../errors.js';
-import { AccountView, ClaimResult, WithdrawalView } from '../protocol/api-types.js';
+import { AccountView, ClaimResult, DepositView, WithdrawalView } from '../protocol/api-types.js';
 import type { DebitEvidence } from '../protocol/channel-types.js';
-import { DepositClaim, LedgerHead } from '../protocol/ledger-types.js';
+import { Claim, ExitView } from '../protocol/claims.js';
+import type { LedgerHead } from '../protocol/ledger-types.js';
 import { type CallOptions, sleep } from './deadline.js';
+import { ApiError, hasErrorCode } from './http.js';
 import type { Network } from './network.js';
-import { ApiError, BINARY_MEDIA_TYPE, hasErrorCode } from './node-group.js';
 
-/** A deposit is variant 1 of `Claim`, and the only one that the SDK submits. */
-const Claims = list(union('type', { deposit: DepositClaim }));
-
-/** Reads the ledger and submits deposits. Only its heads are signed. */
+/** Reads the ledger and submits claims. Only its heads are signed. */
 export class Ledger {
   constructor(private readonly network: Network) {}
 
   /** Returns the newest block's verified header and summary. */
-  async getHead(options: CallOptions = {}): Promise<LedgerHead> {
-    const head = await this.network.runCall(options, (signal) =>
-      this.network.ledger.fetchJson(LedgerHead, { path: '/v1/ledger/head', signal }),
-    );
-    await this.network.verifier.verifyLedgerHead(head);
-    return head;
+  getHead(options: CallOptions = {}): Promise<LedgerHead> {
+    return this.network.fetchHead(options, this.network.ledger);
+  }
+
+  /** Returns the zones in which a new wallet can work: those that are not sealed. */
+  async listOpenZones(options: CallOptions = {}): Promise<number[]> {
+    const { zones } = (await this.network.fetchHead(options)).summary;
+    return zones.flatMap(({ sealedAt }, zone) => (sealedAt === 0n ? [zone] : []));
   }
 
   async getAccountBalance(key: Hex, options: CallOptions = {}): Promise<bigint> {
     const path = `/v1/accounts/${checkField('key', publicKey, key)}`;
-    const view = await this.network.runCall(options, (signal) =>
-      this.network.ledger.fetchJson(AccountView, { path, signal }),
-    );
-    return view.balance;
+    return (await this.#findView(AccountView, path, options))?.balance ?? 0n;
+  }
+
+  async findExit(channel: Address, options: CallOptions = {}): Promise<ExitView | undefined> {
+    return this.#findView(ExitView, `/v1/exits/${checkField('channel', address, channel)}`, options);
+  }
+
+  /** Returns whether a block includes the deposit with this `id`. */
+  async hasDeposit(id: Hex, options: CallOptions = {}): Promise<boolean> {
+    const path = `/v1/deposits/${checkField('id', hash, id)}`;
+    return (await this.#findView(DepositView, path, options)) !== undefined;
   }
 
   /** Resolves once the ledger has paid the withdrawal whose evidence is `debit`. */
@@ -40,47 +47,53 @@ export class Ledger {
       throw new InputError(`the recipient ${recipient} is not a ledger account`, 'debit');
     }
     const path = `/v1/withdrawals/${parseAddress(sender).zone}/${debit.linkSequence}`;
-    await this.network.runCall(options, async (signal) => {
-      for (;;) {
-        try {
-          if ((await this.network.ledger.fetchJson(WithdrawalView, { path, signal })).paid) return;
-        } catch (error) {
-          if (!hasErrorCode(error, 'not_found')) throw error;
-        }
-        await this.#waitForNextPoll(signal, 'the withdrawal is not paid yet');
-      }
+    await pollLedger(
+      this.network,
+      options,
+      'the withdrawal is not paid yet',
+      async (callOptions) => (await this.#findView(WithdrawalView, path, callOptions))?.paid,
+    );
+  }
+
+  /** Submits `claim` until a block includes it, since the ledger's queue is not durable. */
+  async submitClaim(claim: Claim, options: CallOptions = {}): Promise<void> {
+    const request = {
+      path: '/v1/claims',
+      headers: { 'content-type': 'application/json' },
+      body: JSON.stringify(Claim.toJson(claim)),
+    };
+    const cause = `the ${claim.type} is not in a ledger block yet`;
+    await pollLedger(this.network, options, cause, async ({ signal }) => {
+      const { status, message } = await this.network.ledger.fetchJson(ClaimResult, { ...request, signal });
+      if (status !== 'rejected') return status === 'done';
+      throw new ApiError({ code: 'claim_rejected', message, outcomeKnown: true, retryAfterMillis: 0 });
     });
   }
 
-  /**
-   * Submits a deposit until a block includes it, since the ledger's queue is not durable.
-   * Returns whether an earlier submission was already included.
-   */
-  submitDeposit(claim: DepositClaim, options: CallOptions = {}): Promise<boolean> {
-    const body = encodeVersioned(Claims, [{ type: 'deposit', ...claim }]);
-    const request = { path: '/v1/claims/batch', headers: { 'content-type': BINARY_MEDIA_TYPE }, body };
-    return this.network.runCall(options, async (signal) => {
-      for (let wasQueued = false; ;) {
-        const [result] = decodeVersioned(
-          list(ClaimResult),
-          await this.network.ledger.fetchBytes({ ...request, signal }),
-        );
-        if (result?.status === 'done') return !wasQueued;
-        if (result?.status === 'rejected') {
-          throw new ApiError({
-            code: 'claim_rejected',
-            message: result.message,
-            outcomeKnown: true,
-            retryAfterMillis: 0,
-          });
-        }
-        wasQueued ||= result?.status === 'queued';
-        await this.#waitForNextPoll(signal, 'the deposit is not in a ledger block yet');
-      }
-    });
+  async #findView<T>(codec: Codec<T>, path: string, options: CallOptions): Promise<T | undefined> {
+    try {
+      return await this.network.runCall(options, (signal) =>
+        this.network.ledger.fetchJson(codec, { path, signal }),
+      );
+    } catch (error) {
+      if (hasErrorCode(error, 'not_found')) return undefined;
+      throw error;
+    }
   }
+}
 
-  #waitForNextPoll(signal: AbortSignal, cause: string): Promise<void> {
-    return sleep(Math.max(this.network.genesis.blockIntervalMillis / 10, 20), signal, cause);
-  }
+/** Calls `findValue` several times in each ledger block, until it has a value. `cause` explains a timeout. */
+export function pollLedger<T>(
+  network: Network,
+  options: CallOptions,
+  cause: string,
+  findValue: (options: CallOptions) => Promise<T | false | undefined>,
+): Promise<T> {
+  return network.runCall(options, async (signal) => {
+    for (;;) {
+      const value = await findValue({ ...options, signal });
+      if (value) return value;
+      await sleep(Math.max(network.genesis.blockIntervalMillis / 5, 20), signal, cause);
+    }
+  });
 }

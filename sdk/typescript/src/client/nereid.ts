@@ -1,7 +1,7 @@
 import { formatAddress } from '../encoding/address.js';
 import { checkField } from '../encoding/codec.js';
 import { type Hex, u64 } from '../encoding/primitives.js';
-import { requireEqual } from '../errors.js';
+import { NereidError, requireEqual } from '../errors.js';
 import { formatAmount, parseAmount } from '../merchant/amounts.js';
 import { type Invoice, parseInvoice } from '../merchant/invoice.js';
 import { verifyWebhook, type WebhookEvent, type WebhookRequest } from '../merchant/webhook.js';
@@ -10,6 +10,7 @@ import type { SigningKey } from '../protocol/ed25519.js';
 import { AuditProof, type Genesis } from '../protocol/ledger-types.js';
 import type { Delegation } from '../protocol/signing.js';
 import type { Verifier } from '../protocol/verifier.js';
+import { type RestoreOptions, restoreWallet } from '../wallet/restore.js';
 import { Wallet, type WalletOptions } from '../wallet/wallet.js';
 import { Channel } from './channel.js';
 import type { CallOptions } from './deadline.js';
@@ -45,9 +46,22 @@ export class Nereid {
     this.ledger = new Ledger(this.#network);
   }
 
-  /** Opens the wallet of `key` in `zone`. It takes ownership of the store. */
+  /** Opens the wallet of `key` in `zone`. It takes ownership of the store, and makes no request. */
   openWallet(options: WalletOptions): Promise<Wallet> {
     return Wallet.open(this.#network, options);
+  }
+
+  /** Opens a wallet on a new device. It finds the key's zone, and fails if the key has no channel. */
+  restoreWallet(restore: RestoreOptions, options: CallOptions = {}): Promise<Wallet> {
+    return restoreWallet(this.#network, restore, options);
+  }
+
+  /** Returns a random zone that is not sealed, for a new wallet. */
+  async chooseZone(options: CallOptions = {}): Promise<number> {
+    const zones = await this.ledger.listOpenZones(options);
+    const zone = zones[Math.floor(Math.random() * zones.length)];
+    if (zone === undefined) throw new NereidError('every zone of the network is sealed');
+    return zone;
   }
 
   /** Returns read access to the channel of `key` in `zone`, or to one that delegated to `key`. */

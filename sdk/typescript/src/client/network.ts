@@ -1,15 +1,21 @@
 import { list, optional, struct, type ValueOf } from '../encoding/codec.js';
 import { text } from '../encoding/primitives.js';
-import { InputError } from '../errors.js';
+import { InputError, ZoneSealedError } from '../errors.js';
 import { Genesis, LedgerHead } from '../protocol/ledger-types.js';
 import { Verifier } from '../protocol/verifier.js';
 import { type CallOptions, runWithDeadline } from './deadline.js';
-import { type Fetch, NodeGroup } from './node-group.js';
+import type { Fetch } from './http.js';
+import { NetworkClock } from './network-clock.js';
+import { NodeGroup } from './node-group.js';
 
 /** The content of `client.json`, which `nereid init` and `nereid dev` write. */
 export const ClientConfig = struct({
   genesis: Genesis,
-  topology: struct({ nodes: list(struct({ name: text, url: text })), zoneWatchtowers: list(list(text)) }),
+  topology: struct({
+    nodes: list(struct({ name: text, url: text })),
+    zoneWatchtowers: list(list(text)),
+    gateways: optional(list(struct({ url: text, streamUrl: text }))),
+  }),
   caCertificate: optional(text),
 });
 export type ClientConfig = ValueOf<typeof ClientConfig>;
@@ -19,52 +25,141 @@ export interface ClientOptions {
   readonly timeoutMillis?: number;
   /** Replaces the global `fetch`, for example to use a proxy. */
   readonly fetch?: Fetch;
+  /** False calls the nodes directly, although `client.json` lists gateways. */
+  readonly useGateways?: boolean;
 }
 
-const KEY_REFRESH_TIMEOUT_MILLIS = 2000;
+export interface ZoneNodes {
+  /** The gateways, or else the zone's replicas. */
+  readonly replicas: NodeGroup;
+  readonly streams: NodeGroup;
+  readonly watchtowers: NodeGroup;
+  /** Each watchtower by itself, for reads that need no quorum. */
+  readonly singleWatchtowers: readonly NodeGroup[];
+}
 
-/** The nodes of one network and its verifier, shared by a client's channels and wallets. */
+/** Allows for one silent node, and then a slow link. */
+const HEAD_TIMEOUT_MILLIS = 15_000;
+/** Two missed keep-alives of a gateway, which are 20 s apart, or three of a replica's 5 s. */
+const STREAM_IDLE_MILLIS = { gateway: 45_000, replica: 15_000 };
+const SEAL_CHECK_INTERVAL_BLOCKS = 5;
+
+/** The nodes of one network and its verifiers, shared by a client's channels and wallets. */
 export class Network {
   readonly genesis: Genesis;
+  /** For evidence from anywhere. It learns of retired keys before it accepts anything. */
   readonly verifier: Verifier;
+  /** For the answers of the network's own nodes. It waits for the ledger only to learn a new key. */
+  readonly answerVerifier: Verifier;
+  readonly clock = new NetworkClock();
   readonly timeoutMillis: number;
+  readonly streamIdleMillis: number;
   readonly ledger: NodeGroup;
   readonly watchtowers: NodeGroup;
-  readonly #zones: readonly { replicas: NodeGroup; watchtowers: NodeGroup }[];
+  readonly #headSources: NodeGroup;
+  readonly #zones: readonly ZoneNodes[];
+  #head: LedgerHead | undefined;
+  #nextSealCheckAt = -Infinity;
 
   constructor({ genesis, topology }: ClientConfig, options: ClientOptions) {
     const fetchResponse: Fetch = options.fetch ?? ((url, init) => fetch(url, init));
-    const createGroup = (description: string, isMember: (name: string) => boolean): NodeGroup => {
+    const listUrls = (description: string, isMember: (name: string) => boolean): string[] => {
       const urls = topology.nodes.filter(({ name }) => isMember(name)).map(({ url }) => url);
       if (urls.length === 0) throw new InputError(`no node is ${description}`, 'topology.nodes');
-      return new NodeGroup(urls, fetchResponse);
+      return urls;
     };
+    const ledgerUrls = listUrls('the ledger', (name) => name === 'ledger');
+    const watchtowerUrls = listUrls('a watchtower', (name) => name.startsWith('watchtower-'));
+    // Each client starts at a random gateway, and keeps one connection pool for all of its zones.
+    const gateways = shuffle(options.useGateways === false ? [] : (topology.gateways ?? []));
+    const gatewayUrls = gateways.map(({ url }) => url);
+    const createPublicGroup = (urls: readonly string[]) =>
+      new NodeGroup([...gatewayUrls, ...urls], fetchResponse);
     this.genesis = genesis;
     this.timeoutMillis = options.timeoutMillis ?? 30_000;
-    this.ledger = createGroup('the ledger', (name) => name === 'ledger');
-    this.watchtowers = createGroup('a watchtower', (name) => name.startsWith('watchtower-'));
-    this.#zones = genesis.zones.map((_, zone) => ({
-      replicas: createGroup(`a replica of zone ${zone}`, (name) => name.startsWith(`zone-${zone}-`)),
-      watchtowers: createGroup(
+    this.streamIdleMillis = STREAM_IDLE_MILLIS[gateways.length > 0 ? 'gateway' : 'replica'];
+    this.ledger = createPublicGroup(ledgerUrls);
+    this.watchtowers = createPublicGroup(watchtowerUrls);
+    this.#headSources = createPublicGroup([...ledgerUrls, ...watchtowerUrls]);
+    this.#zones = genesis.zones.map((_, zone) => {
+      const createZoneGroup = (urls: readonly string[]) =>
+        new NodeGroup(urls, fetchResponse, (signal) => this.#checkSeal(zone, signal));
+      const replicas = createZoneGroup(
+        gateways.length > 0
+          ? gatewayUrls
+          : listUrls(`a replica of zone ${zone}`, (name) => name.startsWith(`zone-${zone}-`)),
+      );
+      const urls = listUrls(
         `a watchtower of zone ${zone}`,
         (name) => topology.zoneWatchtowers[zone]?.includes(name) ?? false,
-      ),
-    }));
-    const allNodes = createGroup('listed', () => true);
-    this.verifier = new Verifier(genesis, () =>
-      this.runCall({ timeoutMillis: KEY_REFRESH_TIMEOUT_MILLIS }, (signal) =>
-        allNodes.fetchJson(LedgerHead, { path: '/v1/ledger/head', signal }),
-      ),
-    );
+      );
+      return {
+        replicas,
+        streams: gateways.length > 0 ? createZoneGroup(gateways.map(({ streamUrl }) => streamUrl)) : replicas,
+        watchtowers: createPublicGroup(urls),
+        singleWatchtowers: urls.map((url) => new NodeGroup([url], fetchResponse)),
+      };
+    });
+    this.verifier = new Verifier(genesis, () => this.fetchHead());
+    this.answerVerifier = new Verifier(genesis, () => this.fetchHead(), { refreshesInBackground: true });
   }
 
-  getZone(zone: number): { replicas: NodeGroup; watchtowers: NodeGroup } {
-    const groups = this.#zones[zone];
-    if (!groups) throw new InputError(`expected 0 to ${this.#zones.length - 1}, got ${zone}`, 'zone');
-    return groups;
+  getZone(zone: number): ZoneNodes {
+    const nodes = this.#zones[zone];
+    if (!nodes) throw new InputError(`expected 0 to ${this.#zones.length - 1}, got ${zone}`, 'zone');
+    return nodes;
   }
 
   runCall<T>(options: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
     return runWithDeadline(options, this.timeoutMillis, run);
   }
+
+  /** Reads and verifies a ledger head, and adopts its keys and seals. */
+  async fetchHead(
+    options: CallOptions = { timeoutMillis: HEAD_TIMEOUT_MILLIS },
+    nodes = this.#headSources,
+  ): Promise<LedgerHead> {
+    const head = await this.runCall(options, (signal) =>
+      nodes.fetchJson(LedgerHead, { path: '/v1/ledger/head', signal }),
+    );
+    await Promise.all([this.verifier.verifyLedgerHead(head), this.answerVerifier.verifyLedgerHead(head)]);
+    if (head.signedHeader.header.height > (this.#head?.signedHeader.header.height ?? -1n)) this.#head = head;
+    return head;
+  }
+
+  /** Returns the height of the zone's newest books in any head so far. */
+  getBooksHeight(zone: number): bigint {
+    return this.#head?.summary.zones[zone]?.booksHeight ?? 0n;
+  }
+
+  /** Asks the ledger unless the seal is known, since a seal is permanent. */
+  async isSealed(zone: number, options?: CallOptions): Promise<boolean> {
+    if (!this.#isKnownSealed(zone)) await this.fetchHead(options);
+    return this.#isKnownSealed(zone);
+  }
+
+  #isKnownSealed(zone: number): boolean {
+    return (this.#head?.summary.zones[zone]?.sealedAt ?? 0n) > 0n;
+  }
+
+  /** Ends the retries of a silent zone once it is known to be sealed. They do not wait for the ledger. */
+  #checkSeal(zone: number, signal: AbortSignal | undefined): void {
+    if (this.#isKnownSealed(zone)) throw new ZoneSealedError(zone);
+    if (performance.now() < this.#nextSealCheckAt) return;
+    this.#nextSealCheckAt = Infinity;
+    this.fetchHead({ signal, timeoutMillis: HEAD_TIMEOUT_MILLIS }).then(
+      () => {
+        this.#nextSealCheckAt =
+          performance.now() + SEAL_CHECK_INTERVAL_BLOCKS * this.genesis.blockIntervalMillis;
+      },
+      () => (this.#nextSealCheckAt = performance.now() + (signal?.aborted ? 0 : HEAD_TIMEOUT_MILLIS)),
+    );
+  }
+}
+
+function shuffle<T>(values: readonly T[]): T[] {
+  return values
+    .map((value) => ({ value, rank: Math.random() }))
+    .sort((first, second) => first.rank - second.rank)
+    .map(({ value }) => value);
 }

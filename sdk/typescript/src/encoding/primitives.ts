@@ -92,7 +92,7 @@ export function createStringCodec(maxByteCount: number): Codec<string> {
 
 export const text = createStringCodec(2 ** 31 - 1);
 
-function createHexCodec(byteCount: number): Codec<Hex> {
+export function createHexCodec(byteCount: number): Codec<Hex> {
   const checkHex = (value: unknown): Hex =>
     typeof value === 'string' && value.length === 2 * byteCount && /^[0-9a-f]*$/.test(value)
       ? value

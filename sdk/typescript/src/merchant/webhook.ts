@@ -70,7 +70,7 @@ function authenticateBody({ body, headers, secret, toleranceMillis = 300_000 }: 
     bodyBytes,
   );
   const expected = utf8Encoder.encode(`v1,${base64.encode(hmac(sha256, decodeSecret(secret), signedBytes))}`);
-  const signatures = getHeader(headers, 'webhook-signature').split(' ');
+  const signatures = getHeader(headers, 'webhook-signature').split(/,? +/);
   requireEvidence(
     signatures.some((signature) => equalBytes(utf8Encoder.encode(signature), expected)),
     'webhook-signature does not match the body and the secret',
@@ -85,8 +85,8 @@ function authenticateBody({ body, headers, secret, toleranceMillis = 300_000 }: 
 function getHeader(headers: WebhookRequest['headers'], name: string): string {
   const entries = Symbol.iterator in headers ? [...headers] : Object.entries(headers);
   const value = entries.find(([key]) => key.toLowerCase() === name)?.[1];
-  requireEvidence(typeof value === 'string', `expected one ${name} header`);
-  return value;
+  requireEvidence(value !== undefined, `the ${name} header is missing`);
+  return typeof value === 'string' ? value : value.join(' ');
 }
 
 function decodeSecret(secret: string): Uint8Array {

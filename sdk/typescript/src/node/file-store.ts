@@ -1,20 +1,17 @@
-import { mkdir, open, readdir, readFile, realpath, rename, rm, writeFile } from 'node:fs/promises';
+import { mkdir, open, readFile, realpath, rename, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
-import { NereidError } from '../errors.js';
-import type { WalletStore } from '../wallet/store.js';
-
-const LOCK_NAME = `lock-${process.pid}`;
-
-const lockedDirectories = new Set<string>();
-
-const hasCode = (error: unknown, code: string): boolean => (error as NodeJS.ErrnoException).code === code;
+import { NereidError, type WalletStore } from '../index.js';
+import { hasCode, lockDirectory } from './directory-lock.js';
 
 /** Keeps a wallet's state in a directory, which one process of one host can have open at a time. */
 export class FileStore implements WalletStore {
   readonly #file: string;
   #isClosed = false;
 
-  private constructor(private readonly directory: string) {
+  private constructor(
+    private readonly directory: string,
+    private readonly unlock: () => Promise<void>,
+  ) {
     this.#file = join(directory, 'state.json');
   }
 
@@ -22,16 +19,7 @@ export class FileStore implements WalletStore {
     await mkdir(path, { recursive: true, mode: 0o700 });
     const directory = await realpath(path);
     await syncDirectory(dirname(directory));
-    if (lockedDirectories.has(directory))
-      throw new NereidError(`${directory} is already open in this process`);
-    lockedDirectories.add(directory);
-    try {
-      await acquireLock(directory);
-    } catch (error) {
-      lockedDirectories.delete(directory);
-      throw error;
-    }
-    return new FileStore(directory);
+    return new FileStore(directory, await lockDirectory(directory));
   }
 
   load(): Promise<string | undefined> {
@@ -49,8 +37,7 @@ export class FileStore implements WalletStore {
   async close(): Promise<void> {
     if (this.#isClosed) return;
     this.#isClosed = true;
-    await rm(join(this.directory, LOCK_NAME), { force: true });
-    lockedDirectories.delete(this.directory);
+    await this.unlock();
   }
 }
 
@@ -71,31 +58,5 @@ async function syncDirectory(directory: string): Promise<void> {
     await handle.sync();
   } finally {
     await handle.close();
-  }
-}
-
-/**
- * Node has no advisory locks. Each process creates a file named by its id before it looks for the
- * others', so of two that race, at least one sees the other.
- */
-async function acquireLock(directory: string): Promise<void> {
-  // A restarted container reuses its process id, so this file may exist.
-  await writeFile(join(directory, LOCK_NAME), '');
-  for (const name of await readdir(directory)) {
-    const ownerPid = /^lock-([1-9]\d*)$/.exec(name)?.[1];
-    if (ownerPid === undefined || name === LOCK_NAME) continue;
-    if (isRunning(Number(ownerPid))) {
-      await rm(join(directory, LOCK_NAME));
-      throw new NereidError(`${directory} is held by process ${ownerPid}`);
-    }
-    await rm(join(directory, name), { force: true });
-  }
-}
-
-function isRunning(pid: number): boolean {
-  try {
-    return process.kill(pid, 0);
-  } catch (error) {
-    return hasCode(error, 'EPERM');
   }
 }

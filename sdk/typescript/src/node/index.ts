@@ -1,42 +1,44 @@
-// The parts of the SDK that need Node.js. Everything else is in the main entry point.
+// The parts of the SDK that need Node.js. They import only the main entry point, so that each class exists once.
 import { readFile } from 'node:fs/promises';
-import { Agent, fetch } from 'undici';
-import { Nereid } from '../client/nereid.js';
-import { ClientConfig, type ClientOptions } from '../client/network.js';
-import type { Fetch } from '../client/node-group.js';
-import { parseJson } from '../encoding/codec.js';
-import { InputError, prefixField } from '../errors.js';
-import { SigningKey } from '../protocol/ed25519.js';
+import {
+  type ClientOptions,
+  InputError,
+  type KeyFile,
+  Nereid,
+  parseKeyFile,
+  type PassphraseOptions,
+  type SigningKey,
+} from '../index.js';
+import { createFetch } from './fetch.js';
 
+export { createFetch } from './fetch.js';
 export { FileStore } from './file-store.js';
 
-/** Returns a `fetch` that trusts only `caCertificate` (PEM), or Node's roots if it is undefined. */
-export function createFetch(caCertificate: string | undefined): Fetch {
-  const dispatcher = new Agent({ connect: { ca: caCertificate } });
-  return (url, init) => fetch(url, { ...init, dispatcher }) as ReturnType<Fetch>;
-}
-
 /** Creates a client from the path of a `client.json`. HTTPS requests trust the CA in that file. */
-export async function loadClient(clientFile: string, options: ClientOptions = {}): Promise<Nereid> {
-  const content = await readFile(clientFile, 'utf8');
-  try {
-    const { caCertificate } = parseJson(ClientConfig, content);
-    return new Nereid(JSON.parse(content), {
-      ...options,
-      fetch: options.fetch ?? createFetch(caCertificate),
-    });
-  } catch (error) {
-    throw prefixField(error, clientFile);
-  }
+export function loadClient(clientFile: string, options: ClientOptions = {}): Promise<Nereid> {
+  return parseFile(clientFile, (content) => {
+    const json = JSON.parse(content) as { ca_certificate?: string } | null;
+    return new Nereid(json, { ...options, fetch: options.fetch ?? createFetch(json?.ca_certificate) });
+  });
 }
 
-/** Reads an unencrypted key file: a development wallet's `key.json`, or one from `nereid init`. */
-export async function loadKey(keyFile: string): Promise<SigningKey> {
-  const content = await readFile(keyFile, 'utf8');
+/** Reads a key with the zone that its file names: a wallet's `key.json`, encrypted or not. */
+export function loadKeyFile(keyFile: string, options?: PassphraseOptions): Promise<KeyFile> {
+  return parseFile(keyFile, (content) => parseKeyFile(content, options));
+}
+
+/** Reads a wallet's `key.json`, a key from `nereid init`, a seed phrase or a hexadecimal seed. */
+export async function loadKey(keyFile: string, options?: PassphraseOptions): Promise<SigningKey> {
+  return (await loadKeyFile(keyFile, options)).key;
+}
+
+async function parseFile<T>(file: string, parseContent: (content: string) => Promise<T> | T): Promise<T> {
+  const content = await readFile(file, 'utf8');
   try {
-    return SigningKey.fromSeed((JSON.parse(content) as { seed: string }).seed);
-  } catch {
-    // The parser's message could quote the seed.
-    throw new InputError('expected JSON with an unencrypted "seed" of 64 hexadecimal digits', keyFile);
+    return await parseContent(content);
+  } catch (error) {
+    throw error instanceof InputError || error instanceof SyntaxError
+      ? new InputError(error.message, file)
+      : error;
   }
 }

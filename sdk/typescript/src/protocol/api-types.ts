@@ -42,6 +42,7 @@ export const Outcome = union('status', {
   refused: Refusal,
   conflict: struct({ winner: DebitEvidence }),
   error: struct({ error: ErrorBody }),
+  delivered: struct({ debit: DebitEvidence }),
 });
 export type Outcome = ValueOf<typeof Outcome>;
 

@@ -23,7 +23,8 @@ import {
 } from '../encoding/primitives.js';
 import { Tag } from './messages.js';
 
-export const referenceText = createStringCodec(128);
+export const MAX_REFERENCE_BYTES = 128;
+export const referenceText = createStringCodec(MAX_REFERENCE_BYTES);
 
 export const Totals = struct({
   debitTotal: cumulativeTotal,
@@ -121,7 +122,7 @@ export type StateEvidence = ValueOf<typeof StateEvidence>;
 
 export const StateRecord = struct({
   state: StateEvidence,
-  status: enumeration(['final', 'pending', 'withdrawal', 'reclaimed']),
+  status: enumeration(['final', 'pending', 'withdrawal', 'reclaimed', 'delivered']),
   credit: optional(Countersignature),
 });
 export type StateRecord = ValueOf<typeof StateRecord>;

@@ -16,11 +16,20 @@ const readY = (point: Uint8Array): bigint => bytesToNumberLE(point) & Y_MASK;
 const SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => readY(hexToBytes(point)));
 
 const nativeKeys = new BoundedCache<Hex, Promise<CryptoKey | undefined>>(4096);
+const signingKeys = new BoundedCache<Hex, boolean>(4096);
 
 /** Whether the encoding is canonical and not of small order, if it is a point at all. */
 function isOrdinaryEncoding(point: Uint8Array): boolean {
   const y = readY(point);
   return y < FIELD_ORDER && !SMALL_ORDER_YS.includes(y);
+}
+
+/** Whether any signature can be valid for `publicKey`. Money sent to another key could never be spent. */
+export function canSign(publicKey: Hex): boolean {
+  return signingKeys.getOrCompute(publicKey, () => {
+    const keyBytes = hexToBytes(publicKey);
+    return isOrdinaryEncoding(keyBytes) && ed25519.utils.isValidPublicKey(keyBytes, false);
+  });
 }
 
 /** Resolves to undefined in an insecure browser context or a runtime without native Ed25519. */

@@ -33,7 +33,7 @@ import {
 } from './hashes.js';
 import type { AuditProof, Genesis, LedgerHead } from './ledger-types.js';
 import { encodeMessage, hashBytes, Tag } from './messages.js';
-import { ZoneKeys } from './zone-keys.js';
+import { type RefreshOptions, ZoneKeys } from './zone-keys.js';
 
 /** Verifies evidence against a genesis. Each method rejects with a `VerificationError`. */
 export class Verifier {
@@ -46,8 +46,8 @@ export class Verifier {
    * Without `fetchLedgerHead` the verifier is offline: it knows the genesis keys and those of the
    * heads passed to `verifyLedgerHead`.
    */
-  constructor(genesis: Genesis, fetchLedgerHead?: () => Promise<LedgerHead>) {
-    this.#zoneKeys = new ZoneKeys(genesis, fetchLedgerHead);
+  constructor(genesis: Genesis, fetchLedgerHead?: () => Promise<LedgerHead>, options?: RefreshOptions) {
+    this.#zoneKeys = new ZoneKeys(genesis, fetchLedgerHead, options);
     this.networkId = this.#zoneKeys.networkId;
   }
 

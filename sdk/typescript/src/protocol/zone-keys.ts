@@ -8,18 +8,25 @@ import { encodeMessage, hashMessage, Tag } from './messages.js';
 
 const REFRESH_INTERVAL_MILLIS = 60_000;
 
+export interface RefreshOptions {
+  /** Never waits for a head while the key is known, and fetches none in the first minute. */
+  readonly refreshesInBackground?: boolean;
+}
+
 /** Each zone's keys by generation, from the genesis and the newest ledger head seen so far. */
 export class ZoneKeys {
   readonly networkId: Hex;
   #keysByZone: readonly (readonly { key: Hex; cutHeight: bigint }[])[];
   #ledgerHeight = -1n;
-  #refreshedAt = -Infinity;
+  #refreshedAt: number;
   #refresh: Promise<void> | undefined;
 
   constructor(
     private readonly genesis: Genesis,
     private readonly fetchLedgerHead?: () => Promise<LedgerHead>,
+    private readonly options: RefreshOptions = {},
   ) {
+    this.#refreshedAt = options.refreshesInBackground ? Date.now() : -Infinity;
     this.networkId = computeNetworkId(genesis);
     this.#keysByZone = genesis.zones.map(({ key }) => [{ key, cutHeight: 0n }]);
   }
@@ -53,7 +60,8 @@ export class ZoneKeys {
           this.#refresh = undefined;
         });
       // Known keys stay usable while no node serves a ledger head.
-      await (isUnknown ? this.#refresh : this.#refresh.catch(() => undefined));
+      const refresh = isUnknown ? this.#refresh : this.#refresh.catch(() => undefined);
+      if (isUnknown || !this.options.refreshesInBackground) await refresh;
     }
     const [current, ...successors] = this.#keysByZone[zone]?.slice(generation) ?? [];
     requireEvidence(current !== undefined, `zone ${zone} has no known key of generation ${generation}`);

@@ -1,109 +1,157 @@
-import { type Channel, computeBalance, mergeTotals } from '../client/channel.js';
-import { describeValue, InputError } from '../errors.js';
+import { computeBalance, mergeTotals } from '../client/channel.js';
+import type { Debit } from '../client/entries.js';
+import { mapConcurrently } from '../concurrency.js';
+import { ReferenceConflictError } from '../errors.js';
+import { formatAmount } from '../merchant/amounts.js';
+import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
 import { hashInitialState } from '../protocol/hashes.js';
+import type { Currency } from '../protocol/ledger-types.js';
 import { buildTransfer, type UnsignedSubmission } from '../protocol/signing.js';
-import type { FinalityWatcher } from './finality-watcher.js';
-import type { PaymentCall } from './payment.js';
-import type { DebitIndex } from './debit-index.js';
-import type { WalletState } from './wallet-state.js';
+import type { PaymentCall } from './payment-call.js';
+import type { PaymentLookup } from './payment-lookup.js';
+import type { AbandonReason } from './payment.js';
+import { getSequence, type WalletState } from './wallet-state.js';
 
 /** Below the zone's limit of 30 s, which leaves room for a new leader's clock to lag. */
 const TRANSFER_LIFETIME_MILLIS = 20_000n;
+/** After this long without an answer, the wallet reads before it signs, so that offline it sends nothing. */
+const MAX_HEAD_AGE_MILLIS = 1000;
 
 export interface BatchPlan {
-  readonly transfers: readonly { call: PaymentCall; unsigned: UnsignedSubmission }[];
+  readonly duplicates: { call: PaymentCall; debit: Debit }[];
+  readonly abandoned: { call: PaymentCall; reason: AbandonReason }[];
+  readonly transfers: { call: PaymentCall; unsigned: UnsignedSubmission }[];
   /** The first call whose result depends on the outcomes of `transfers`, and all later ones. */
-  readonly deferred: readonly PaymentCall[];
+  deferred: readonly PaymentCall[];
+}
+
+interface Head {
+  evidence: ChannelEvidence;
+  readonly isExiting: boolean;
+  /** The zone's clock minus the monotonic clock. */
+  readonly clockOffset: number;
+  confirmedAt: number;
 }
 
 /**
  * Decides which calls need a transfer, and builds those transfers on the state chain's head.
  *
- * The checks for duplicates and earlier refunds run after the head was read, so they see every state
- * up to it. If another process extends the chain meanwhile, the batch conflicts and is planned again.
+ * The checks for duplicates and earlier refunds cover every state up to that head. If any other
+ * transfer extends the chain meanwhile, the batch conflicts and is planned again. So no reference is
+ * paid twice, whatever other transfers of the key are in flight.
  */
 export class BatchPlanner {
-  /** The zone's clock minus the monotonic clock, or undefined if the head must be read again. */
-  #clockOffset: number | undefined;
+  #head: Head | undefined;
 
   constructor(
-    private readonly channel: Channel,
     private readonly state: WalletState,
-    private readonly index: DebitIndex,
-    private readonly watcher: FinalityWatcher,
+    private readonly lookup: PaymentLookup,
+    private readonly currency: Currency,
   ) {}
 
   invalidateHead(): void {
-    this.#clockOffset = undefined;
+    this.#head = undefined;
+  }
+
+  /** Takes the debit of a planned transfer. */
+  advanceHead(record: StateRecord): void {
+    this.lookup.index.addDebit(record.state.debit.transfer.terms);
+    if (!this.#head) return;
+    this.#head.evidence = { ...this.#head.evidence, state: record };
+    this.#head.confirmedAt = Date.now();
+  }
+
+  /** Returns the error for a repeat of a payment of `amount`, if the call asks for another amount. */
+  findConflict({ request }: PaymentCall, amount: bigint): ReferenceConflictError | undefined {
+    if (amount === request.amount) return undefined;
+    const formatMoney = (value: bigint) => `${formatAmount(value, this.currency)} ${this.currency.code}`;
+    return new ReferenceConflictError(request.reference, formatMoney(amount), formatMoney(request.amount));
   }
 
   async planBatch(calls: readonly PaymentCall[], signal: AbortSignal): Promise<BatchPlan> {
-    const totalAmount = calls.reduce((sum, call) => sum + call.terms.amount, 0n);
-    if (this.#clockOffset === undefined || totalAmount > computeBalance(mergeTotals(this.state.evidence))) {
-      const [view, evidence] = await Promise.all([
-        this.channel.getView({ signal }),
-        this.channel.getEvidence({ signal }),
-      ]);
-      this.state.acceptEvidence(evidence);
-      this.#clockOffset = Number(view.zoneTime) - performance.now();
-    }
-    const clockOffset = this.#clockOffset;
-    const newCalls = await this.#completeDuplicates(calls, signal);
-    if (newCalls.some((call) => call.constraints.refundOf))
-      await this.index.scanThrough(this.state.sequence, signal);
-    return this.#buildTransfers(newCalls, BigInt(Math.floor(performance.now() + clockOffset)));
-  }
-
-  /** Completes each call that an earlier transfer has paid, and returns the others. */
-  async #completeDuplicates(calls: readonly PaymentCall[], signal: AbortSignal): Promise<PaymentCall[]> {
-    const candidates = calls.filter((call) => !call.constraints.isNewReference);
-    const debits = await this.index.findDebits(
-      candidates.map((call) => call.terms),
-      this.state.sequence,
-      signal,
+    const candidates = calls.filter(
+      ({ request, ownAttempts }) => request.givenReference !== undefined || ownAttempts.length > 0,
     );
-    const earlierDebits = new Map(candidates.map((call, callIndex) => [call, debits[callIndex]]));
-
-    for (const [call, debit] of earlierDebits) {
-      if (!debit) continue;
-      if (debit.amount === call.terms.amount) {
-        this.watcher.completeCall(call, debit.id, debit.record, true);
-      } else {
-        const problem = `${describeValue(debit.reference)} already paid ${debit.amount} to this recipient, not ${call.terms.amount}`;
-        call.fail(new InputError(problem, 'reference'));
-      }
+    const payments = candidates.map(({ request }) => ({
+      recipient: request.recipient,
+      reference: request.givenReference ?? request.reference,
+    }));
+    const cachedHead = this.#findRecentHead();
+    let head = cachedHead;
+    let debits: readonly (Debit | undefined)[];
+    if (head) {
+      debits = await this.lookup.findDebits(payments, getSequence(head.evidence.state), signal);
+    } else {
+      const { view, evidence, ...lookup } = await this.lookup.readHead(payments, signal);
+      const clockOffset = Number(view.zoneTime) - performance.now();
+      head = this.#head = { evidence, isExiting: view.exiting, clockOffset, confirmedAt: Date.now() };
+      debits = lookup.debits;
     }
-    return calls.filter((call) => !earlierDebits.get(call));
+    const duplicates = candidates.flatMap((call, index) => {
+      const debit = debits[index];
+      return debit ? [{ call, debit }] : [];
+    });
+    const paidCalls = new Set(duplicates.map(({ call }) => call));
+    const newCalls = calls.filter((call) => !paidCalls.has(call));
+    const refundable = new Map<PaymentCall, bigint>();
+    const headSequence = getSequence(head.evidence.state);
+    await mapConcurrently(newCalls, async (call) => {
+      const { refundOf, recipient } = call.request;
+      if (!refundOf) return;
+      const refundedTotal = await this.lookup.sumRefunds(refundOf.id, recipient, headSequence, signal);
+      refundable.set(call, refundOf.amount - refundedTotal);
+    });
+    const plan = { ...this.#buildTransfers(newCalls, head, refundable), duplicates };
+    if (!cachedHead || plan.abandoned.length === 0) return plan;
+    // Another device may have paid, so "not paid" needs an answer from after the call began.
+    this.invalidateHead();
+    return this.planBatch(calls, signal);
   }
 
-  #buildTransfers(calls: readonly PaymentCall[], zoneTime: bigint): BatchPlan {
-    const { networkId, address: sender, evidence } = this.state;
-    let { sequence } = this.state;
+  #findRecentHead(): Head | undefined {
+    const head = this.#head;
+    // The wall clock also counts the time that a phone was suspended.
+    const isRecent = head && Math.abs(Date.now() - head.confirmedAt) <= MAX_HEAD_AGE_MILLIS;
+    return isRecent && getSequence(head.evidence.state) === this.state.sequence ? head : undefined;
+  }
+
+  #buildTransfers(
+    calls: readonly PaymentCall[],
+    head: Head,
+    refundable: ReadonlyMap<PaymentCall, bigint>,
+  ): Omit<BatchPlan, 'duplicates'> {
+    const { networkId, address: sender } = this.state;
+    const { evidence } = head;
+    const zoneTime = BigInt(Math.floor(performance.now() + head.clockOffset));
+    let sequence = getSequence(evidence.state);
     let priorStateHash =
       evidence.state?.state.debit.transfer.terms.nextStateHash ?? hashInitialState(networkId, sender);
     let totals = mergeTotals(evidence);
-    const transfers: BatchPlan['transfers'][number][] = [];
+    const plan: Omit<BatchPlan, 'duplicates'> = { abandoned: [], transfers: [], deferred: [] };
     const batchKeys = new Set<string>();
 
     for (const [index, call] of calls.entries()) {
       if (call.isSettled) continue;
-      const { recipient, amount, reference } = call.terms;
-      const { refundOf, expiresAt: invoiceExpiry } = call.constraints;
+      const { recipient, amount, reference, refundOf, expiresAt: invoiceExpiry } = call.request;
       // A batch has one transfer per reference and per refunded payment, so the checks stay exact.
-      const batchKey = recipient + (refundOf?.id ?? reference);
-      const refundable = refundOf
-        ? refundOf.amount - this.index.getRefundedTotal(refundOf.id, recipient)
-        : amount;
+      const batchKey = refundOf ? recipient + refundOf.id : call.key;
       const isFunded = amount <= computeBalance(totals);
-      if (batchKeys.has(batchKey) || (!isFunded && transfers.length > 0)) {
-        return { transfers, deferred: calls.slice(index) };
+      if (batchKeys.has(batchKey) || (!isFunded && plan.transfers.length > 0)) {
+        plan.deferred = calls.slice(index);
+        break;
       }
-      if (amount > refundable) {
-        call.settle({ status: 'abandoned', reason: 'refund_exceeds_payment' });
+      const [earlierAttempt] = this.state.attempts.listSent(call.key);
+      const conflict = earlierAttempt && this.findConflict(call, earlierAttempt.terms.amount);
+      if (conflict) {
+        call.reject(conflict);
+      } else if (head.isExiting) {
+        plan.abandoned.push({ call, reason: 'channel_exiting' });
+      } else if (amount > (refundable.get(call) ?? amount)) {
+        plan.abandoned.push({ call, reason: 'refund_exceeds_payment' });
       } else if (invoiceExpiry !== undefined && invoiceExpiry <= zoneTime) {
-        call.settle({ status: 'abandoned', reason: 'invoice_expired' });
+        plan.abandoned.push({ call, reason: 'invoice_expired' });
       } else if (!isFunded) {
-        call.settle({ status: 'abandoned', reason: 'insufficient_funds' });
+        plan.abandoned.push({ call, reason: 'insufficient_funds' });
       } else {
         const lifetimeEnd = zoneTime + TRANSFER_LIFETIME_MILLIS;
         const expiresAt =
@@ -116,9 +164,9 @@ export class BatchPlanner {
         );
         priorStateHash = unsigned.terms.nextStateHash;
         batchKeys.add(batchKey);
-        transfers.push({ call, unsigned });
+        plan.transfers.push({ call, unsigned });
       }
     }
-    return { transfers, deferred: [] };
+    return plan;
   }
 }

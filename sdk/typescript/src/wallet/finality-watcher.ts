@@ -1,21 +1,19 @@
 import { type Chain, MAX_PAGE_SIZE } from '../client/chain.js';
 import { sleep } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
-import type { Hex } from '../encoding/primitives.js';
 import { requireEqual, TimeoutError } from '../errors.js';
-import type { StateRecord } from '../protocol/channel-types.js';
-import type { PaymentCall } from './payment.js';
+import type { StateRecord, Transfer } from '../protocol/channel-types.js';
+import type { PaymentCall } from './payment-call.js';
 
 const POLL_INTERVAL_MILLIS = 100;
 
 interface Watch {
   readonly call: PaymentCall;
-  readonly id: Hex;
   readonly sequence: bigint;
-  readonly duplicate: boolean;
+  readonly terms: Transfer;
 }
 
-/** Completes debited payments. Pending ones share one poll of the state chain, and block nothing. */
+/** Completes pending payments. They share one poll of the state chain, and block nothing. */
 export class FinalityWatcher {
   #watches: Watch[] = [];
   #isPolling = false;
@@ -26,10 +24,9 @@ export class FinalityWatcher {
     private readonly getSignal: () => AbortSignal,
   ) {}
 
-  completeCall(call: PaymentCall, id: Hex, record: StateRecord, duplicate: boolean): void {
-    call.acceptRecord(id, record, duplicate);
-    if (call.isSettled) return;
-    this.#watches.push({ call, id, duplicate, sequence: record.state.debit.transfer.terms.sequence });
+  watchRecord(call: PaymentCall, record: StateRecord): void {
+    const { terms } = record.state.debit.transfer;
+    this.#watches.push({ call, terms, sequence: terms.sequence });
     if (!this.#isPolling) void this.#pollUntilSettled();
   }
 
@@ -52,7 +49,7 @@ export class FinalityWatcher {
     const lastSequence = watches.at(-1)?.sequence ?? 0n;
     let from = 0n;
     let entries: readonly Debit[] = [];
-    for (const { call, id, sequence, duplicate } of watches) {
+    for (const { call, terms, sequence } of watches) {
       if (sequence >= from + BigInt(entries.length)) {
         from = sequence;
         const limit = Math.min(Number(lastSequence - from) + 1, MAX_PAGE_SIZE);
@@ -60,8 +57,8 @@ export class FinalityWatcher {
       }
       const debit = entries[Number(sequence - from)];
       if (!debit) continue;
-      requireEqual(`the transfer id at sequence ${sequence}`, debit.id, id);
-      call.acceptRecord(id, debit.record, duplicate);
+      requireEqual(`the hash of state ${sequence}`, debit.stateHash, terms.nextStateHash);
+      call.acceptRecord(debit.record, debit.id);
     }
   }
 }

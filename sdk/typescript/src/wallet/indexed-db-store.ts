@@ -1,10 +1,13 @@
-import { NereidError } from '../errors.js';
+import { NereidError, StoreLockedError } from '../errors.js';
 import type { WalletStore } from './store.js';
 
 const OBJECT_STORE = 'documents';
 
 /** A browser store. Where Web Locks exist, one tab at a time can open a name. */
 export class IndexedDbStore implements WalletStore {
+  /** Whether the browser has promised not to evict the store. If not, keep `exportEvidence` elsewhere. */
+  readonly isPersistent = requestPersistence();
+
   private constructor(
     private readonly database: IDBDatabase,
     private readonly name: string,
@@ -45,6 +48,15 @@ export class IndexedDbStore implements WalletStore {
   }
 }
 
+/** Opening does not wait for this, since a browser may ask its user. */
+async function requestPersistence(): Promise<boolean> {
+  try {
+    return await navigator.storage.persist();
+  } catch {
+    return false;
+  }
+}
+
 function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
@@ -58,7 +70,7 @@ function acquireLock(name: string): Promise<() => Promise<void>> {
   if (!locks) return Promise.resolve(() => Promise.resolve());
   return new Promise((resolve, reject) => {
     const held = locks.request(name, { ifAvailable: true }, (lock) => {
-      if (!lock) throw new NereidError(`${name} is already open, possibly in another tab`);
+      if (!lock) throw new StoreLockedError(`${name} is already open, possibly in another tab`);
       return new Promise<void>((release) => {
         resolve(async () => {
           release();

@@ -1,21 +1,40 @@
 import type { Channel } from '../client/channel.js';
-import type { CallOptions } from '../client/deadline.js';
+import { type CallOptions, ignoreTimeout, sleep } from '../client/deadline.js';
+import { ApiError, isConnectFailure, isTransient } from '../client/http.js';
 import type { Network } from '../client/network.js';
 import type { NodeGroup } from '../client/node-group.js';
 import { parseAddress } from '../encoding/address.js';
-import { NereidError, TimeoutError } from '../errors.js';
-import type { Submission } from '../protocol/channel-types.js';
+import type { Hex } from '../encoding/primitives.js';
+import { NereidError, TimeoutError, ZoneSealedError } from '../errors.js';
+import type { StateRecord } from '../protocol/channel-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { signTransfer } from '../protocol/signing.js';
+import { Attempt } from './attempts.js';
 import { BatchPlanner } from './batch-planner.js';
 import { FinalityWatcher } from './finality-watcher.js';
-import { PaymentCall, type PaymentConstraints, type PaymentResult, type PaymentTerms } from './payment.js';
-import type { DebitIndex } from './debit-index.js';
+import { type CallContext, PaymentCall, type PaymentRequest } from './payment-call.js';
+import type { PaymentLookup } from './payment-lookup.js';
+import type { Abandoned, PaymentResult } from './payment.js';
 import { type Decision, submitBatch } from './submit-batch.js';
 import type { WalletState } from './wallet-state.js';
 
 const MAX_BATCH_SIZE = 512;
 const MAX_CALL_COUNT = 100_000;
+const REPLAN_DELAY_MILLIS = 1000;
+const SEAL_CHECK_TIMEOUT_MILLIS = 3000;
+
+interface BatchEntry {
+  readonly call: PaymentCall;
+  readonly attempt: Attempt;
+}
+
+export interface QueueParts {
+  readonly network: Network;
+  readonly channel: Channel;
+  readonly key: SigningKey;
+  readonly state: WalletState;
+  readonly lookup: PaymentLookup;
+}
 
 /**
  * Runs a wallet's payments in rounds: plan, sign, store, submit. The calls that arrive during one
@@ -25,152 +44,231 @@ export class PaymentQueue {
   readonly #replicas: NodeGroup;
   readonly #planner: BatchPlanner;
   readonly #watcher: FinalityWatcher;
+  readonly #callContext: CallContext;
   readonly #unsettledCalls = new Set<PaymentCall>();
-  readonly #callBySubmission = new WeakMap<Submission, PaymentCall>();
   #waitingCalls: PaymentCall[] = [];
   #batchSize = MAX_BATCH_SIZE;
-  /** Aborts the retries once no caller waits, so that an outage cannot keep a process alive. */
+  /** Aborts the requests once no caller waits, so that an outage cannot keep a process alive. */
   #activity = new AbortController();
   #runner: Promise<void> | undefined;
   #isClosed = false;
 
-  constructor(
-    private readonly network: Network,
-    channel: Channel,
-    private readonly key: SigningKey,
-    private readonly state: WalletState,
-    private readonly index: DebitIndex,
-  ) {
+  constructor(private readonly parts: QueueParts) {
+    const { network, channel, state, lookup } = parts;
     this.#replicas = network.getZone(parseAddress(state.address).zone).replicas;
     this.#watcher = new FinalityWatcher(channel.debits, () => this.#activity.signal);
-    this.#planner = new BatchPlanner(channel, state, index, this.#watcher);
+    this.#planner = new BatchPlanner(state, lookup, network.genesis.currency);
+    this.#callContext = {
+      attempts: state.attempts,
+      getLastFailure: () => this.#replicas.lastFailure,
+      onSettled: (call) => {
+        this.#unsettledCalls.delete(call);
+        // A response that is about to end gets the time to do so, which keeps its connection reusable.
+        if (this.#unsettledCalls.size === 0) setTimeout(this.#abortIfIdle, 20);
+      },
+    };
   }
 
-  enqueuePayment(
-    terms: PaymentTerms,
-    constraints: PaymentConstraints,
-    options: CallOptions,
-  ): Promise<PaymentResult> {
+  enqueuePayment(request: PaymentRequest, options: CallOptions): Promise<PaymentResult> {
+    const { network, state } = this.parts;
     if (this.#isClosed) throw new NereidError('the wallet is closed');
     if (this.#unsettledCalls.size >= MAX_CALL_COUNT)
       throw new NereidError(`${MAX_CALL_COUNT} payments are already in progress`);
-    const call = new PaymentCall(
-      terms,
-      constraints,
-      { ...options, timeoutMillis: options.timeoutMillis ?? this.network.timeoutMillis },
-      this.#removeCall,
-      () => this.#replicas.lastFailure,
-    );
-    if (!call.isSettled) {
-      if (this.#activity.signal.aborted) this.#activity = new AbortController();
-      this.#unsettledCalls.add(call);
-      this.#waitingCalls.push(call);
-      this.#runner ??= this.#runRounds();
-    }
+    const timeoutMillis = options.timeoutMillis ?? network.timeoutMillis;
+    const call = new PaymentCall(request, { ...options, timeoutMillis }, this.#callContext);
+    if (call.isSettled) return call.result;
+    if (this.#activity.signal.aborted) this.#activity = new AbortController();
+    this.#unsettledCalls.add(call);
+    const storedRecord = state.findRecord(call.key);
+    if (storedRecord) this.#completeCall(call, storedRecord);
+    else this.#scheduleCall(call);
     return call.result;
+  }
+
+  /** Returns whether a call for `key` is in progress, and so may still pay it. */
+  isPaying(key: string): boolean {
+    return [...this.#unsettledCalls].some((call) => call.key === key);
   }
 
   async close(): Promise<void> {
     this.#isClosed = true;
     for (const call of this.#unsettledCalls) call.interrupt(new NereidError('the wallet was closed'));
     await this.#runner;
-    await this.state.save();
   }
-
-  readonly #removeCall = (call: PaymentCall): void => {
-    this.#unsettledCalls.delete(call);
-    // A response that is about to end gets the time to do so, which keeps its connection reusable.
-    if (this.#unsettledCalls.size === 0) setTimeout(this.#abortIfIdle, 20);
-  };
 
   readonly #abortIfIdle = (): void => {
     if (this.#unsettledCalls.size === 0) this.#activity.abort();
   };
 
+  #scheduleCall(call: PaymentCall): void {
+    this.#waitingCalls.push(call);
+    this.#runner ??= this.#runRounds();
+  }
+
   async #runRounds(): Promise<void> {
     // Lets the calls made in the same tick join the first batch.
     await Promise.resolve();
-    for (;;) {
-      this.#waitingCalls = this.#waitingCalls.filter((call) => !call.isSettled);
-      if (this.#waitingCalls.length === 0 && this.#listCallsInFlight().every((call) => call.isSettled)) break;
+    while ((this.#waitingCalls = this.#waitingCalls.filter((call) => !call.isSettled)).length > 0) {
       const { signal } = this.#activity;
+      const calls = this.#waitingCalls.splice(0, this.#batchSize);
+      /** The calls of this round that need another one. */
+      const remainingCalls = new Set(calls);
       try {
-        if (this.state.unresolved.length === 0) await this.#signBatch(signal);
-        await this.#resolveBatch(signal);
+        await this.#runRound(calls, remainingCalls, signal);
       } catch (error) {
+        this.#planner.invalidateHead();
         // Each call has its own deadline, so a request's timeout only starts another round.
-        if (error instanceof TimeoutError) continue;
-        for (const call of [...this.#listCallsInFlight(), ...this.#waitingCalls]) call.fail(error);
+        if (!(error instanceof TimeoutError)) {
+          this.#failCalls([...remainingCalls], error);
+          remainingCalls.clear();
+        }
       }
+      this.#waitingCalls.unshift(...remainingCalls);
     }
     this.#runner = undefined;
   }
 
-  #listCallsInFlight(): PaymentCall[] {
-    return this.state.unresolved.flatMap((submission) => this.#callBySubmission.get(submission) ?? []);
-  }
-
-  async #signBatch(signal: AbortSignal): Promise<void> {
-    const calls = this.#waitingCalls.slice(0, this.#batchSize);
-    const { transfers, deferred } = await this.#planner.planBatch(calls, signal);
+  async #runRound(
+    calls: PaymentCall[],
+    remainingCalls: Set<PaymentCall>,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const { state, key } = this.parts;
+    const { duplicates, abandoned, transfers, deferred } = await this.#planner.planBatch(calls, signal);
     // Bounds the lookups that are repeated for deferred calls.
     if (deferred.length > 0) this.#batchSize = transfers.length;
-    this.state.unresolved = await Promise.all(
-      transfers.map(async ({ call, unsigned }) => {
-        const submission = await signTransfer(this.key, unsigned);
-        call.isInFlight = true;
-        this.#callBySubmission.set(submission, call);
-        return submission;
-      }),
+    for (const { call } of [...duplicates, ...abandoned]) remainingCalls.delete(call);
+    for (const { call, debit } of duplicates) this.#completeCall(call, debit.record, debit.id);
+    for (const { call, reason } of abandoned) this.#abandonCall(call, { status: 'abandoned', reason });
+
+    const batch = await Promise.all(
+      transfers.map(async ({ call, unsigned }) => ({
+        call,
+        attempt: new Attempt(await signTransfer(key, unsigned), 'unsent'),
+      })),
     );
-    this.#waitingCalls.splice(0, calls.length, ...deferred);
+    for (const { call, attempt } of batch) {
+      call.ownAttempts.push(attempt);
+      state.attempts.add(attempt);
+    }
+    try {
+      // Store, then send: the zone never holds a transfer that a crash could make the wallet forget.
+      await state.save();
+      await this.#submitWhileOpen(batch, remainingCalls, signal);
+    } finally {
+      if (batch.some(({ attempt }) => attempt.state !== 'debited')) this.#planner.invalidateHead();
+      for (const { attempt } of batch) if (attempt.state === 'unsent') state.attempts.abandon(attempt);
+      // If this write fails, the store lists transfers that a later read resolves.
+      state.save().catch(() => undefined);
+    }
   }
 
-  /** Decides the unresolved transfers, which may be those of an earlier call or process. */
-  async #resolveBatch(signal: AbortSignal): Promise<void> {
-    const submissions = this.state.unresolved;
-    if (submissions.length === 0) return;
-    // Store, then send: the zone never holds a transfer that a crash could make the wallet forget.
-    await this.state.save();
+  /** Sends the undecided transfers again and again, but never one whose call has ended. */
+  async #submitWhileOpen(
+    batch: readonly BatchEntry[],
+    remainingCalls: Set<PaymentCall>,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const context = { replicas: this.#replicas, verifier: this.parts.network.answerVerifier, signal };
     let debitedCount = 0;
-    for await (const decision of submitBatch(submissions, {
-      replicas: this.#replicas,
-      verifier: this.network.verifier,
-      signal,
-    })) {
-      if (decision.type !== 'debited') {
-        this.#abandonUnresolved(decision);
-        // Bounds the signatures that a run of refusals wastes.
-        this.#batchSize = Math.max(debitedCount, 1);
-        return;
+    for (let retryIndex = 0; debitedCount < batch.length; retryIndex++) {
+      const entries = batch.slice(debitedCount);
+      if (entries.some(({ call, attempt }) => call.isSettled || attempt.state === 'abandoned')) return;
+      const unsent = entries.map(({ attempt }) => attempt).filter(({ state }) => state === 'unsent');
+      for (const attempt of unsent) attempt.state = 'sent';
+      try {
+        const submissions = entries.map(({ attempt }) => attempt.submission);
+        for await (const decision of submitBatch(submissions, context)) {
+          const entry = batch[debitedCount] as BatchEntry;
+          if (this.#applyDecision(entry, decision)) remainingCalls.delete(entry.call);
+          if (decision.type !== 'debited') {
+            // Bounds the signatures that a run of refusals wastes.
+            this.#batchSize = Math.max(debitedCount, 1);
+            return;
+          }
+          debitedCount++;
+          retryIndex = 0;
+        }
+      } catch (error) {
+        if (isConnectFailure(error))
+          for (const attempt of unsent) if (attempt.state === 'sent') attempt.state = 'unsent';
+        if (!isTransient(error) && !(error instanceof ApiError && !error.body.outcomeKnown)) throw error;
+        await this.#replicas.backOff(retryIndex, error, signal);
       }
-      const call = this.#callBySubmission.get(submissions[debitedCount++] as Submission);
-      this.state.acceptRecord(decision.record);
-      this.index.addDebit(decision.record.state.debit.transfer.terms);
-      this.state.unresolved = submissions.slice(debitedCount);
-      if (call) this.#watcher.completeCall(call, decision.id, decision.record, false);
     }
     this.#batchSize = Math.min(this.#batchSize * 2, MAX_BATCH_SIZE);
   }
 
-  /** `decision` abandons the first unresolved transfer, and so every one that was built on it. */
-  #abandonUnresolved(decision: Exclude<Decision, { type: 'debited' }>): void {
-    const submission = this.state.unresolved[0] as Submission;
-    const firstCall = this.#callBySubmission.get(submission);
-    if (decision.type === 'rejected') {
-      firstCall?.settle({ status: 'abandoned', reason: 'rejected', cause: decision.error });
-    } else if (decision.type === 'refused' && decision.refusal.reason !== 'expired') {
-      const { refusal } = decision;
-      firstCall?.settle({
-        status: 'abandoned',
-        reason: refusal.reason,
-        evidence: { transfer: submission.transfer.terms, refusal },
-      });
+  /** Returns false if the call needs another transfer. */
+  #applyDecision({ call, attempt }: BatchEntry, decision: Decision): boolean {
+    const { state } = this.parts;
+    if (decision.type === 'debited') {
+      state.acceptRecord(decision.record);
+      this.#planner.advanceHead(decision.record);
+      this.#completeCall(call, decision.record, decision.id);
+      return true;
     }
-    const calls = this.#listCallsInFlight();
-    for (const call of calls) call.isInFlight = false;
-    this.#waitingCalls = [...calls, ...this.#waitingCalls];
-    this.state.unresolved = [];
-    this.#planner.invalidateHead();
+    state.attempts.abandon(attempt);
+    if (decision.type === 'rejected') {
+      this.#abandonCall(call, { status: 'abandoned', reason: 'rejected', cause: decision.error });
+      return true;
+    }
+    if (decision.type === 'conflict' || decision.refusal.reason === 'expired') return false;
+    const evidence = { transfer: attempt.terms, refusal: decision.refusal };
+    this.#abandonCall(call, { status: 'abandoned', reason: decision.refusal.reason, evidence });
+    return true;
+  }
+
+  /** Store, then show. */
+  #completeCall(call: PaymentCall, record: StateRecord, id?: Hex): void {
+    const { sender, amount } = record.state.debit.transfer.terms;
+    const conflict = this.#planner.findConflict(call, amount);
+    if (conflict) {
+      call.reject(conflict);
+      return;
+    }
+    this.parts.state.save().then(
+      () => {
+        call.acceptRecord(record, id);
+        if (call.isSettled) return;
+        if (sender === this.parts.state.address) this.#watcher.watchRecord(call, record);
+        else call.interrupt(undefined);
+      },
+      (cause: unknown) => call.settle({ status: 'unknown', cause }),
+    );
+  }
+
+  #abandonCall(call: PaymentCall, outcome: Abandoned): void {
+    const { network, state } = this.parts;
+    if (call.mayBePaid()) {
+      // An earlier transfer for the reference is still valid, so the answer is not known yet.
+      const replan = () => this.#scheduleCall(call);
+      sleep(REPLAN_DELAY_MILLIS, this.#activity.signal, outcome.reason).then(replan, replan);
+      return;
+    }
+    const options = { signal: this.#activity.signal, timeoutMillis: SEAL_CHECK_TIMEOUT_MILLIS };
+    const sealCheck =
+      outcome.reason === 'link_down' &&
+      ignoreTimeout(network.isSealed(parseAddress(call.request.recipient).zone, options));
+    call.expectOutcome(outcome);
+    void Promise.allSettled([sealCheck, state.save()]).then(([seal]) =>
+      call.settle(
+        seal.status === 'fulfilled' && seal.value ? { ...outcome, reason: 'recipient_zone_sealed' } : outcome,
+      ),
+    );
+  }
+
+  #failCalls(calls: readonly PaymentCall[], error: unknown): void {
+    for (const call of calls) {
+      if (!(error instanceof ZoneSealedError) || call.isSettled) {
+        call.fail(error);
+        continue;
+      }
+      const { recipient, reference, givenReference = reference } = call.request;
+      this.parts.lookup.findProof({ recipient, reference: givenReference }, this.#activity.signal).then(
+        (record) => (record ? this.#completeCall(call, record) : call.fail(error)),
+        () => call.fail(error),
+      );
+    }
   }
 }

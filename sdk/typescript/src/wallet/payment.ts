@@ -1,7 +1,5 @@
-import { Deadline, type CallOptions } from '../client/deadline.js';
-import type { Address } from '../encoding/address.js';
+// The statuses of docs/payments.md.
 import type { Hex } from '../encoding/primitives.js';
-import { TimeoutError } from '../errors.js';
 import type {
   DebitEvidence,
   Receipt,
@@ -10,11 +8,11 @@ import type {
   StateRecord,
   Transfer,
 } from '../protocol/channel-types.js';
+import { computeTransferId } from '../protocol/hashes.js';
+import type { PaymentKey } from './references.js';
 
-export interface PaymentTerms {
-  readonly recipient: Address;
+export interface PaymentTerms extends PaymentKey {
   readonly amount: bigint;
-  readonly reference: string;
 }
 
 interface Debited {
@@ -25,94 +23,66 @@ interface Debited {
   readonly duplicate: boolean;
 }
 
-type PaymentOutcome =
+type DebitedOutcome =
   /** Both zones signed. */
   | (Debited & { readonly status: 'final'; readonly receipt: Receipt })
-  /** The money left irrevocably. It arrives once the recipient's zone is reachable. */
+  /** The money left irrevocably, and belongs to the recipient. Its arrival is not confirmed. */
   | (Debited & { readonly status: 'pending' })
   /** The money left for a ledger account, which the ledger will pay. */
   | (Debited & { readonly status: 'withdrawal' })
-  /** The recipient's zone was sealed first, and the money came back. */
-  | (Debited & { readonly status: 'reclaimed' })
-  /** No money moved, and none will. `evidence` is present if the zone signed a refusal. */
-  | {
-      readonly status: 'abandoned';
-      readonly reason: RefusalReason | 'invoice_expired' | 'refund_exceeds_payment' | 'rejected';
-      readonly evidence?: { readonly transfer: Transfer; readonly refusal: Refusal };
-      readonly cause?: Error;
-    }
-  /** The money may have moved, or still may. Call again with the same `reference`. */
-  | { readonly status: 'unknown'; readonly cause: unknown };
+  /** Paid, with no receipt: the recipient's zone was sealed, so the ledger pays the recipient. */
+  | (Debited & { readonly status: 'delivered' })
+  /** An earlier release returned the money, because the recipient's zone was sealed. */
+  | (Debited & { readonly status: 'reclaimed' });
 
-export type PaymentResult = PaymentTerms & PaymentOutcome;
+export type AbandonReason =
+  | RefusalReason
+  | 'invoice_expired'
+  | 'refund_exceeds_payment'
+  | 'recipient_zone_sealed'
+  | 'rejected'
+  | 'not_found';
 
-export interface PaymentConstraints {
-  /** The reference was generated for this call, so no earlier transfer has it. */
-  readonly isNewReference?: boolean;
-  /** The invoice's expiry, which bounds the transfer's. */
-  readonly expiresAt?: bigint;
-  /** The refunded payment, whose amount bounds the sum of its refunds. */
-  readonly refundOf?: { readonly id: Hex; readonly amount: bigint };
+/** The zone confirmed that the reference is not paid, and no transfer of this wallet can pay it. */
+export interface Abandoned {
+  readonly status: 'abandoned';
+  readonly reason: AbandonReason;
+  /** Present if the zone signed a refusal. */
+  readonly evidence?: { readonly transfer: Transfer; readonly refusal: Refusal };
+  readonly cause?: Error;
 }
 
-/** One call to pay, from its start until it has a result or its deadline passes. */
-export class PaymentCall {
-  readonly result: Promise<PaymentResult>;
-  isSettled = false;
-  /** Whether a signed transfer of this call may take effect. */
-  isInFlight = false;
-  #pendingOutcome: PaymentOutcome | undefined;
-  #resolve!: (result: PaymentResult) => void;
-  #reject!: (error: unknown) => void;
-  readonly #deadline: Deadline;
+/** The money may have moved, or still may. `getPayment` finds out without paying. */
+interface Unknown {
+  readonly status: 'unknown';
+  readonly cause: unknown;
+}
 
-  constructor(
-    readonly terms: PaymentTerms,
-    readonly constraints: PaymentConstraints,
-    { timeoutMillis, signal }: CallOptions & { timeoutMillis: number },
-    private readonly onSettled: (call: PaymentCall) => void,
-    getLastFailure: () => Error | undefined,
-  ) {
-    this.result = new Promise((resolve, reject) => {
-      this.#resolve = resolve;
-      this.#reject = reject;
-    });
-    this.#deadline = new Deadline(timeoutMillis, signal);
-    const onDeadline = () => {
-      const cause = getLastFailure();
-      this.interrupt(new TimeoutError(`timed out or aborted${cause ? `: ${cause.message}` : ''}`, { cause }));
-    };
-    if (this.#deadline.signal.aborted) onDeadline();
-    this.#deadline.signal.addEventListener('abort', onDeadline);
-  }
+export type PaymentOutcome =
+  | DebitedOutcome
+  | Abandoned
+  | Unknown
+  /** This call paid nothing and never will. An earlier call or another device may have paid. */
+  | { readonly status: 'not_sent'; readonly cause: unknown };
 
-  /** Takes a verified record. A pending one becomes the result only if nothing better follows. */
-  acceptRecord(id: Hex, { state: { debit }, status, credit }: StateRecord, duplicate: boolean): void {
-    if (status === 'pending') this.#pendingOutcome = { status, id, debit, duplicate };
-    else if (status !== 'final') this.settle({ status, id, debit, duplicate });
-    else if (credit) this.settle({ status, id, debit, duplicate, receipt: { debit, credit } });
-  }
+/** The result of a call that pays. */
+export type PaymentResult = PaymentTerms & PaymentOutcome;
 
-  /** Ends the call with what is known so far. */
-  interrupt(cause: unknown): void {
-    this.settle(this.#pendingOutcome ?? { status: 'unknown', cause });
-  }
+/** The result of `getPayment`. Only a signed payment has an amount. */
+export type PaymentStatus = (PaymentTerms & DebitedOutcome) | (PaymentKey & (Abandoned | Unknown));
 
-  settle(outcome: PaymentOutcome): void {
-    if (this.#finish()) this.#resolve({ ...this.terms, ...outcome });
-  }
+export interface UnresolvedPayment extends PaymentTerms {
+  readonly status: 'unknown' | 'pending';
+}
 
-  /** Throws `error` to the caller, unless money may have moved: then the result says so. */
-  fail(error: unknown): void {
-    if (this.isInFlight || this.#pendingOutcome) this.interrupt(error);
-    else if (this.#finish()) this.#reject(error);
-  }
-
-  #finish(): boolean {
-    if (this.isSettled) return false;
-    this.isSettled = true;
-    this.#deadline.dispose();
-    this.onSettled(this);
-    return true;
-  }
+/** Describes the payment of a verified `record`. */
+export function describeRecord(
+  { state: { debit }, status, credit }: StateRecord,
+  duplicate: boolean,
+  id = computeTransferId(debit.transfer.terms),
+): PaymentTerms & DebitedOutcome {
+  const { recipient, amount, reference } = debit.transfer.terms;
+  const payment = { recipient, amount, reference, id, debit, duplicate };
+  if (credit) return { ...payment, status: 'final', receipt: { debit, credit } };
+  return { ...payment, status: status === 'final' ? 'pending' : status };
 }

@@ -1,12 +1,6 @@
 import { concatBytes } from '@noble/hashes/utils.js';
-import {
-  ApiError,
-  backOff,
-  BINARY_MEDIA_TYPE,
-  ConnectionError,
-  isTransient,
-  type NodeGroup,
-} from '../client/node-group.js';
+import { ApiError, BINARY_MEDIA_TYPE, ConnectionError, decodeAnswer, isTransient } from '../client/http.js';
+import type { NodeGroup } from '../client/node-group.js';
 import { decodeVersioned, encodeVersioned, list } from '../encoding/codec.js';
 import type { Hex } from '../encoding/primitives.js';
 import { requireEqual, requireEvidence } from '../errors.js';
@@ -31,36 +25,25 @@ export interface BatchContext {
 }
 
 /**
- * Submits consecutive transfers until each is decided, and yields the decisions in order. It ends
- * after the first one that is not `debited`. Resubmitting is always safe.
+ * Submits consecutive transfers in one request, and yields their decisions in order. It throws if the
+ * response lacks one. Resubmitting is always safe.
  */
 export async function* submitBatch(
   submissions: readonly Submission[],
   context: BatchContext,
 ): AsyncGenerator<Decision> {
-  let decidedCount = 0;
-  for (let attemptIndex = 0; ; attemptIndex++) {
-    try {
-      for await (const decision of submitOnce(submissions.slice(decidedCount), context)) {
-        yield decision;
-        decidedCount++;
-        attemptIndex = 0;
-        if (decision.type !== 'debited') return;
-      }
-      if (decidedCount === submissions.length) return;
-      throw new ConnectionError('the response ended before every outcome');
-    } catch (error) {
-      if (!isTransient(error) && !(error instanceof ApiError && !error.body.outcomeKnown)) throw error;
-      await backOff(attemptIndex, error, context.signal);
-    }
+  try {
+    yield* readDecisions(submissions, context);
+  } catch (error) {
+    if (isTransient(error) && !context.signal.aborted) context.replicas.reportFailure(error);
+    throw error;
   }
 }
 
-async function* submitOnce(
+async function* readDecisions(
   submissions: readonly Submission[],
   { replicas, verifier, signal }: BatchContext,
 ): AsyncGenerator<Decision> {
-  if (submissions.length === 0) return;
   const chunks = replicas.streamChunks({
     path: '/v1/transfers/batch',
     headers: { 'content-type': BINARY_MEDIA_TYPE },
@@ -72,7 +55,7 @@ async function* submitOnce(
   let nextIndex = 0;
   for await (const frames of splitFrames(chunks)) {
     for (const frame of frames) {
-      const { index, outcome } = decodeVersioned(IndexedOutcome, frame);
+      const { index, outcome } = decodeAnswer('an outcome', () => decodeVersioned(IndexedOutcome, frame));
       const submission = submissions[index];
       requireEvidence(submission !== undefined, `outcome index ${index} is not below ${submissions.length}`);
       const decision = verifyOutcome(submission, outcome, verifier);
@@ -81,12 +64,12 @@ async function* submitOnce(
       decisions.set(index, decision);
     }
     for (let decision; (decision = decisions.get(nextIndex)); nextIndex++) {
-      yield await decision.catch((error: unknown) => {
-        if (isTransient(error)) replicas.reportFailure(error);
-        throw error;
-      });
+      const value = await decision;
+      replicas.reportSuccess();
+      yield value;
     }
   }
+  if (nextIndex < submissions.length) throw new ConnectionError('the response ended before every outcome');
 }
 
 async function* splitFrames(chunks: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8Array[]> {
@@ -96,7 +79,8 @@ async function* splitFrames(chunks: AsyncIterable<Uint8Array>): AsyncGenerator<U
     const frames: Uint8Array[] = [];
     while (buffer.length >= 4) {
       const length = new DataView(buffer.buffer, buffer.byteOffset).getUint32(0);
-      requireEvidence(length <= MAX_FRAME_BYTES, `a frame of ${length} bytes exceeds ${MAX_FRAME_BYTES}`);
+      if (length > MAX_FRAME_BYTES)
+        throw new ConnectionError(`the answer is not from a Nereid node: a frame has ${length} bytes`);
       if (buffer.length < 4 + length) break;
       frames.push(buffer.subarray(4, 4 + length));
       buffer = buffer.subarray(4 + length);

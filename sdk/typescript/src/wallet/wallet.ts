@@ -1,26 +1,32 @@
-import { Channel } from '../client/channel.js';
+import { Channel, computeBalance, mergeTotals } from '../client/channel.js';
 import type { CallOptions } from '../client/deadline.js';
-import type { Credit } from '../client/entries.js';
-import { Ledger } from '../client/ledger.js';
 import type { Network } from '../client/network.js';
 import { type Address, address, formatAddress, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import { checkField } from '../encoding/codec.js';
-import { createStringCodec, type Hex, positiveU64, utf8Encoder } from '../encoding/primitives.js';
-import { describeValue, InputError, TimeoutError } from '../errors.js';
+import { createStringCodec, type Hex, positiveU64 } from '../encoding/primitives.js';
+import { describeValue, InputError, NereidError, ZoneSealedError } from '../errors.js';
+import { getInvoiceState, type InvoiceState } from '../merchant/invoice-state.js';
 import { type Invoice, parseInvoice, signInvoice } from '../merchant/invoice.js';
 import { type Receipt, referenceText } from '../protocol/channel-types.js';
-import type { SigningKey } from '../protocol/ed25519.js';
-import { hashBytes } from '../protocol/messages.js';
-import {
-  computeDepositId,
-  type Delegation,
-  generateRandomHex,
-  signDelegation,
-  signDeposit,
-} from '../protocol/signing.js';
+import type { ExitView } from '../protocol/claims.js';
+import { canSign, type SigningKey } from '../protocol/ed25519.js';
+import { type Delegation, generateRandomHex, signDelegation } from '../protocol/signing.js';
+import { depositOnce, type DepositParams, type DepositResult } from './deposit.js';
+import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
+import { ChannelExit } from './exit.js';
+import { KeyChannels } from './key-channels.js';
+import type { PaymentRequest } from './payment-call.js';
+import { PaymentLookup } from './payment-lookup.js';
 import { PaymentQueue } from './payment-queue.js';
-import type { PaymentConstraints, PaymentResult, PaymentTerms } from './payment.js';
-import { formatRefundReference, REFUND_PREFIX, DebitIndex } from './debit-index.js';
+import type { PaymentResult, PaymentStatus, UnresolvedPayment } from './payment.js';
+import {
+  canonicalizeReference,
+  checkKeyText,
+  checkReference,
+  formatPaymentKey,
+  formatRefundReference,
+  type PaymentKey,
+} from './references.js';
 import type { WalletStore } from './store.js';
 import { WalletState } from './wallet-state.js';
 
@@ -45,14 +51,6 @@ export interface PaymentParams extends WithdrawalParams {
   readonly recipient: Address;
 }
 
-export interface DepositParams {
-  readonly amount: bigint;
-  /** The idempotency key: one account deposits an amount once per reference. */
-  readonly reference: string;
-  /** The key of the ledger account to take the money from. Default: the wallet's. */
-  readonly from?: SigningKey;
-}
-
 export interface InvoiceParams {
   readonly amount: bigint;
   /** Unique to this invoice, such as the order number. */
@@ -71,35 +69,49 @@ export interface RefundParams {
   readonly key?: string;
 }
 
-/** A channel with its key. Its methods may be called concurrently. */
+/** A channel with its key. Its methods may be called concurrently. docs/payments.md has their rules. */
 export class Wallet extends Channel {
-  /** The ledger account of the wallet's key, to which `withdraw` pays. */
+  readonly zone: number;
+  /** The ledger account of the wallet's key, to which `withdraw` and `exit` pay. */
   readonly ledgerAccount: Address;
   readonly #key: SigningKey;
-  readonly #store: WalletStore;
-  readonly #index = new DebitIndex(this.debits);
+  readonly #state: WalletState;
+  readonly #keyChannels: KeyChannels;
+  readonly #lookup: PaymentLookup;
   readonly #queue: PaymentQueue;
+  readonly #exit: ChannelExit;
 
-  private constructor(network: Network, { key, store }: WalletOptions, state: WalletState) {
-    super(network, { address: state.address, key });
+  private constructor(network: Network, key: SigningKey, state: WalletState) {
+    super(network, { address: state.address, key }, state);
+    this.zone = parseAddress(state.address).zone;
     this.ledgerAccount = formatAddress(LEDGER_ZONE, key.publicKey);
     this.#key = key;
-    this.#store = store;
-    this.#queue = new PaymentQueue(network, this, key, state, this.#index);
+    this.#state = state;
+    this.#keyChannels = new KeyChannels(network, key);
+    this.#lookup = new PaymentLookup(this, state, this.#keyChannels);
+    const parts = { network, channel: this, key, state };
+    this.#queue = new PaymentQueue({ ...parts, lookup: this.#lookup });
+    this.#exit = new ChannelExit({ ...parts, keyChannels: this.#keyChannels });
   }
 
   /** Applications call `Nereid.openWallet`. */
-  static async open(network: Network, options: WalletOptions): Promise<Wallet> {
+  static async open(
+    network: Network,
+    { key, zone, store }: WalletOptions,
+    earlierZones: readonly number[] = [],
+  ): Promise<Wallet> {
     try {
       const state = new WalletState(
-        options.store,
+        store,
         network.verifier.networkId,
-        formatAddress(options.zone, options.key.publicKey),
+        formatAddress(zone, key.publicKey),
+        () => network.getBooksHeight(zone),
       );
       await state.load();
-      return new Wallet(network, options, state);
+      await state.addEarlierZones(earlierZones);
+      return new Wallet(network, key, state);
     } catch (error) {
-      await options.store.close?.();
+      await store.close?.();
       throw error;
     }
   }
@@ -109,23 +121,19 @@ export class Wallet extends Channel {
     { recipient, amount, reference }: PaymentParams,
     options: CallOptions = {},
   ): Promise<PaymentResult> {
-    const terms = {
-      recipient,
-      amount,
-      reference: reference === undefined ? generateRandomHex(16) : checkReference(reference),
-    };
-    return this.#enqueuePayment(terms, { isNewReference: reference === undefined }, options);
+    const canonical = reference === undefined ? generateRandomHex(16) : checkReference(reference);
+    return this.#enqueuePayment(
+      { recipient, amount, reference: canonical, givenReference: reference },
+      options,
+    );
   }
 
   /** Verifies an invoice and pays it, once. Show the payer `Nereid.parseInvoice` first. */
   async payInvoice(uri: string, options: CallOptions = {}): Promise<PaymentResult> {
-    const { merchant, amount, reference, expiresAt } = await parseInvoice(
-      uri,
-      this.network.verifier.networkId,
-    );
+    const { merchant, amount, reference, expiresAt } = await parseInvoice(uri, this.#state.networkId);
+    checkReference(reference);
     return this.#enqueuePayment(
-      { recipient: merchant, amount, reference: checkReference(reference) },
-      { expiresAt },
+      { recipient: merchant, amount, reference, givenReference: reference, expiresAt },
       options,
     );
   }
@@ -139,58 +147,100 @@ export class Wallet extends Channel {
   async refund({ receipt, amount, key }: RefundParams, options: CallOptions = {}): Promise<PaymentResult> {
     // A default key would make a second partial refund of the same amount a silent duplicate.
     key ??= amount === undefined ? 'full' : '';
-    if (checkField('key', refundKeyText, key) === '')
-      throw new InputError('a refund with an amount needs a non-empty key', 'key');
+    if (key === '') throw new InputError('a refund with an amount needs a non-empty key', 'key');
+    const canonicalKey = checkKeyText('key', refundKeyText, key);
     const id = await this.network.verifier.verifyReceipt(receipt);
     const payment = receipt.debit.transfer.terms;
     if (payment.recipient !== this.address) {
       throw new InputError(`the payment went to ${payment.recipient}, not to ${this.address}`, 'receipt');
     }
-    const terms = {
-      recipient: payment.sender,
-      amount: amount ?? payment.amount,
-      reference: formatRefundReference(id, key),
+    return this.#enqueuePayment(
+      {
+        recipient: payment.sender,
+        amount: amount ?? payment.amount,
+        reference: formatRefundReference(id, canonicalKey),
+        givenReference: formatRefundReference(id, key.trimStart()),
+        refundOf: { id, amount: payment.amount },
+      },
+      options,
+    );
+  }
+
+  /** Finds out whether the key has paid `reference` to `recipient`. It never signs or sends a transfer. */
+  async getPayment({ recipient, reference }: PaymentKey, options: CallOptions = {}): Promise<PaymentStatus> {
+    checkKeyText('reference', referenceText, reference);
+    const payment = {
+      recipient: parseAddress(checkField('recipient', address, recipient)).address,
+      reference,
     };
-    return this.network.runCall(options, async (signal) => {
-      // The first scan can be long, so it runs outside the queue and blocks no other payment.
-      await this.#index.prefetch(signal);
-      return this.#enqueuePayment(
-        terms,
-        { refundOf: { id, amount: payment.amount } },
-        { ...options, signal },
-      );
-    });
+    const key = formatPaymentKey(payment);
+    const stored = await this.#lookup.findFinalPayment(key);
+    if (stored) return stored;
+    const wasPaying = this.#queue.isPaying(key);
+    const status = await this.network.runCall(options, (signal) => this.#lookup.getPayment(payment, signal));
+    return status.status === 'abandoned' && (wasPaying || this.#queue.isPaying(key))
+      ? { ...payment, status: 'unknown', cause: new NereidError('a call to pay it is in progress') }
+      : status;
+  }
+
+  /** Returns the stored payments that are `unknown` or `pending`. `getPayment` resolves one. */
+  listUnresolvedPayments(): UnresolvedPayment[] {
+    return this.#state.listUnresolvedPayments();
+  }
+
+  override async getBalance(options: CallOptions = {}): Promise<bigint> {
+    try {
+      return await super.getBalance(options);
+    } catch (error) {
+      // Keeps the stored balance right, since a sealed zone reports no exit.
+      if (error instanceof ZoneSealedError) await this.#exit.findExit(options).catch(() => undefined);
+      throw error;
+    }
+  }
+
+  /** Returns the balance that the store proves, or 0 once the wallet has seen the channel's exit. It makes no request. */
+  getStoredBalance(): bigint {
+    return this.#state.hasExit ? 0n : computeBalance(mergeTotals(this.#state.evidence));
   }
 
   /**
    * Moves money from a ledger account to the channel, and returns the verified credit. After a
    * `TimeoutError`, call again with the same parameters.
    */
-  async deposit(
-    { amount, reference, from = this.#key }: DepositParams,
-    options: CallOptions = {},
-  ): Promise<Credit> {
-    const order = {
-      networkId: this.network.verifier.networkId,
-      account: from.publicKey,
-      recipient: this.address,
-      amount: checkField('amount', positiveU64, amount),
-      nonce: hashBytes(utf8Encoder.encode(checkReference(reference))),
-    };
-    const id = computeDepositId(order);
-    const claim = await signDeposit(from, order);
+  deposit({ from = this.#key, ...params }: DepositParams, options: CallOptions = {}): Promise<DepositResult> {
+    const parts = { network: this.network, channel: this, keyChannels: this.#keyChannels };
     return this.network.runCall(options, async (signal) => {
-      const callOptions = { ...options, signal };
-      const { creditSequence } = await this.getView(callOptions);
-      const wasIncluded = await new Ledger(this.network).submitDeposit(claim, callOptions);
-      for await (const credit of this.credits.stream({
-        from: wasIncluded ? 1n : creditSequence + 1n,
-        signal,
-      })) {
-        if (credit.id === id) return credit;
-      }
-      throw new TimeoutError(`deposit ${id} is on the ledger, but the zone has not credited it yet`);
+      checkField('amount', positiveU64, params.amount);
+      checkReference(params.reference);
+      // Before the money can be spent, the store knows where else its references may have been paid.
+      await this.#state.addEarlierZones(await this.#keyChannels.findPayingZones(this.zone, signal));
+      return depositOnce(parts, { ...params, from }, { ...options, signal });
     });
+  }
+
+  /** Closes the channel on the ledger, with the newest evidence from any source. It can never pay again. */
+  exit(options: CallOptions = {}): Promise<ExitView> {
+    return this.network.runCall(options, (signal) => this.#exit.fileExit({ ...options, signal }));
+  }
+
+  /** Returns the ledger's view of the channel's exit, if it has one. */
+  findExit(options: CallOptions = {}): Promise<ExitView | undefined> {
+    return this.#exit.findExit(options);
+  }
+
+  /** Resolves once the ledger has paid the exit to `ledgerAccount`, which takes at least the challenge window. */
+  waitForExit(options: CallOptions = {}): Promise<ExitView> {
+    return this.#exit.waitForPayout(options);
+  }
+
+  /** Returns an evidence file for the CLI or `importEvidence`, refreshed from any server that answers. */
+  async exportEvidence(options: CallOptions = {}): Promise<string> {
+    await this.#exit.refreshEvidence(options);
+    return formatEvidenceFile(this.#state);
+  }
+
+  importEvidence(content: string): Promise<void> {
+    return importEvidenceFile(content, this.#state, this.network.verifier);
   }
 
   /** Signs a payment request. It makes no network request. */
@@ -200,14 +250,22 @@ export class Wallet extends Channel {
     description = '',
     expiresInMillis = HOUR_MILLIS,
   }: InvoiceParams): Promise<Invoice> {
-    return signInvoice(this.#key, {
-      networkId: this.network.verifier.networkId,
+    const invoice = await signInvoice(this.#key, {
+      networkId: this.#state.networkId,
       merchant: this.address,
       amount,
       reference: checkReference(reference),
-      expiresAt: computeExpiry(expiresInMillis),
+      expiresAt: this.#computeExpiry(expiresInMillis),
       description,
     });
+    this.#state.addInvoice(canonicalizeReference(reference), invoice.expiresAt);
+    await this.#state.save();
+    return invoice;
+  }
+
+  /** Reads whether an invoice of this wallet is open, expired, paid, or was paid late. */
+  getInvoiceState(invoice: Invoice, options: CallOptions = {}): Promise<InvoiceState> {
+    return getInvoiceState(this, invoice, options);
   }
 
   /** Lets the public key `delegate` read this channel. It cannot be revoked before it expires. */
@@ -218,55 +276,42 @@ export class Wallet extends Channel {
     delegate: Hex;
     expiresInMillis: number;
   }): Promise<Delegation> {
-    const { networkId } = this.network.verifier;
     return signDelegation(this.#key, {
-      networkId,
+      networkId: this.#state.networkId,
       channel: this.address,
       delegate,
-      expiresAt: computeExpiry(expiresInMillis),
+      expiresAt: this.#computeExpiry(expiresInMillis),
     });
   }
 
-  /** Ends the payments in progress as `pending` or `unknown`, saves the state and closes the store. */
+  /** Ends the payments in progress with what is known, saves the state and closes the store. */
   async close(): Promise<void> {
-    try {
-      await this.#queue.close();
-    } finally {
-      await this.#store.close?.();
-    }
+    await this.#queue.close();
+    await this.#state.close();
   }
 
-  #enqueuePayment(
-    terms: PaymentTerms,
-    constraints: PaymentConstraints,
-    options: CallOptions,
-  ): Promise<PaymentResult> {
-    checkField('amount', positiveU64, terms.amount);
-    const { address: recipient, zone } = parseAddress(checkField('recipient', address, terms.recipient));
+  #enqueuePayment(request: PaymentRequest, options: CallOptions): Promise<PaymentResult> {
+    checkField('amount', positiveU64, request.amount);
+    const {
+      address: recipient,
+      zone,
+      publicKey,
+    } = parseAddress(checkField('recipient', address, request.recipient));
     if (recipient === this.address) throw new InputError(`${recipient} is this wallet`, 'recipient');
     if (zone !== LEDGER_ZONE && zone >= this.network.genesis.zones.length) {
       throw new InputError(`zone ${zone} of ${recipient} does not exist`, 'recipient');
     }
-    return this.#queue.enqueuePayment({ ...terms, recipient }, constraints, options);
+    if (!canSign(publicKey)) throw new InputError(`the key of ${recipient} can never sign`, 'recipient');
+    return this.#queue.enqueuePayment({ ...request, recipient }, options);
   }
-}
 
-function checkReference(reference: string): string {
-  if (checkField('reference', referenceText, reference) === '' || reference.startsWith(REFUND_PREFIX)) {
-    throw new InputError(
-      `${describeValue(reference)} is empty or starts with the reserved "${REFUND_PREFIX}"`,
-      'reference',
-    );
+  #computeExpiry(expiresInMillis: number): bigint {
+    if (!Number.isSafeInteger(expiresInMillis) || expiresInMillis <= 0) {
+      throw new InputError(
+        `expected a positive integer, got ${describeValue(expiresInMillis)}`,
+        'expiresInMillis',
+      );
+    }
+    return BigInt(this.network.clock.getTime() + expiresInMillis);
   }
-  return reference;
-}
-
-function computeExpiry(expiresInMillis: number): bigint {
-  if (!Number.isSafeInteger(expiresInMillis) || expiresInMillis <= 0) {
-    throw new InputError(
-      `expected a positive integer, got ${describeValue(expiresInMillis)}`,
-      'expiresInMillis',
-    );
-  }
-  return BigInt(Date.now() + expiresInMillis);
 }

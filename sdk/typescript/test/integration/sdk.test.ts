@@ -8,6 +8,7 @@ import { join } from 'node:path';
 import { after, describe, test } from 'node:test';
 import {
   type Fetch,
+  formatAddress,
   MemoryStore,
   type PaymentResult,
   Receipt,
@@ -56,7 +57,10 @@ describe('payments', () => {
       results.map((result) => result.status === 'final' && result.duplicate),
       [false, true, true, true, true, true],
     );
-    await assert.rejects(payer.pay({ ...payment, amount: 101n }), /already paid 100/);
+    await assert.rejects(
+      payer.pay({ ...payment, amount: 101n }),
+      /a payment of 1.00 USD to this recipient, not 1.01 USD/,
+    );
     assertStatus(await payer.withdraw(payment), 'withdrawal');
     assert.deepEqual([await payer.getBalance(), await payee.getBalance()], [800n, 100n]);
   });
@@ -140,9 +144,14 @@ describe('payments', () => {
       await payer.close();
 
       const reopened = await openWallet(cluster, { key, store: await FileStore.open(directory) });
+      assert.deepEqual(
+        reopened.listUnresolvedPayments().map(({ reference, status }) => [reference, status]),
+        [[result.reference, 'unknown']],
+      );
       const retried = await reopened.pay(result);
       assertStatus(retried, 'final');
-      assert.ok(storedAtSubmission.includes(retried.debit.transfer.signature));
+      assert.equal(retried.duplicate, isDelivered);
+      assert.deepEqual(reopened.listUnresolvedPayments(), []);
       assert.equal(await payee.getBalance(), 30n);
       await reopened.close();
       await assert.rejects(
@@ -160,8 +169,10 @@ describe('payments', () => {
     ]);
     const save = context.mock.method(store, 'save', () => Promise.reject(new Error('disk full')));
     const payment = { recipient: payee.address, amount: 5n, reference: 'order' };
-    assertStatus(await payer.pay(payment), 'unknown');
-    await assert.rejects(payer.pay({ ...payment, reference: 'next' }), /disk full/);
+    const result = await payer.pay(payment);
+    assertStatus(result, 'not_sent');
+    assert.match(String(result.cause), /disk full/);
+    assertStatus(await payer.pay({ ...payment, reference: 'next' }), 'not_sent');
     assert.equal(await payee.getBalance(), 0n);
     save.mock.restore();
     assertStatus(await payer.pay(payment), 'final');
@@ -187,6 +198,9 @@ describe('payments', () => {
       [{ amount: -1n }, /amount: .* got -1/],
       [{ recipient: payer.address }, /is this wallet/],
       [{ recipient: 'alice' }, /recipient: expected an address/],
+      [{ recipient: formatAddress(1, '02' + '00'.repeat(31)) }, /can never sign/],
+      [{ recipient: formatAddress(1, '01' + '00'.repeat(31)) }, /can never sign/],
+      [{ reference: 'M\ufffdrz' }, /decoded wrongly/],
       [{ reference: '' }, /reference: "" is empty/],
       [{ reference: 'refund:1' }, /reserved/],
     ];

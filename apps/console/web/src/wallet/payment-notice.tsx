@@ -13,6 +13,7 @@ export function PaymentNotice({
   if (!result) return <ErrorNotice error={error} />;
   const amount = formatMoney(result.amount, currency);
   switch (result.status) {
+    case 'delivered':
     case 'final':
       return result.duplicate ? (
         <Notice tone="good" title="Already paid.">
@@ -47,6 +48,7 @@ export function PaymentNotice({
           No money moved. {result.cause?.message}
         </Notice>
       );
+    case 'not_sent':
     case 'unknown':
       return (
         <Notice tone="warning" title="No answer yet.">

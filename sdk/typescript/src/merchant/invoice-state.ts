@@ -1,0 +1,33 @@
+import type { Channel } from '../client/channel.js';
+import type { CallOptions } from '../client/deadline.js';
+import type { Credit } from '../client/entries.js';
+import { InputError } from '../errors.js';
+import type { Invoice } from './invoice.js';
+
+export type InvoiceState = {
+  /** Second payments and wrong amounts under the invoice's reference. `refund` returns one. */
+  readonly otherCredits: readonly Credit[];
+} & (
+  | { readonly status: 'open' }
+  /** Unpaid so far. A payment that left its payer in time can still arrive, and is then `late`. */
+  | { readonly status: 'expired' }
+  | { readonly status: 'paid' | 'late'; readonly payment: Credit }
+);
+
+/** Reads the credits that carry the invoice's reference. The first one of its amount pays it. */
+export async function getInvoiceState(
+  channel: Channel,
+  { merchant, reference, amount, expiresAt }: Invoice,
+  options: CallOptions,
+): Promise<InvoiceState> {
+  if (merchant !== channel.address)
+    throw new InputError(`its merchant is ${merchant}, not ${channel.address}`, 'invoice');
+  const { zoneTime } = await channel.getView(options);
+  const credits: Credit[] = [];
+  for await (const credit of channel.credits.list({ ...options, reference }))
+    credits.push({ ...credit, isLate: credit.time.getTime() > expiresAt });
+  const payment = credits.find((credit) => credit.amount === amount);
+  const otherCredits = credits.filter((credit) => credit !== payment);
+  if (payment) return { status: payment.isLate ? 'late' : 'paid', payment, otherCredits };
+  return { status: zoneTime >= expiresAt ? 'expired' : 'open', otherCredits };
+}

@@ -1,0 +1,98 @@
+import type { Hex } from '../encoding/primitives.js';
+import type { ChannelView } from '../protocol/api-types.js';
+import type { StateRecord, Submission, Transfer } from '../protocol/channel-types.js';
+import { formatPaymentKey } from './references.js';
+
+/** A view's `zone_time` is at most this far ahead of the zone's last block, and so of its next one. */
+const ZONE_TIME_LEAD_MILLIS = 10_000n;
+
+/** One signed transfer. `unsent` is a proof that no copy has left this process. */
+export class Attempt {
+  readonly terms: Transfer;
+  readonly key: string;
+
+  constructor(
+    readonly submission: Submission,
+    public state: 'unsent' | 'sent' | 'debited' | 'abandoned',
+  ) {
+    this.terms = submission.transfer.terms;
+    this.key = formatPaymentKey(this.terms);
+  }
+
+  /** A state's hash covers every term of its transfer. */
+  isTransferOf(record: StateRecord): boolean {
+    return record.state.debit.transfer.terms.nextStateHash === this.terms.nextStateHash;
+  }
+}
+
+/**
+ * The signed transfers that have no outcome yet. They form a tree on the state chain: a transfer whose
+ * call has ended stays here, while later payments compete for its sequence. The zone signs one branch.
+ */
+export class Attempts {
+  readonly #bySequence = new Map<bigint, Attempt[]>();
+  readonly #byKey = new Map<string, Attempt[]>();
+
+  list(): Attempt[] {
+    return [...this.#bySequence.values()].flat();
+  }
+
+  /** Returns the transfers that may still pay `key`. */
+  listSent(key: string): Attempt[] {
+    return this.#byKey.get(key)?.filter(({ state }) => state === 'sent') ?? [];
+  }
+
+  add(attempt: Attempt): void {
+    addMember(this.#bySequence, attempt.terms.sequence, attempt);
+    addMember(this.#byKey, attempt.key, attempt);
+  }
+
+  /** Takes a state that the zone signed, which decides every transfer of its sequence. */
+  acceptRecord(record: StateRecord): void {
+    const { sequence, nextStateHash } = record.state.debit.transfer.terms;
+    for (const attempt of this.#bySequence.get(sequence) ?? []) {
+      if (attempt.isTransferOf(record)) this.#remove(attempt, 'debited');
+      else this.abandon(attempt);
+    }
+    for (const attempt of this.#bySequence.get(sequence + 1n) ?? []) {
+      if (attempt.terms.priorStateHash !== nextStateHash) this.abandon(attempt);
+    }
+  }
+
+  /** Abandons the transfers that the zone has not signed and that no later block can include. */
+  abandonExpired({ sequence, zoneTime }: ChannelView): void {
+    for (const attempt of this.list()) {
+      const isExpired = zoneTime > attempt.terms.expiresAt + ZONE_TIME_LEAD_MILLIS;
+      if (isExpired && sequence < attempt.terms.sequence) this.abandon(attempt);
+    }
+  }
+
+  /** Abandons `first` and every transfer that was built on it. */
+  abandon(first: Attempt): void {
+    let level = first.state === 'debited' ? [] : [first];
+    for (let { sequence } = first.terms; level.length > 0;) {
+      for (const attempt of level) this.#remove(attempt, 'abandoned');
+      const stateHashes: Hex[] = level.map(({ terms }) => terms.nextStateHash);
+      level = (this.#bySequence.get(++sequence) ?? []).filter(({ terms }) =>
+        stateHashes.includes(terms.priorStateHash),
+      );
+    }
+  }
+
+  #remove(attempt: Attempt, state: 'debited' | 'abandoned'): void {
+    attempt.state = state;
+    removeMember(this.#bySequence, attempt.terms.sequence, attempt);
+    removeMember(this.#byKey, attempt.key, attempt);
+  }
+}
+
+// Both replace the array, so that a caller can iterate over the old one.
+function addMember<K>(groups: Map<K, Attempt[]>, key: K, attempt: Attempt): void {
+  groups.set(key, [...(groups.get(key) ?? []), attempt]);
+}
+
+function removeMember<K>(groups: Map<K, Attempt[]>, key: K, attempt: Attempt): void {
+  const others = groups.get(key)?.filter((member) => member !== attempt) ?? [];
+  if (others.length > 0) groups.set(key, others);
+  else groups.delete(key);
+}

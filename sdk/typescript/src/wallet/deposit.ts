@@ -1,0 +1,71 @@
+import type { Channel } from '../client/channel.js';
+import type { CallOptions } from '../client/deadline.js';
+import type { Credit } from '../client/entries.js';
+import { Ledger, pollLedger } from '../client/ledger.js';
+import type { Network } from '../client/network.js';
+import { mapConcurrently } from '../concurrency.js';
+import { formatAddress, parseAddress } from '../encoding/address.js';
+import { checkField } from '../encoding/codec.js';
+import { positiveU64, utf8Encoder } from '../encoding/primitives.js';
+import { NereidError, ZoneSealedError } from '../errors.js';
+import type { SigningKey } from '../protocol/ed25519.js';
+import type { DepositOrder } from '../protocol/ledger-types.js';
+import { hashBytes } from '../protocol/messages.js';
+import { computeDepositId, signDeposit } from '../protocol/signing.js';
+import type { KeyChannels } from './key-channels.js';
+import { checkReference, listSpellings } from './references.js';
+
+export interface DepositParams {
+  readonly amount: bigint;
+  /** The idempotency key: one account deposits an amount to one key once per reference. */
+  readonly reference: string;
+  /** The key of the ledger account to take the money from. Default: the wallet's. */
+  readonly from?: SigningKey;
+}
+
+/** The deposit's credit. If `duplicate`, an earlier call made it, possibly to the key's channel in another zone. */
+export type DepositResult = Credit & { readonly duplicate: boolean };
+
+export async function depositOnce(
+  { network, channel, keyChannels }: { network: Network; channel: Channel; keyChannels: KeyChannels },
+  { amount, reference, from }: Required<DepositParams>,
+  options: CallOptions,
+): Promise<DepositResult> {
+  const { zone, publicKey } = parseAddress(channel.address);
+  const ledger = new Ledger(network);
+  const createOrder = (recipientZone: number, spelling: string): DepositOrder => ({
+    networkId: network.verifier.networkId,
+    account: from.publicKey,
+    recipient: formatAddress(recipientZone, publicKey),
+    amount: checkField('amount', positiveU64, amount),
+    nonce: hashBytes(utf8Encoder.encode(spelling)),
+  });
+  const newOrder = createOrder(zone, checkReference(reference));
+  const candidates = network.genesis.zones.flatMap((_, candidateZone) =>
+    listSpellings(reference).map((spelling) => createOrder(candidateZone, spelling)),
+  );
+  const [inclusions, isSealed, exit] = await Promise.all([
+    mapConcurrently(candidates, (order) => ledger.hasDeposit(computeDepositId(order), options)),
+    network.isSealed(zone, options),
+    ledger.findExit(channel.address, options),
+  ]);
+  const earlierOrder = candidates.find((_, index) => inclusions[index]);
+  if (!earlierOrder) {
+    if (isSealed) throw new ZoneSealedError(zone);
+    if (exit) throw new NereidError(`${channel.address} has an exit. Deposit to a wallet in another zone`);
+    await ledger.submitClaim({ type: 'deposit', ...(await signDeposit(from, newOrder)) }, options);
+  }
+
+  const order = earlierOrder ?? newOrder;
+  const depositId = computeDepositId(order);
+  const { credits } =
+    order.recipient === channel.address
+      ? channel
+      : keyChannels.getChannel(parseAddress(order.recipient).zone);
+  const cause = `deposit ${depositId} to ${order.recipient} is on the ledger, but its zone has not credited it yet`;
+  return pollLedger(network, options, cause, async (pollOptions) => {
+    for await (const credit of credits.list({ ...pollOptions, depositId }))
+      return { ...credit, duplicate: earlierOrder !== undefined };
+    return undefined;
+  });
+}

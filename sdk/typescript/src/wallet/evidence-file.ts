@@ -1,0 +1,58 @@
+// The evidence file of docs/payments.md.
+import { verifyEvidence } from '../client/channel.js';
+import { address } from '../encoding/address.js';
+import { list, optional, parseJson, struct } from '../encoding/codec.js';
+import { hash, u32 } from '../encoding/primitives.js';
+import { InputError, prefixField } from '../errors.js';
+import { ChannelEvidence, CreditRecord } from '../protocol/channel-types.js';
+import type { Verifier } from '../protocol/verifier.js';
+import type { WalletState } from './wallet-state.js';
+
+const VERSION = 1;
+const EvidenceFile = struct({
+  version: u32,
+  networkId: hash,
+  address,
+  evidence: ChannelEvidence,
+  credits: optional(list(CreditRecord)),
+});
+
+export function formatEvidenceFile({ networkId, address, evidence, earlierCredits }: WalletState): string {
+  return JSON.stringify(
+    EvidenceFile.toJson({ version: VERSION, networkId, address, evidence, credits: earlierCredits }),
+    null,
+    2,
+  );
+}
+
+export function parseEvidenceFile(content: string) {
+  try {
+    const file = parseJson(EvidenceFile, content);
+    if (file.version !== VERSION) throw new InputError(`expected ${VERSION}, got ${file.version}`, 'version');
+    return file;
+  } catch (error) {
+    throw prefixField(error, 'evidence');
+  }
+}
+
+/** Verifies the whole file, and then stores what is newer than the wallet's own evidence. */
+export async function importEvidenceFile(
+  content: string,
+  state: WalletState,
+  verifier: Verifier,
+): Promise<void> {
+  const file = parseEvidenceFile(content);
+  for (const name of ['networkId', 'address'] as const) {
+    if (file[name] !== state[name])
+      throw new InputError(`expected ${state[name]}, got ${file[name]}`, `evidence.${name}`);
+  }
+  const parts = await Promise.all(
+    [...(file.credits ?? []).map((credit) => ({ credit })), file.evidence].map((evidence) =>
+      verifyEvidence(verifier, state.address, evidence),
+    ),
+  );
+  await state.acceptEntries(
+    parts.flatMap(({ debits }) => debits),
+    parts.flatMap(({ credits }) => credits),
+  );
+}

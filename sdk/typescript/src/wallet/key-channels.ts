@@ -1,0 +1,116 @@
+import { Channel, type ChannelObserver } from '../client/channel.js';
+import { type CallOptions, ignoreTimeout } from '../client/deadline.js';
+import type { Debit } from '../client/entries.js';
+import { Ledger } from '../client/ledger.js';
+import type { Network } from '../client/network.js';
+import { mapConcurrently } from '../concurrency.js';
+import { formatAddress } from '../encoding/address.js';
+import { TimeoutError } from '../errors.js';
+import type { ChannelEvidence } from '../protocol/channel-types.js';
+import type { SigningKey } from '../protocol/ed25519.js';
+import { searchDebit } from './debit-search.js';
+import type { PaymentKey } from './references.js';
+
+/** Allows for one silent watchtower. */
+export const WATCHTOWER_TIMEOUT_MILLIS = 6000;
+
+/** Reads one key's channels, in any zone, from the watchtowers, which outlive their zones. */
+export class KeyChannels {
+  readonly #channels = new Map<number, Channel>();
+  /** Sealed zones whose watchtowers did not answer. */
+  readonly #lostZones = new Set<number>();
+
+  constructor(
+    private readonly network: Network,
+    private readonly key: SigningKey,
+  ) {}
+
+  /** Its reads reflect every final payment, or fail. */
+  getChannel(zone: number): Channel {
+    const channel =
+      this.#channels.get(zone) ??
+      new Channel(this.network, { ...this.#getAccess(zone), useWatchtowers: true });
+    this.#channels.set(zone, channel);
+    return channel;
+  }
+
+  /** Returns one reader for each watchtower. What it returns is proof, but what it lacks is not. */
+  listStaleChannels(zone: number, observer?: ChannelObserver): Channel[] {
+    return this.network
+      .getZone(zone)
+      .singleWatchtowers.map(
+        (staleWatchtower) =>
+          new Channel(this.network, { ...this.#getAccess(zone), staleWatchtower }, observer),
+      );
+  }
+
+  /** Returns the evidence of the key's channel in each of `zones`, or undefined where nobody answers. */
+  fetchEvidence(zones: readonly number[], signal: AbortSignal): Promise<(ChannelEvidence | undefined)[]> {
+    const options = { signal, timeoutMillis: WATCHTOWER_TIMEOUT_MILLIS };
+    return mapConcurrently(zones, (zone) =>
+      ignoreTimeout(this.getChannel(zone).getEvidence(options), signal),
+    );
+  }
+
+  /** Returns the zones besides `ownZone` from which the key has paid, or in which it may have. */
+  async findPayingZones(ownZone: number, signal: AbortSignal): Promise<number[]> {
+    const zones = [...this.network.genesis.zones.keys()].filter((zone) => zone !== ownZone);
+    const channels = await this.fetchEvidence(zones, signal);
+    const isPaying = await mapConcurrently([...zones.entries()], async ([index, zone]) => {
+      const evidence = channels[index];
+      if (evidence) return evidence.state !== undefined;
+      return (
+        (await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal })) !== undefined
+      );
+    });
+    return zones.filter((_, index) => isPaying[index]);
+  }
+
+  /** Returns the debit that paid `payment` from one of `zones`. It waits for a zone unless that is lost. */
+  async findDebit(
+    zones: readonly number[],
+    payment: PaymentKey,
+    signal: AbortSignal,
+  ): Promise<Debit | undefined> {
+    const debits = await Promise.all(zones.map((zone) => this.#searchZone(zone, payment, signal)));
+    return debits.find((debit) => debit !== undefined);
+  }
+
+  /** Returns the debit of `payment` if any single watchtower of `zone` holds it. */
+  async findProof(
+    zone: number,
+    payment: PaymentKey,
+    signal: AbortSignal,
+    observer?: ChannelObserver,
+  ): Promise<Debit | undefined> {
+    const options = { signal, timeoutMillis: WATCHTOWER_TIMEOUT_MILLIS };
+    const results = await Promise.all(
+      this.listStaleChannels(zone, observer).map(({ debits }) =>
+        ignoreTimeout(searchDebit(debits, payment, options)),
+      ),
+    );
+    const debits = results.flatMap((result) => result?.debit ?? []);
+    return debits.find(({ status }) => status !== 'pending') ?? debits[0];
+  }
+
+  async #searchZone(zone: number, payment: PaymentKey, signal: AbortSignal): Promise<Debit | undefined> {
+    if (this.#lostZones.has(zone)) return undefined;
+    const options: CallOptions = { signal, timeoutMillis: WATCHTOWER_TIMEOUT_MILLIS };
+    try {
+      return (await searchDebit(this.getChannel(zone).debits, payment, options)).debit;
+    } catch (error) {
+      if (!(error instanceof TimeoutError) || !(await this.network.isSealed(zone, options))) throw error;
+    }
+    const results = await Promise.all(
+      this.listStaleChannels(zone).map(({ debits }) =>
+        ignoreTimeout(searchDebit(debits, payment, options), signal),
+      ),
+    );
+    if (results.every((result) => result === undefined)) this.#lostZones.add(zone);
+    return results.find((result) => result?.debit)?.debit;
+  }
+
+  #getAccess(zone: number) {
+    return { address: formatAddress(zone, this.key.publicKey), key: this.key };
+  }
+}

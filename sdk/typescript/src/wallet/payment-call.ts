@@ -1,0 +1,106 @@
+import { type CallOptions, Deadline } from '../client/deadline.js';
+import type { Hex } from '../encoding/primitives.js';
+import { StoreError, TimeoutError } from '../errors.js';
+import type { StateRecord } from '../protocol/channel-types.js';
+import { computeTransferId } from '../protocol/hashes.js';
+import type { Attempt, Attempts } from './attempts.js';
+import { describeRecord, type PaymentOutcome, type PaymentResult, type PaymentTerms } from './payment.js';
+import { formatPaymentKey } from './references.js';
+
+export interface PaymentRequest extends PaymentTerms {
+  /** The reference as the caller wrote it. Absent if it is random, so that no earlier transfer has it. */
+  readonly givenReference?: string;
+  /** The invoice's expiry, which bounds the transfer's. */
+  readonly expiresAt?: bigint;
+  /** The refunded payment, whose amount bounds the sum of its refunds. */
+  readonly refundOf?: { readonly id: Hex; readonly amount: bigint };
+}
+
+export interface CallContext {
+  readonly attempts: Attempts;
+  readonly onSettled: (call: PaymentCall) => void;
+  readonly getLastFailure: () => Error | undefined;
+}
+
+/** One call to pay, from its start until it has a result or its deadline passes. */
+export class PaymentCall {
+  readonly result: Promise<PaymentResult>;
+  readonly key: string;
+  /** The transfers that this call signed. */
+  readonly ownAttempts: Attempt[] = [];
+  isSettled = false;
+  /** Kept because a resolved attempt leaves the wallet's list, possibly before this call has read its debit. */
+  readonly #earlierAttempts: readonly Attempt[];
+  #knownOutcome: PaymentOutcome | undefined;
+  #resolve!: (result: PaymentResult) => void;
+  #reject!: (error: unknown) => void;
+  readonly #deadline: Deadline;
+
+  constructor(
+    readonly request: PaymentRequest,
+    { timeoutMillis, signal }: CallOptions & { timeoutMillis: number },
+    private readonly context: CallContext,
+  ) {
+    this.key = formatPaymentKey(request);
+    this.#earlierAttempts = context.attempts.listSent(this.key);
+    this.result = new Promise((resolve, reject) => {
+      this.#resolve = resolve;
+      this.#reject = reject;
+    });
+    this.#deadline = new Deadline(timeoutMillis, signal);
+    const onDeadline = () => {
+      const cause = context.getLastFailure();
+      this.interrupt(new TimeoutError(`timed out or aborted${cause ? `: ${cause.message}` : ''}`, { cause }));
+    };
+    if (this.#deadline.signal.aborted) onDeadline();
+    this.#deadline.signal.addEventListener('abort', onDeadline);
+  }
+
+  /** Takes a verified and stored record. A pending one becomes the result only if nothing better follows. */
+  acceptRecord(record: StateRecord, id: Hex = computeTransferId(record.state.debit.transfer.terms)): void {
+    const duplicate = !this.ownAttempts.some((attempt) => attempt.isTransferOf(record));
+    const outcome = describeRecord(record, duplicate, id);
+    if (outcome.status === 'pending') this.expectOutcome(outcome);
+    else this.settle(outcome);
+  }
+
+  /** Sets the result of an interruption. */
+  expectOutcome(outcome: PaymentOutcome): void {
+    this.#knownOutcome = outcome;
+  }
+
+  /** Ends the call with what is known so far. */
+  interrupt(cause: unknown): void {
+    this.settle(this.#knownOutcome ?? { status: this.mayBePaid() ? 'unknown' : 'not_sent', cause });
+  }
+
+  settle(outcome: PaymentOutcome): void {
+    const { recipient, amount, reference } = this.request;
+    if (this.#finish()) this.#resolve({ recipient, amount, reference, ...outcome });
+  }
+
+  /** Throws `error` to the caller, unless a status describes the case. */
+  fail(error: unknown): void {
+    if (error instanceof StoreError || this.#knownOutcome || this.mayBePaid()) this.interrupt(error);
+    else this.reject(error);
+  }
+
+  reject(error: unknown): void {
+    if (this.#finish()) this.#reject(error);
+  }
+
+  /** Whether a transfer of this wallet has paid the reference, or still may. */
+  mayBePaid(): boolean {
+    return [...this.ownAttempts, ...this.#earlierAttempts, ...this.context.attempts.listSent(this.key)].some(
+      ({ state }) => state === 'sent' || state === 'debited',
+    );
+  }
+
+  #finish(): boolean {
+    if (this.isSettled) return false;
+    this.isSettled = true;
+    this.#deadline.dispose();
+    this.context.onSettled(this);
+    return true;
+  }
+}

@@ -1,0 +1,175 @@
+import { MAX_PAGE_SIZE } from '../client/chain.js';
+import type { Channel } from '../client/channel.js';
+import { sleep } from '../client/deadline.js';
+import type { Debit } from '../client/entries.js';
+import { mapConcurrently } from '../concurrency.js';
+import { type Address, parseAddress } from '../encoding/address.js';
+import type { Hex } from '../encoding/primitives.js';
+import { NereidError, requireEvidence, TimeoutError, ZoneSealedError } from '../errors.js';
+import type { ChannelView } from '../protocol/api-types.js';
+import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
+import { DebitIndex, MIN_SCAN_PAYMENT_COUNT } from './debit-index.js';
+import { searchDebit } from './debit-search.js';
+import type { KeyChannels } from './key-channels.js';
+import { describeRecord, type PaymentStatus } from './payment.js';
+import { formatPaymentKey, type PaymentKey } from './references.js';
+import { getSequence, type WalletState } from './wallet-state.js';
+
+/** How long a lookup waits for the zone before it also asks the watchtowers. */
+const WATCHTOWER_DELAY_MILLIS = 2000;
+
+export interface Lookup {
+  readonly view: ChannelView;
+  readonly evidence: ChannelEvidence;
+  /** For each payment, its debit. If there is none, no state up to `evidence` pays it. */
+  readonly debits: readonly (Debit | undefined)[];
+}
+
+/** Finds out which payments the key has made. It only reads. */
+export class PaymentLookup {
+  readonly index: DebitIndex;
+
+  constructor(
+    private readonly channel: Channel,
+    private readonly state: WalletState,
+    private readonly keyChannels: KeyChannels,
+  ) {
+    this.index = new DebitIndex(channel.debits);
+  }
+
+  /** Reads the channel's head and looks for `payments`, in one round trip if they are few. */
+  async readHead(payments: readonly PaymentKey[], signal: AbortSignal): Promise<Lookup> {
+    const knownSequence = this.state.sequence;
+    const isConcurrent = payments.length < MIN_SCAN_PAYMENT_COUNT;
+    const [view, evidence, searches, movedDebits] = await Promise.all([
+      this.channel.getView({ signal }),
+      this.channel.getEvidence({ signal }),
+      isConcurrent
+        ? Promise.all(payments.map((payment) => searchDebit(this.channel.debits, payment, { signal })))
+        : undefined,
+      this.#findMovedDebits(payments, signal),
+    ]);
+    const sequence = getSequence(evidence.state);
+    // Signing on a rolled-back head could pay a reference twice.
+    requireEvidence(
+      sequence >= knownSequence,
+      `the zone's state chain ends at sequence ${sequence}, but this wallet holds its signed state ${knownSequence}`,
+    );
+    await this.#resolveAttempts(view, sequence, signal);
+    const debits = searches?.every(({ debit, headSequence }) => debit ?? headSequence >= sequence)
+      ? searches.map(({ debit }) => debit)
+      : await this.index.findDebits(payments, sequence, signal);
+    return { view, evidence, debits: debits.map((debit, index) => debit ?? movedDebits[index]) };
+  }
+
+  /** Looks for `payments` up to a known head. */
+  async findDebits(
+    payments: readonly PaymentKey[],
+    headSequence: bigint,
+    signal: AbortSignal,
+  ): Promise<(Debit | undefined)[]> {
+    const [debits, movedDebits] = await Promise.all([
+      this.index.findDebits(payments, headSequence, signal),
+      this.#findMovedDebits(payments, signal),
+    ]);
+    return debits.map((debit, index) => debit ?? movedDebits[index]);
+  }
+
+  /** Returns the total that the channel has refunded to `payer` for one payment, up to `headSequence`. */
+  async sumRefunds(
+    refundsOf: Hex,
+    payer: Address,
+    headSequence: bigint,
+    signal: AbortSignal,
+  ): Promise<bigint> {
+    let total = 0n;
+    for await (const { recipient, amount, sequence } of this.channel.debits.list({ refundsOf, signal }))
+      if (recipient === payer && sequence <= headSequence) total += amount;
+    return total;
+  }
+
+  /** Returns the payment's status. The caller aborts `signal` afterwards, which ends the slower source. */
+  async getPayment(payment: PaymentKey, signal: AbortSignal): Promise<PaymentStatus> {
+    const key = formatPaymentKey(payment);
+    const proof = sleep(WATCHTOWER_DELAY_MILLIS, signal, 'the zone is silent')
+      .then(() => this.findProof(payment, signal))
+      .catch(() => undefined);
+    const fromZone = this.#askZone(payment, signal);
+    try {
+      return await Promise.race([
+        fromZone,
+        proof.then((record) =>
+          record && record.status !== 'pending' ? describeRecord(record, true) : fromZone,
+        ),
+      ]);
+    } catch (cause) {
+      if (!(cause instanceof TimeoutError || cause instanceof ZoneSealedError)) throw cause;
+      const record = (await proof) ?? (await this.#findStoredRecord(key));
+      if (record) return describeRecord(record, true);
+      if (cause instanceof ZoneSealedError && this.state.attempts.listSent(key).length === 0) throw cause;
+      return { ...payment, status: 'unknown', cause };
+    }
+  }
+
+  /** Returns the payment's debit if a watchtower or the store proves it. Its absence proves nothing. */
+  async findProof(payment: PaymentKey, signal: AbortSignal): Promise<StateRecord | undefined> {
+    const { zone } = parseAddress(this.state.address);
+    const debit = await this.keyChannels.findProof(zone, payment, signal, this.state);
+    return debit?.record ?? this.#findStoredRecord(formatPaymentKey(payment));
+  }
+
+  /** Returns the payment if the store holds its last status. */
+  async findFinalPayment(key: string): Promise<PaymentStatus | undefined> {
+    const record = await this.#findStoredRecord(key);
+    return record && record.status !== 'pending' ? describeRecord(record, true) : undefined;
+  }
+
+  async #findStoredRecord(key: string): Promise<StateRecord | undefined> {
+    const record = this.state.findRecord(key);
+    if (record) await this.state.save();
+    return record;
+  }
+
+  async #askZone(payment: PaymentKey, signal: AbortSignal): Promise<PaymentStatus> {
+    const key = formatPaymentKey(payment);
+    for (;;) {
+      const attempts = this.state.attempts.listSent(key);
+      const [debit] = (await this.readHead([payment], signal)).debits;
+      if (debit) return describeRecord(debit.record, true, debit.id);
+      // A concurrent read or payment may have seen a later head than this search did.
+      if (this.state.findRecord(key) || attempts.some(({ state }) => state === 'debited')) {
+        await sleep(10, signal, 'the search lags behind the state chain');
+        continue;
+      }
+      if (this.state.attempts.listSent(key).length === 0)
+        return { ...payment, status: 'abandoned', reason: 'not_found' };
+      const cause = new NereidError('a transfer was sent, and the zone can sign it until it expires');
+      return { ...payment, status: 'unknown', cause };
+    }
+  }
+
+  /** Reads the states that decide the stored transfers. The channel's observer applies them. */
+  async #resolveAttempts(view: ChannelView, headSequence: bigint, signal: AbortSignal): Promise<void> {
+    const { attempts } = this.state;
+    attempts.abandonExpired(view);
+    for (;;) {
+      const sequences = attempts
+        .list()
+        .map(({ terms }) => terms.sequence)
+        .filter((sequence) => sequence <= headSequence);
+      if (sequences.length === 0) break;
+      const from = sequences.reduce((lowest, sequence) => (sequence < lowest ? sequence : lowest));
+      const limit = Math.min(sequences.length, MAX_PAGE_SIZE);
+      const { entries } = await this.channel.debits.getPage({ from, limit, signal });
+      requireEvidence(entries.length > 0, `the zone omits state ${from}`);
+    }
+    await this.state.save();
+  }
+
+  #findMovedDebits(payments: readonly PaymentKey[], signal: AbortSignal): Promise<(Debit | undefined)[]> {
+    const zones = this.state.earlierZones;
+    return mapConcurrently(zones.length > 0 ? payments : [], (payment) =>
+      this.keyChannels.findDebit(zones, payment, signal),
+    );
+  }
+}

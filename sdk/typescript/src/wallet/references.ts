@@ -1,0 +1,52 @@
+// The rules of docs/payments.md for idempotency keys.
+import type { Address } from '../encoding/address.js';
+import { checkField, type Codec } from '../encoding/codec.js';
+import { type Hex, text, utf8Encoder } from '../encoding/primitives.js';
+import { describeValue, InputError } from '../errors.js';
+import { MAX_REFERENCE_BYTES, referenceText } from '../protocol/channel-types.js';
+
+const REFUND_PREFIX = 'refund:';
+
+/** What identifies a payment among those of one key. */
+export interface PaymentKey {
+  readonly recipient: Address;
+  readonly reference: string;
+}
+
+export const canonicalizeReference = (reference: string): string => reference.normalize('NFC').trim();
+
+export const formatPaymentKey = ({ recipient, reference }: PaymentKey): string =>
+  recipient + canonicalizeReference(reference);
+
+/** Returns the texts under which an earlier release may have signed `reference`, canonical form first. */
+export function listSpellings(reference: string): string[] {
+  const canonical = canonicalizeReference(reference);
+  return [...new Set([canonical, reference, canonical.normalize('NFD')])].filter(
+    (spelling) => spelling !== '' && utf8Encoder.encode(spelling).length <= MAX_REFERENCE_BYTES,
+  );
+}
+
+/** Returns the canonical form of `value`, which `codec` must accept. */
+export function checkKeyText(field: string, codec: Codec<string>, value: string): string {
+  const canonical = checkField(field, codec, canonicalizeReference(checkField(field, text, value)));
+  if (canonical === '') throw new InputError(`${describeValue(value)} is empty`, field);
+  if (canonical.includes('\ufffd')) {
+    throw new InputError(`${describeValue(value)} has U+FFFD, so its text was decoded wrongly`, field);
+  }
+  return canonical;
+}
+
+/** Returns the canonical form of a reference that a caller chose. */
+export function checkReference(reference: string): string {
+  const canonical = checkKeyText('reference', referenceText, reference);
+  if (canonical.startsWith(REFUND_PREFIX)) {
+    throw new InputError(
+      `${describeValue(reference)} starts with the reserved "${REFUND_PREFIX}"`,
+      'reference',
+    );
+  }
+  return canonical;
+}
+
+export const formatRefundReference = (paymentId: Hex, key: string): string =>
+  `${REFUND_PREFIX}${paymentId}:${key}`;

@@ -1,0 +1,73 @@
+import type { CallOptions } from '../client/deadline.js';
+import { Ledger } from '../client/ledger.js';
+import type { Network } from '../client/network.js';
+import { mapConcurrently } from '../concurrency.js';
+import { formatAddress, parseAddress } from '../encoding/address.js';
+import { InputError } from '../errors.js';
+import type { SigningKey } from '../protocol/ed25519.js';
+import { parseEvidenceFile } from './evidence-file.js';
+import { KeyChannels } from './key-channels.js';
+import type { WalletStore } from './store.js';
+import { Wallet } from './wallet.js';
+
+export interface RestoreOptions {
+  readonly key: SigningKey;
+  readonly store: WalletStore;
+  /** Needed only if the key has several channels in use, or none yet. */
+  readonly zone?: number;
+  /** The content of an evidence file, which allows an exit if the zone and its watchtowers are lost. */
+  readonly evidence?: string;
+}
+
+/** Opens a wallet from its key, after asking every zone's watchtowers for the key's channels. */
+export async function restoreWallet(
+  network: Network,
+  { key, store, zone: givenZone, evidence }: RestoreOptions,
+  options: CallOptions,
+): Promise<Wallet> {
+  const { zone, earlierZones } = await network
+    .runCall(options, async (signal) => {
+      const zones = [...network.genesis.zones.keys()];
+      const channels = await new KeyChannels(network, key).fetchEvidence(zones, signal);
+      const usedZones = zones.filter((zone) => channels[zone]?.credit);
+      const zone =
+        givenZone ??
+        (evidence === undefined ? undefined : parseAddress(parseEvidenceFile(evidence).address).zone) ??
+        (await chooseZone(network, key, usedZones, { signal }));
+      if (zone === undefined) {
+        const silentZones = zones.filter((zone) => !channels[zone]);
+        const note = silentZones.length > 0 ? `; zones ${silentZones.join(', ')} did not answer` : '';
+        throw new InputError(`${key.publicKey} has no channel in any zone${note}`, 'key');
+      }
+      return { zone, earlierZones: zones.filter((other) => other !== zone && channels[other]?.state) };
+    })
+    .catch(async (error: unknown) => {
+      await store.close?.();
+      throw error;
+    });
+  const wallet = await Wallet.open(network, { key, zone, store }, earlierZones);
+  try {
+    if (evidence !== undefined) await wallet.importEvidence(evidence);
+    await wallet.exportEvidence(options);
+    return wallet;
+  } catch (error) {
+    await wallet.close();
+    throw error;
+  }
+}
+
+/** After a move, the channel in use is the one without an exit. */
+async function chooseZone(
+  network: Network,
+  key: SigningKey,
+  usedZones: readonly number[],
+  options: CallOptions,
+): Promise<number | undefined> {
+  if (usedZones.length <= 1) return usedZones[0];
+  const exits = await mapConcurrently(usedZones, (zone) =>
+    new Ledger(network).findExit(formatAddress(zone, key.publicKey), options),
+  );
+  const [zone, ...otherZones] = usedZones.filter((_, index) => !exits[index]);
+  if (zone !== undefined && otherZones.length === 0) return zone;
+  throw new InputError(`the key has channels in zones ${usedZones.join(', ')}; choose one`, 'zone');
+}
