@@ -1,99 +1,107 @@
 package io.nereid.ledger;
 
-import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.LedgerHeader;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
-import io.nereid.runtime.disk.DiskFile;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.RecordLog;
-import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The ledger's blocks and its newest snapshot on disk. Blocks are never deleted. An index file maps
- * each height that the snapshot covers to its log position; memory holds the later positions. Owned
- * by the event loop.
+ * The ledger's blocks on disk, which are never deleted. A sparse index in memory locates them, and
+ * every read follows the hash chain from an entry of that index. Owned by the event loop.
  */
 final class BlockStore {
   /** A block with the inputs that reproduce it. */
   record StoredBlock(LedgerBlock block, ClaimQueue.Selection selection) {}
 
-  /** The contract after {@code head}. The next block is at {@code nextPosition} in the log. */
-  record Snapshot(LedgerHead head, long nextPosition, Contract.Snapshot contract) {}
+  /** Where block {@code height} starts in the log, and the hash of the block before it. */
+  record Location(long height, long position, Hash priorHash) {
+    static final Location FIRST = new Location(1, 0, Hash.ZERO);
+  }
 
   private record SizedBlock(LedgerBlock block, int byteCount) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final int CACHED_BLOCKS = 32;
   private static final int MAX_CONCURRENT_READS = 32;
   private static final int MAX_READ_BLOCKS = 256;
   private static final int MAX_READ_BYTES = 1 << 20;
+  private static final int INDEX_INTERVAL_BYTES = 512 << 10;
   private static final Codec<StoredBlock> BLOCK_CODEC = Codec.of(StoredBlock.class).withVersion(1);
-  private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.of(Snapshot.class).withVersion(1);
 
   private final EventLoop loop;
+  private final Disk directory;
   private final RecordLog log;
-  private final AtomicFile snapshotFile;
-  private final DiskFile indexFile;
-
-  /** The log positions of the heights above {@code indexedHeight}. */
-  private final List<Long> recentPositions = new ArrayList<>();
+  private final NavigableMap<Long, Location> index = new TreeMap<>(Map.of(1L, Location.FIRST));
 
   /** The newest blocks by height, which every follower asks for. */
   private final NavigableMap<Long, SizedBlock> cache = new TreeMap<>();
 
-  private long indexedHeight;
+  private Location lastLocation = Location.FIRST;
   private int readCount;
 
-  BlockStore(EventLoop loop, Disk disk) {
+  /** The height of a block whose last read failed, or 0. */
+  private long unreadableHeight;
+
+  BlockStore(EventLoop loop, Disk disk, FileIdentity identity) {
     this.loop = loop;
-    this.log = RecordLog.open(loop, disk.openDirectory("blocks"));
-    this.snapshotFile = new AtomicFile(disk, "snapshot");
-    this.indexFile = disk.open("block-index");
-    disk.syncDirectory();
+    this.directory = disk.openDirectory("blocks");
+    this.log = RecordLog.open(loop, directory, identity.resolve("blocks"));
   }
 
-  /** Returns the newest snapshot, or null if there is none. The log can replace a corrupt one. */
-  @Nullable Snapshot readSnapshot() {
-    try {
-      return snapshotFile
-          .read()
-          .map(SNAPSHOT_CODEC::decode)
-          .filter(snapshot -> snapshot.head.getHeight() * Long.BYTES <= indexFile.size())
-          .orElse(null);
-    } catch (CorruptDataException e) {
-      LoggerFactory.getLogger(BlockStore.class).warn("Replaying the whole log: {}", e.getMessage());
-      return null;
+  /**
+   * Adopts a snapshot's index, and returns the last block that it locates, or null if the log ends
+   * before that block.
+   */
+  @Nullable LedgerHead restoreIndex(List<Location> locations) {
+    locations.forEach(location -> index.put(location.height, location));
+    lastLocation = locations.getLast();
+    return lastLocation.position < log.getEndPosition()
+        ? new LogCursor(lastLocation).get().block.head()
+        : null;
+  }
+
+  /** Returns the index for a snapshot. It ends with the last appended block. */
+  List<Location> copyIndex() {
+    index.put(lastLocation.height, lastLocation);
+    return List.copyOf(index.values());
+  }
+
+  /** Visits the blocks above {@code height}. Call it once, before the first append. */
+  void replayAfter(long height, Consumer<StoredBlock> visitor) {
+    LogCursor cursor = new LogCursor(lastLocation);
+    while (cursor.next.position < log.getEndPosition()) {
+      addLocation(cursor.next);
+      StoredBlock stored = cursor.readBlock();
+      if (lastLocation.height > height) {
+        visitor.accept(stored);
+      }
     }
-  }
-
-  /** Visits the blocks after {@code snapshot}. Call it once, before the first append. */
-  void replayAfter(@Nullable Snapshot snapshot, Consumer<StoredBlock> visitor) {
-    indexedHeight = snapshot == null ? 0 : snapshot.head.getHeight();
-    log.replay(
-        snapshot == null ? 0 : snapshot.nextPosition,
-        (position, record) -> {
-          recentPositions.add(position);
-          visitor.accept(BLOCK_CODEC.decode(record));
-        });
   }
 
   void append(StoredBlock stored) {
     byte[] record = BLOCK_CODEC.encode(stored);
-    recentPositions.add(log.append(record));
-    cache.put(stored.block.head().getHeight(), new SizedBlock(stored.block, record.length));
+    LedgerHeader header = stored.block.head().signedHeader().header();
+    addLocation(new Location(header.height(), log.append(record), header.priorHash()));
+    cache.put(header.height(), new SizedBlock(stored.block, record.length));
     if (cache.size() > CACHED_BLOCKS) {
       cache.pollFirstEntry();
     }
@@ -104,95 +112,124 @@ final class BlockStore {
     log.flush(task);
   }
 
-  /** Stores the state after the last appended block, which must be durable, in the background. */
-  void writeSnapshot(LedgerHead head, Contract.Snapshot contract, Runnable callback) {
-    Snapshot snapshot = new Snapshot(head, log.getEndPosition(), contract);
-    int blockCount = recentPositions.size();
-    long indexOffset = indexedHeight * Long.BYTES;
-    ByteBuffer positions = ByteBuffer.allocate(blockCount * Long.BYTES);
-    recentPositions.forEach(positions::putLong);
-    loop.runBlocking(
-        () -> {
-          indexFile.write(indexOffset, positions.flip());
-          indexFile.sync();
-          snapshotFile.write(SNAPSHOT_CODEC.encode(snapshot));
-        },
-        () -> {
-          recentPositions.subList(0, blockCount).clear();
-          indexedHeight += blockCount;
-          callback.run();
-        });
-  }
-
   /**
    * Reads from {@code fromHeight} the first of {@code count} durable blocks, and as many of the
-   * rest as fit one message. Returns false instead if too many disk reads are in progress.
+   * rest as fit one message. The list is empty if the first is unreadable. Returns false instead if
+   * too many disk reads are in progress.
    */
   boolean tryReadBlocks(long fromHeight, int count, Consumer<List<LedgerBlock>> callback) {
+    List<LedgerBlock> blocks = new ArrayList<>();
     if (cache.containsKey(fromHeight)) {
-      Iterator<SizedBlock> cached = cache.tailMap(fromHeight).values().iterator();
-      callback.accept(collectBlocks(count, cached::next));
+      collectBlocks(count, cache.tailMap(fromHeight).values().iterator()::next, blocks);
+      callback.accept(blocks);
       return true;
     }
     if (readCount >= MAX_CONCURRENT_READS) {
       return false;
     }
     readCount++;
-    Long recentPosition =
-        fromHeight > indexedHeight
-            ? recentPositions.get((int) (fromHeight - indexedHeight - 1))
-            : null;
-    List<LedgerBlock> blocks = new ArrayList<>();
+    LogCursor cursor = new LogCursor(index.floorEntry(fromHeight).getValue());
     loop.runBlocking(
         () -> {
-          long position = recentPosition != null ? recentPosition : readIndex(fromHeight);
-          blocks.addAll(collectBlocks(count, new LogCursor(position, fromHeight)));
+          try {
+            cursor.skipTo(fromHeight);
+            collectBlocks(count, cursor, blocks);
+          } catch (UncheckedIOException | MalformedException e) {
+            LOG.error("Block {} in {} is unreadable: {}", cursor.next.height, this, e.getMessage());
+          }
         },
         () -> {
           readCount--;
+          if (blocks.isEmpty()) {
+            unreadableHeight = fromHeight;
+          } else if (unreadableHeight >= fromHeight
+              && unreadableHeight < fromHeight + blocks.size()) {
+            unreadableHeight = 0;
+          }
           callback.accept(blocks);
         });
     return true;
   }
 
-  private static List<LedgerBlock> collectBlocks(int count, Supplier<SizedBlock> source) {
-    List<LedgerBlock> blocks = new ArrayList<>();
+  @Nullable String findDamage() {
+    return unreadableHeight == 0
+        ? null
+        : "block " + unreadableHeight + " in " + this + " is unreadable";
+  }
+
+  /** Blocks while it reads the header of the durable block {@code height}. */
+  LedgerHeader readHeader(long height) {
+    LogCursor cursor = new LogCursor(index.floorEntry(height).getValue());
+    cursor.skipTo(height);
+    return cursor.get().block.head().signedHeader().header();
+  }
+
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+
+  private void addLocation(Location location) {
+    lastLocation = location;
+    if (location.position - index.lastEntry().getValue().position >= INDEX_INTERVAL_BYTES) {
+      index.put(location.height, location);
+    }
+  }
+
+  private static void collectBlocks(
+      int count, Supplier<SizedBlock> source, List<LedgerBlock> blocks) {
     int byteCount = 0;
     while (blocks.size() < Math.min(count, MAX_READ_BLOCKS) && byteCount < MAX_READ_BYTES) {
       SizedBlock next = source.get();
       blocks.add(next.block);
       byteCount += next.byteCount;
     }
-    return blocks;
-  }
-
-  private long readIndex(long height) {
-    ByteBuffer position = ByteBuffer.allocate(Long.BYTES);
-    indexFile.read((height - 1) * Long.BYTES, position);
-    return position.getLong(0);
   }
 
   /** Reads consecutive blocks from the log, which blocks the calling thread. */
   private final class LogCursor implements Supplier<SizedBlock> {
-    private long position;
-    private long height;
+    private Location next;
 
-    LogCursor(long position, long height) {
-      this.position = position;
-      this.height = height;
+    LogCursor(Location start) {
+      this.next = start;
+    }
+
+    void skipTo(long height) {
+      while (next.height < height) {
+        readBlock();
+      }
     }
 
     @Override
     public SizedBlock get() {
-      byte[] record = log.read(position);
-      LedgerBlock block = BLOCK_CODEC.decode(record).block;
-      if (block.head().getHeight() != height) {
-        throw new CorruptDataException(
-            "block-index maps height " + height + " to block " + block.head().getHeight());
+      long position = next.position;
+      return new SizedBlock(readBlock().block, (int) (next.position - position));
+    }
+
+    StoredBlock readBlock() {
+      if (next.position < log.getStartPosition()) {
+        throw new CorruptDataException(directory + " lacks the segment of block " + next.height);
       }
-      position = RecordLog.getNextPosition(position, record);
-      height++;
-      return new SizedBlock(block, record.length);
+      byte[] record = log.read(next.position);
+      StoredBlock stored = BLOCK_CODEC.decode(record);
+      LedgerHeader header = stored.block.head().signedHeader().header();
+      if (header.height() != next.height || !header.priorHash().equals(next.priorHash)) {
+        throw new CorruptDataException(
+            "%s holds a block of another chain at position %d: its height is %d and its prior_hash %s, expected %d and %s"
+                .formatted(
+                    directory,
+                    next.position,
+                    header.height(),
+                    header.priorHash(),
+                    next.height,
+                    next.priorHash));
+      }
+      next =
+          new Location(
+              next.height + 1,
+              RecordLog.getNextPosition(next.position, record),
+              header.computeHash());
+      return stored;
     }
   }
 }

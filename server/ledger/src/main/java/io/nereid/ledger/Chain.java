@@ -18,6 +18,8 @@ import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.metrics.HealthCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,9 @@ final class Chain {
   /** Bounds a restart's replay, counted in instructions, events and weighted blocks. */
   private static final int SNAPSHOT_INTERVAL = 100_000;
 
+  /** A larger state has rarer snapshots, so that each unit of replay costs a bounded write. */
+  private static final int ROWS_PER_REPLAY_WEIGHT = 32;
+
   /** What one block counts for: its summary costs more to decode than an instruction does. */
   private static final int BLOCK_WEIGHT = 50;
 
@@ -44,6 +49,8 @@ final class Chain {
   private final Hash networkId;
   private final SigningKey key;
   private final BlockStore store;
+  private final ContractSnapshotFile snapshotFile;
+  private final RollbackGuard rollbackGuard;
   private final Contract contract;
   private final ClaimQueue queue;
   private final LongConsumer blockTimer;
@@ -51,6 +58,7 @@ final class Chain {
 
   private @Nullable LedgerHead head;
   private long replayWeight;
+  private long snapshotInterval = SNAPSHOT_INTERVAL;
   private boolean writingSnapshot;
 
   private int deferredCount;
@@ -60,23 +68,34 @@ final class Chain {
     this.genesis = genesis;
     this.networkId = genesis.computeNetworkId();
     this.key = key;
-    this.store = new BlockStore(loop, environment.disk());
+    FileIdentity identity = new FileIdentity(networkId, "ledger");
+    this.store = new BlockStore(loop, environment.disk(), identity);
     this.blockTimer =
         environment
             .metrics()
             .registerTimer("nereid_ledger_block_seconds", "Time to build and sync a block");
-    BlockStore.Snapshot snapshot = store.readSnapshot();
+    environment.metrics().registerHealthCheck(HealthCheck.DATA_DAMAGED, store::findDamage);
+    this.snapshotFile = new ContractSnapshotFile(environment.disk(), genesis);
+    ContractSnapshotFile.Snapshot snapshot = snapshotFile.read();
     if (snapshot == null) {
       contract = new Contract(genesis);
     } else {
-      snapshot.head().verify(genesis);
       head = snapshot.head();
-      contract = new Contract(genesis, snapshot.contract());
+      if (!head.equals(store.restoreIndex(snapshot.index()))) {
+        throw new CorruptDataException(
+            "%s is of block %d, which the log %s lacks: the log is old, empty or foreign"
+                .formatted(snapshotFile, getHeight(), store));
+      }
+      contract = new Contract(genesis, snapshot.contract(), snapshot.tables());
+      scaleSnapshotInterval(snapshot.tables());
     }
-    store.replayAfter(snapshot, this::replayBlock);
+    store.replayAfter(getHeight(), this::replayBlock);
     if (head != null && !contract.summarize().equals(head.summary())) {
-      throw new CorruptDataException("the recovered state does not match block " + getHeight());
+      throw new CorruptDataException(
+          "the recovered state does not match block " + getHeight() + " in " + store);
     }
+    this.rollbackGuard =
+        new RollbackGuard(environment.disk(), identity, genesis, store, this::getHeight);
     this.queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
   }
 
@@ -101,21 +120,8 @@ final class Chain {
     return head == null ? 0 : head.getHeight();
   }
 
-  /**
-   * Stops the node, before it forks the chain, if a follower holds a block that the disk has lost.
-   */
-  void requireNoRollback(SignedLedgerHeader known) {
-    LedgerHeader header = known.header();
-    if (header.height() > getHeight()
-        && header.networkId().equals(networkId)
-        && genesis.ledgerKey().verify(Domain.LEDGER_HEADER, header, known.signature())) {
-      throw new CorruptDataException(
-          "a follower holds block "
-              + header.height()
-              + ", but the log ends at block "
-              + getHeight()
-              + ": the disk is old or empty");
-    }
+  RollbackGuard getRollbackGuard() {
+    return rollbackGuard;
   }
 
   ClaimQueue getQueue() {
@@ -143,7 +149,8 @@ final class Chain {
 
   /**
    * Passes to {@code callback} up to {@code maxCount} durable blocks from {@code fromHeight}, which
-   * is positive. Returns false instead if too many reads are in progress.
+   * is positive; none if that block is unreadable. Returns false instead if too many reads are in
+   * progress.
    */
   boolean tryReadBlocks(long fromHeight, int maxCount, Consumer<List<LedgerBlock>> callback) {
     long count = Math.min(maxCount, getHeight() - fromHeight + 1);
@@ -191,24 +198,43 @@ final class Chain {
     LedgerHead newHead = stored.block().head();
     advanceHead(stored);
     listeners.forEach(listener -> listener.accept(newHead));
-    if (replayWeight >= SNAPSHOT_INTERVAL && !writingSnapshot) {
-      replayWeight = 0;
-      writingSnapshot = true;
-      store.writeSnapshot(newHead, contract.takeSnapshot(), () -> writingSnapshot = false);
+    if (replayWeight >= snapshotInterval && !writingSnapshot) {
+      writeSnapshot(newHead);
     }
     // The interval runs from here, on the monotonic clock, so a pause never brings blocks closer.
     loop.schedule(getInterval(), this::produceBlock);
   }
 
+  private void writeSnapshot(LedgerHead newHead) {
+    ContractSnapshotFile.Snapshot snapshot =
+        new ContractSnapshotFile.Snapshot(
+            newHead, store.copyIndex(), contract.takeSnapshot(), contract.takeTables());
+    scaleSnapshotInterval(snapshot.tables());
+    replayWeight = 0;
+    writingSnapshot = true;
+    loop.runBlocking(() -> snapshotFile.write(snapshot), () -> writingSnapshot = false);
+  }
+
+  private void scaleSnapshotInterval(Contract.Tables tables) {
+    snapshotInterval =
+        Math.max(SNAPSHOT_INTERVAL, tables.executedOrders().rowCount() / ROWS_PER_REPLAY_WEIGHT);
+  }
+
   private void replayBlock(BlockStore.StoredBlock stored) {
-    if (head == null) {
-      stored.block().head().verify(genesis);
+    Hash storedNetworkId = stored.block().head().signedHeader().header().networkId();
+    if (!storedNetworkId.equals(networkId)) {
+      throw new CorruptDataException(
+          "%s belongs to network %s, expected %s".formatted(store, storedNetworkId, networkId));
     }
     boolean applied = stored.selection().instructions().stream().allMatch(contract::tryApply);
     List<LedgerEvent> events = contract.finishBlock(stored.selection().windowsPaused());
     if (!applied || !events.equals(stored.block().events())) {
       throw new CorruptDataException(
-          "the replay of block " + contract.getHeight() + " has other effects than the block");
+          "the replay of block "
+              + contract.getHeight()
+              + " in "
+              + store
+              + " has other effects than the block");
     }
     advanceHead(stored);
   }

@@ -82,11 +82,12 @@ final class ClaimIntake {
   /** Passes the results to {@code callback}, once the state that they reflect is durable. */
   void submit(List<Claim> claims, Consumer<List<ClaimResult>> callback) {
     ClaimVerifier currentVerifier = verifier;
-    claimsInFlight += claims.size();
+    int weight = claims.stream().mapToInt(ClaimIntake::getWeight).sum();
+    claimsInFlight += weight;
     loop.compute(
         () -> claims.stream().map(claim -> verify(currentVerifier, claim)).toList(),
         offers -> {
-          claimsInFlight -= claims.size();
+          claimsInFlight -= weight;
           List<ClaimResult> results = new ArrayList<>();
           for (Function<ClaimQueue, ClaimResult> offer : offers) {
             results.add(offer.apply(chain.getQueue()));
@@ -94,6 +95,11 @@ final class ClaimIntake {
           }
           chain.runWhenDurable(() -> callback.accept(results));
         });
+  }
+
+  /** Validating a recipient's key costs about a quarter of verifying a signature. */
+  private static int getWeight(Claim claim) {
+    return claim instanceof Claim.Deposits deposits ? 1 + deposits.batch().items().size() / 4 : 1;
   }
 
   /** Runs on a worker, and returns the step that remains for the event loop. */

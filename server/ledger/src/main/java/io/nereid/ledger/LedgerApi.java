@@ -137,12 +137,24 @@ final class LedgerApi {
 
   private void sendBlocks(HttpExchange exchange) {
     HttpRequest request = exchange.getRequest();
+    long fromHeight = parseFrom(request, 1);
+    long height = chain.getHeight();
     requireCapacity(
         chain.tryReadBlocks(
-            parseFrom(request, 1),
+            fromHeight,
             parseLimit(request),
-            blocks ->
-                Responses.sendJson(exchange, new LedgerBlockPage(blocks, chain.getHeight()))));
+            blocks -> {
+              if (blocks.isEmpty() && fromHeight <= height) {
+                Responses.sendError(
+                    exchange,
+                    ApiError.ofRetryable(
+                        ErrorCode.UNAVAILABLE,
+                        "block " + fromHeight + " is unreadable on the ledger's disk",
+                        genesis.blockIntervalMillis()));
+              } else {
+                Responses.sendJson(exchange, new LedgerBlockPage(blocks, chain.getHeight()));
+              }
+            }));
   }
 
   private @Nullable ExitView findExit(Address channel) {

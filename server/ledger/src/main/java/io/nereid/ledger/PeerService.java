@@ -16,9 +16,11 @@ import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,9 @@ final class PeerService {
   /** The monotonic time of each subscriber's last renewal. */
   private final Map<NodeId, Long> subscribers = new LinkedHashMap<>();
 
+  /** The nodes whose newest header the log holds. No other node is sent a head or a block. */
+  private final Set<NodeId> confirmedNodes = new HashSet<>();
+
   PeerService(
       Environment environment, Genesis genesis, Topology topology, SigningKey key, Chain chain) {
     this.loop = environment.loop();
@@ -53,7 +58,11 @@ final class PeerService {
     this.reader = chain.createReader();
     this.intake = new ClaimIntake(environment, genesis, chain, "node");
     this.topology = topology;
-    this.zoneBlocks = new ZoneBlockStore(loop, environment.disk().openDirectory("zone-blocks"));
+    this.zoneBlocks =
+        new ZoneBlockStore(
+            loop,
+            environment.disk().openDirectory("zone-blocks"),
+            new FileIdentity(genesis.computeNetworkId(), "ledger/zone-blocks"));
     this.members = topology.nodes().stream().map(Topology.Node::name).collect(Collectors.toSet());
   }
 
@@ -77,6 +86,11 @@ final class PeerService {
     }
     switch (request) {
       case LedgerTopics.Subscribe subscribe -> subscribe(sender, subscribe.known());
+      case LedgerTopics.CheckHeader check ->
+          chain
+              .getRollbackGuard()
+              .checkHeader(
+                  check.header(), () -> send(sender, new LedgerTopics.HeaderConfirmed(check)));
       case LedgerTopics.FetchBlocks fetch -> sendBlocks(sender, fetch);
       case LedgerTopics.FetchFreshHead(Hash nonce) -> sendFreshHead(sender, nonce);
       case LedgerTopics.SubmitClaims submit -> submitClaims(sender, submit);
@@ -120,11 +134,17 @@ final class PeerService {
   }
 
   private void subscribe(NodeId sender, @Nullable SignedLedgerHeader known) {
-    long knownHeight = 0;
-    if (known != null) {
-      chain.requireNoRollback(known);
-      knownHeight = known.header().height();
+    if (known == null || confirmedNodes.contains(sender)) {
+      addSubscriber(sender, known == null ? 0 : known.header().height());
+    } else {
+      chain
+          .getRollbackGuard()
+          .checkHeader(known, () -> addSubscriber(sender, known.header().height()));
     }
+  }
+
+  private void addSubscriber(NodeId sender, long knownHeight) {
+    confirmedNodes.add(sender);
     subscribers.put(sender, loop.nanoTime());
     LedgerHead head = chain.getHead();
     if (head != null && head.getHeight() > knownHeight) {
@@ -133,7 +153,9 @@ final class PeerService {
   }
 
   private void sendBlocks(NodeId sender, LedgerTopics.FetchBlocks fetch) {
-    if (fetch.fromHeight() > 0 && fetch.fromHeight() <= chain.getHeight()) {
+    if (confirmedNodes.contains(sender)
+        && fetch.fromHeight() > 0
+        && fetch.fromHeight() <= chain.getHeight()) {
       chain.tryReadBlocks(
           fetch.fromHeight(),
           fetch.maxCount(),
@@ -143,7 +165,7 @@ final class PeerService {
 
   private void sendFreshHead(NodeId sender, Hash nonce) {
     LedgerHead head = chain.getHead();
-    if (head != null) {
+    if (head != null && confirmedNodes.contains(sender)) {
       LedgerTopics.Freshness freshness =
           new LedgerTopics.Freshness(nonce, head.signedHeader().header());
       send(

@@ -3,14 +3,18 @@ package io.nereid.ledger;
 import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.RecordLog;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * The last blocks of sealed zones. It is their second copy, so that a watchtower that reaches
@@ -40,9 +44,9 @@ final class ZoneBlockStore {
   private int openReadCount;
 
   /** Blocks while it reads {@code directory}. */
-  ZoneBlockStore(EventLoop loop, Disk directory) {
+  ZoneBlockStore(EventLoop loop, Disk directory, FileIdentity identity) {
     this.loop = loop;
-    this.log = RecordLog.open(loop, directory);
+    this.log = RecordLog.open(loop, directory, identity);
     log.replay(0, (position, record) -> addLocation(CODEC.decode(record), position));
   }
 
@@ -83,10 +87,23 @@ final class ZoneBlockStore {
     openReadCount++;
     List<ZoneBlock> blocks = new ArrayList<>();
     loop.runBlocking(
-        () -> positions.forEach(position -> blocks.add(CODEC.decode(log.read(position)).block)),
+        () -> {
+          try {
+            positions.forEach(position -> blocks.add(CODEC.decode(log.read(position)).block));
+          } catch (UncheckedIOException | MalformedException e) {
+            LoggerFactory.getLogger(ZoneBlockStore.class)
+                .error(
+                    "Block {} of zone {} is unreadable: {}",
+                    fromHeight + blocks.size(),
+                    zone,
+                    e.getMessage());
+          }
+        },
         () -> {
           openReadCount--;
-          callback.accept(blocks);
+          if (!blocks.isEmpty()) {
+            callback.accept(blocks);
+          }
         });
   }
 

@@ -49,11 +49,11 @@ class ClaimQueueTest {
 
     ClaimQueue.Selection congested = runBlock();
     assertThat(congested.windowsPaused()).isTrue();
-    assertThat(listDepths()).containsExactly(15, 0, 15, 0, 170, 0);
+    assertThat(listDepths()).containsExactly(15, 0, 0, 31, 154, 0, 0, 0, 0);
 
     IntStream.range(0, 7).forEach(owner -> offer(createDispute(0, owner, false, 1, 6)));
     assertThat(runBlock().windowsPaused()).isFalse();
-    assertThat(listDepths()).containsExactly(2, 0, 5, 0, 0, 0);
+    assertThat(listDepths()).containsExactly(4, 0, 0, 0, 0, 3, 0, 0, 0);
   }
 
   @Test
@@ -76,7 +76,7 @@ class ClaimQueueTest {
     offer(new Instruction.Received(new Provenance(0, 0, 7), 1, 70));
 
     assertThat(runBlock().instructions()).startsWith(highest, other);
-    assertThat(listDepths()).containsExactly(0, 0, 0, 0, 202, 0);
+    assertThat(listDepths()).containsExactly(0, 0, 0, 0, 202, 0, 0, 0, 0);
   }
 
   @Test
@@ -110,25 +110,13 @@ class ClaimQueueTest {
   }
 
   @Test
-  void depositFloodIsBoundedAndLeavesRoomForOtherClaims() {
-    long queuedCount =
-        IntStream.range(0, 5_000)
-            .filter(owner -> queue.offer(createDeposit(0, owner, 1)).equals(ClaimResult.QUEUED))
-            .count();
-
-    assertThat(queuedCount).isEqualTo(4_096);
-    offer(new Instruction.TopUpBond(0, Hash.ZERO, 1));
-    offer(createDeposit(1, 0, 1));
-  }
-
-  @Test
   void floodDelaysNoChallengePastItsWindow() {
     offer(createDispute(0, 0, true, 0, 500));
     runBlock();
     offer(createBooks(0, 1));
     runBlock();
     int floodCount = (WINDOW - 1) * Genesis.CLAIMS_PER_BLOCK;
-    IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(1, owner, true, 0, 2)));
+    IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(0, 1 + owner, true, 0, 2)));
     runBlocks(WINDOW - 1);
 
     // The last block of the window is next, and the challenge is behind 29 blocks of others.
@@ -136,11 +124,14 @@ class ClaimQueueTest {
     assertThat(Objects.requireNonNull(reader.findExit(createAddress(0, 0))).blocksUntilDue())
         .isEqualTo(1);
     IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(2, owner, true, 0, 1)));
-    IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(1, owner, false, 1, 2)));
+    IntStream.range(0, floodCount)
+        .forEach(owner -> offer(createDispute(0, 1 + owner, false, 1, 2)));
     offer(createDispute(0, 0, false, 450, 500));
-    runBlocks(WINDOW);
+    runBlocks(WINDOW + 2);
 
-    assertThat(reader.getPausedBlockCount()).isEqualTo(WINDOW - 1);
+    // The exits of zone 2 have 16 claims of each block.
+    assertThat(reader.getPausedBlockCount())
+        .isEqualTo(floodCount / (Genesis.CLAIMS_PER_BLOCK - 16));
     assertThat(Objects.requireNonNull(reader.findExit(createAddress(0, 0))).paidTotal())
         .isEqualTo(Int128.of(50));
   }
@@ -160,12 +151,12 @@ class ClaimQueueTest {
     offer(createDeposit(0, exitCount, titlesTotal));
     IntStream.range(0, exitCount).forEach(owner -> offer(createDispute(0, owner, true, 0, 4)));
 
-    while (listDepths().stream().skip(3).anyMatch(depth -> depth > 0)) {
+    while (listDepths().stream().skip(3).limit(3).anyMatch(depth -> depth > 0)) {
       long height = contract.getHeight() + 1;
       IntStream.range(1, ZONE_COUNT)
           .filter(zone -> (zone + height) % 5 == 0)
           .forEach(zone -> offer(createBooks(zone, height)));
-      IntStream.range(0, 10).forEach(_ -> offer(new Instruction.TopUpBond(1, createId(), 1)));
+      IntStream.range(0, 10).forEach(_ -> offer(createDeposit(1, 0, 1)));
       for (Instruction included : runBlock().instructions()) {
         if (included instanceof Dispute exit && exit.signedByOwner()) {
           int owner = (int) exit.channel().key().value().word3();
@@ -208,14 +199,14 @@ class ClaimQueueTest {
   }
 
   private Hash createId() {
-    return new Hash(1, 0, 0, nextId++);
+    return new Hash(nextId++, 0, 0, 0);
   }
 
-  private static Address createAddress(int zone, int owner) {
+  static Address createAddress(int zone, int owner) {
     return new Address(zone, new PublicKey(new Hash(0, 0, 0, owner)));
   }
 
-  private static Dispute createDispute(
+  static Dispute createDispute(
       int zone, int owner, boolean signedByOwner, long debitTotal, long creditTotal) {
     ExitEvidence evidence =
         new ExitEvidence(Int128.of(debitTotal), Int128.of(creditTotal), debitTotal, null);
@@ -231,7 +222,10 @@ class ClaimQueueTest {
   }
 
   private Instruction createBooks(int zone, long height) {
-    long consumed = contract.getHeight();
+    return createBooks(zone, height, contract.getHeight());
+  }
+
+  static Instruction createBooks(int zone, long height, long consumed) {
     return new Instruction.Settlement(
         new BlockHeader(
             Hash.ZERO, zone, 0, height, Hash.ZERO, consumed, consumed, 0, 0, Hash.ZERO, Hash.ZERO),

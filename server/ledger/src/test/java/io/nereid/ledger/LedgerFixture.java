@@ -212,7 +212,9 @@ final class LedgerFixture {
     }
     assertThat(replica.finishBlock(selection.windowsPaused())).isEqualTo(blocks.getLast());
     Codec<Contract.Snapshot> codec = Codec.of(Contract.Snapshot.class);
-    replica = new Contract(genesis, codec.decode(codec.encode(replica.takeSnapshot())));
+    replica =
+        new Contract(
+            genesis, codec.decode(codec.encode(replica.takeSnapshot())), replica.takeTables());
     assertThat(replica.summarize()).isEqualTo(contract.summarize());
     assertThat(replica.takeSnapshot()).isEqualTo(contract.takeSnapshot());
   }

@@ -10,7 +10,6 @@ import static io.nereid.ledger.LedgerFixture.toAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.api.AccountView;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ClaimBatchFormat;
@@ -23,7 +22,6 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.WithdrawalView;
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
@@ -31,27 +29,16 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
-import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.protocol.ledger.LedgerHeader;
 import io.nereid.protocol.ledger.OperatorOrder;
-import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.runtime.http.HttpResponse;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
-import io.nereid.simulator.Simulation;
-import io.nereid.simulator.Topologies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,106 +47,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The server and its client under the simulator. */
 class LedgerNodeTest {
-  private static final Duration TIMEOUT = Duration.ofMinutes(30);
   private static final Duration INTERVAL = Duration.ofMillis(200);
 
   private final LedgerFixture fixture = new LedgerFixture();
   private final Genesis genesis = fixture.genesis;
   private final ModelZone zone = fixture.zones.getFirst();
   private final Address alice = zone.getAddress(ALICE);
-  private final Topology topology = Topologies.create(ZONE_COUNT, 3);
-
-  /** One ledger, one follower that checks every head that it is sent, and one HTTP client. */
-  private final class Cluster {
-    final Simulation simulation;
-    final Host ledger;
-    final Host wallet;
-    final LedgerClient client;
-    final NavigableMap<Long, LedgerHeader> headers = new TreeMap<>();
-
-    Cluster(long seed) {
-      simulation = new Simulation(seed);
-      ledger =
-          simulation.addNode(
-              topology.getNode(NodeId.LEDGER),
-              environment -> LedgerNode.start(environment, genesis, topology, LEDGER));
-      wallet = simulation.addClient("wallet", _ -> {});
-      client =
-          new LedgerClient(
-              simulation
-                  .addNode(topology.getNode(NodeId.ofWatchtower(0)), _ -> {})
-                  .getEnvironment(),
-              genesis);
-      client.followHead(head -> headers.put(head.getHeight(), head.signedHeader().header()));
-      waitForBlocks(1);
-    }
-
-    void waitForBlocks(long count) {
-      long target = (headers.isEmpty() ? 0 : headers.lastKey()) + count;
-      simulation.runUntil(() -> headers.ceilingKey(target) != null, TIMEOUT);
-    }
-
-    <T> T await(Consumer<Consumer<T>> call) {
-      List<T> results = new ArrayList<>();
-      call.accept(results::add);
-      simulation.runUntil(() -> !results.isEmpty(), TIMEOUT);
-      return results.getFirst();
-    }
-
-    void startRequest(
-        String method,
-        String path,
-        Map<String, String> query,
-        byte[] body,
-        Consumer<HttpResponse> callback) {
-      HttpRequest request = new HttpRequest(method, path, query, Map.of(), new Bytes(body));
-      wallet
-          .getHttpClient()
-          .fetch(
-              topology.getNode(NodeId.LEDGER).url(),
-              request,
-              TIMEOUT,
-              callback,
-              failure -> {
-                throw new AssertionError(failure);
-              });
-    }
-
-    HttpResponse send(String method, String path, Map<String, String> query, byte[] body) {
-      return await(callback -> startRequest(method, path, query, body, callback));
-    }
-
-    <T> T get(String path, Class<T> type) {
-      return send("GET", path, Map.of(), new byte[0]).decodeJson(type);
-    }
-
-    ClaimResult post(Claim claim) {
-      return send("POST", "/v1/claims", Map.of(), Json.encode(claim)).decodeJson(ClaimResult.class);
-    }
-
-    /** Reads the whole chain, and checks its links and that it holds every head that was seen. */
-    List<LedgerBlock> readChain() {
-      List<LedgerBlock> chain = new ArrayList<>();
-      long height = headers.lastKey();
-      while (chain.size() < height) {
-        chain.addAll(
-            this.<List<LedgerBlock>>await(
-                callback -> client.fetchBlocks(chain.size() + 1L, callback)));
-      }
-      Hash priorHash = Hash.ZERO;
-      for (LedgerBlock block : chain) {
-        LedgerHeader header = block.head().signedHeader().header();
-        assertThat(header.priorHash()).isEqualTo(priorHash);
-        assertThat(headers.getOrDefault(header.height(), header)).isEqualTo(header);
-        priorHash = header.computeHash();
-      }
-      return chain;
-    }
-  }
 
   @Test
   void servesDepositsWithdrawalsAndExitsOverHttp() {
-    Cluster cluster = new Cluster(1);
+    LedgerCluster cluster = new LedgerCluster(1);
     Claim.Deposit deposit = fixture.signDeposit(alice, 100);
     assertThat(cluster.post(deposit)).isEqualTo(ClaimResult.QUEUED);
     cluster.waitForBlocks(2);
@@ -221,7 +118,7 @@ class LedgerNodeTest {
   void badRequestsGetClearErrors() {
     record Case(String method, String path, byte[] body, ErrorCode code, String messagePart) {}
     byte[] none = new byte[0];
-    Cluster cluster = new Cluster(1);
+    LedgerCluster cluster = new LedgerCluster(1);
     Claim deposit = fixture.signDeposit(alice, 1);
     Claim.Operator retirement = fixture.signOrder(zone, new OperatorOrder.RetireKey(0));
     Claim negativeGeneration =
@@ -271,7 +168,7 @@ class LedgerNodeTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void powerLossesRevokeNothingThatAnyoneSaw(long seed) {
-    Cluster cluster = new Cluster(seed);
+    LedgerCluster cluster = new LedgerCluster(seed);
     RandomGenerator random = cluster.simulation.getRandom();
     cluster.ledger.getDrive().setLatency(Duration.ofMillis(40));
     cluster
@@ -302,7 +199,7 @@ class LedgerNodeTest {
   /** Power fails one disk operation later in each run, until the first snapshot survives. */
   @Test
   void recoversFromInterruptedOrCorruptSnapshotsAndStopsOnAnOldDisk() {
-    Cluster cluster = new Cluster(1);
+    LedgerCluster cluster = new LedgerCluster(1);
     cluster.post(fixture.signDeposit(alice, 100));
     cluster.waitForBlocks(1_990);
     cluster.ledger.crash();
@@ -311,7 +208,7 @@ class LedgerNodeTest {
     for (int operationCount = 1; !hasSnapshot(cluster); operationCount++) {
       assertThat(operationCount).isLessThan(50);
       cluster.ledger.injectDiskFault(operationCount, Host::losePower);
-      cluster.simulation.runUntil(() -> !cluster.ledger.isRunning(), TIMEOUT);
+      cluster.simulation.runUntil(() -> !cluster.ledger.isRunning(), LedgerCluster.TIMEOUT);
       cluster.ledger.start();
     }
     cluster.waitForBlocks(50);
@@ -321,7 +218,7 @@ class LedgerNodeTest {
     assertThat(cluster.readChain().getLast().head().summary().pool()).isEqualTo(Int128.of(100));
 
     cluster.ledger.crash();
-    cluster.ledger.getDrive().corruptByte("/snapshot", 40);
+    cluster.ledger.getDrive().corruptByte("/contract-snapshot", 40);
     cluster.ledger.start();
     cluster.waitForBlocks(1);
     assertThat(cluster.readChain().getLast().head().summary().pool()).isEqualTo(Int128.of(100));
@@ -335,7 +232,7 @@ class LedgerNodeTest {
 
   @Test
   void blocksKeepTheirIntervalAcrossPausesRestartsAndClockSteps() {
-    Cluster cluster = new Cluster(1);
+    LedgerCluster cluster = new LedgerCluster(1);
     List<Runnable> faults =
         List.of(
             () -> cluster.ledger.stepClock(Duration.ofHours(-1)),
@@ -371,7 +268,7 @@ class LedgerNodeTest {
 
   @Test
   void httpFloodIsShedWithoutSheddingANodesClaim() {
-    Cluster cluster = new Cluster(1);
+    LedgerCluster cluster = new LedgerCluster(1);
     Claim invalid = new Claim.Challenge(alice, null, null, null);
     byte[] batch =
         ClaimBatchFormat.CLAIMS.encode(Collections.nCopies(ClaimBatchFormat.MAX_CLAIMS, invalid));
@@ -396,15 +293,16 @@ class LedgerNodeTest {
 
   @Test
   void refusesTheDiskOfAnotherNetwork() {
-    Cluster cluster = new Cluster(1);
+    LedgerCluster cluster = new LedgerCluster(1);
     Genesis other = createGenesis(ZONE_COUNT, WINDOW + 1);
 
     assertThatThrownBy(
-            () -> LedgerNode.start(cluster.ledger.getEnvironment(), other, topology, LEDGER))
-        .hasMessageContaining("not signed by this network's ledger");
+            () ->
+                LedgerNode.start(cluster.ledger.getEnvironment(), other, cluster.topology, LEDGER))
+        .hasMessageContaining("/blocks/");
   }
 
-  private static boolean hasSnapshot(Cluster cluster) {
-    return cluster.ledger.getDrive().listPaths().contains("/snapshot");
+  private static boolean hasSnapshot(LedgerCluster cluster) {
+    return cluster.ledger.getDrive().listPaths().contains("/contract-snapshot");
   }
 }

@@ -23,6 +23,11 @@ public sealed interface Claim {
   @JsonTypeName("deposit")
   record Deposit(DepositOrder order, Signature signature) implements Claim {}
 
+  /** Executes every deposit of a batch that has not executed yet, or none of them. */
+  @Variant(20)
+  @JsonTypeName("deposits")
+  record Deposits(DepositBatch batch, Signature signature) implements Claim {}
+
   /** Raises the zone's link cursors and acknowledges the ledger blocks that it has consumed. */
   @Variant(2)
   @JsonTypeName("books")

@@ -1,5 +1,6 @@
 package io.nereid.ledger.contract;
 
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import java.util.LinkedHashMap;
@@ -10,31 +11,36 @@ import java.util.TreeMap;
 
 /** What the ledger knows about one zone's channels from the money that it has moved itself. */
 final class ChannelRecords {
-  record DepositTotal(PublicKey owner, Int128 amount) {}
-
   /** A withdrawn or reclaimed transfer, which is the state {@code sequence} of its channel. */
   record KnownDebit(PublicKey owner, long sequence, long amount) {}
 
-  record Snapshot(List<DepositTotal> deposits, List<KnownDebit> debits) {
-    static final Snapshot INITIAL = new Snapshot(List.of(), List.of());
+  record Snapshot(List<KnownDebit> debits) {
+    static final Snapshot INITIAL = new Snapshot(List.of());
   }
 
-  private final Map<PublicKey, DepositTotal> deposits = new LinkedHashMap<>();
+  /** A channel's key, then the total of its deposits. */
+  private final RowTable deposits;
+
   private final Map<PublicKey, NavigableMap<Long, KnownDebit>> debits = new LinkedHashMap<>();
 
-  ChannelRecords(Snapshot snapshot) {
-    snapshot.deposits.forEach(deposit -> deposits.put(deposit.owner, deposit));
+  ChannelRecords(Snapshot snapshot, RowTable.Snapshot depositRows) {
+    deposits = new RowTable(4, 2, depositRows);
     snapshot.debits.forEach(this::addDebit);
   }
 
   Snapshot takeSnapshot() {
     return new Snapshot(
-        List.copyOf(deposits.values()),
         debits.values().stream().flatMap(channel -> channel.values().stream()).toList());
   }
 
+  RowTable.Snapshot takeTable() {
+    return deposits.takeSnapshot();
+  }
+
   void addDeposit(PublicKey owner, long amount) {
-    deposits.put(owner, new DepositTotal(owner, getDepositTotal(owner).add(amount)));
+    Hash key = owner.value();
+    Int128 total = getDepositTotal(owner).add(amount);
+    deposits.putRow(key.word0(), key.word1(), key.word2(), key.word3(), total.high(), total.low());
   }
 
   void addDebit(KnownDebit debit) {
@@ -42,8 +48,9 @@ final class ChannelRecords {
   }
 
   Int128 getDepositTotal(PublicKey owner) {
-    DepositTotal total = deposits.get(owner);
-    return total == null ? Int128.ZERO : total.amount;
+    Hash key = owner.value();
+    int row = deposits.findRow(key.word0(), key.word1(), key.word2(), key.word3());
+    return row < 0 ? Int128.ZERO : new Int128(deposits.getValue(row, 0), deposits.getValue(row, 1));
   }
 
   /**

@@ -26,6 +26,7 @@ import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositBatch;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.OperatorOrder;
@@ -58,6 +59,7 @@ public final class ClaimVerifier {
   public Instruction verify(Claim claim) {
     return switch (claim) {
       case Claim.Deposit deposit -> verifyDeposit(deposit);
+      case Claim.Deposits deposits -> verifyDeposits(deposits);
       case Claim.Settlement settlement -> verifySettlement(settlement);
       case Claim.LastBooks(SignedHeader block, Books books) ->
           new Instruction.LastBooks(verifySettlement(new Claim.Settlement(block, books)));
@@ -76,14 +78,25 @@ public final class ClaimVerifier {
   }
 
   private Instruction verifyDeposit(Claim.Deposit claim) {
-    DepositOrder order = claim.order();
+    Instruction deposit = toDeposit(claim.order());
+    requireSignature(
+        claim.order().account(), Domain.DEPOSIT_ORDER, claim.order(), claim.signature());
+    return deposit;
+  }
+
+  private Instruction verifyDeposits(Claim.Deposits claim) {
+    DepositBatch batch = claim.batch();
+    requireSignature(batch.account(), Domain.DEPOSIT_BATCH, batch, claim.signature());
+    return new Instruction.Deposits(batch.toOrders().stream().map(this::toDeposit).toList());
+  }
+
+  private Instruction.Deposit toDeposit(DepositOrder order) {
     Address recipient = order.recipient();
     registry.requireNetwork(order.networkId());
     if (!recipient.isLedgerAccount()) {
       requireZone(recipient.zone());
     }
     require(recipient.key().isValid(), "recipient %s is not a valid Ed25519 key", recipient);
-    requireSignature(order.account(), Domain.DEPOSIT_ORDER, order, claim.signature());
     return new Instruction.Deposit(order.computeId(), order.account(), recipient, order.amount());
   }
 

@@ -26,13 +26,19 @@ public final class Contract {
   /** Bounds a block's events, so that a mass exit falls due over many blocks of ordinary size. */
   public static final int MAX_PAYOUTS_PER_BLOCK = 2_000;
 
-  /** The state between two blocks. It is immutable, so any thread may encode it. */
+  /**
+   * With {@link Tables}, the state between two blocks. It is immutable, so any thread may encode
+   * it.
+   */
   public record Snapshot(
       long height,
       long windowClock,
       Accounts.Snapshot accounts,
       List<Pool.Snapshot> pool,
       List<ZoneState.Snapshot> zones) {}
+
+  /** The part of the state that is too large to encode in one piece. It is immutable. */
+  public record Tables(RowTable.Snapshot executedOrders, List<RowTable.Snapshot> depositsByZone) {}
 
   final Accounts accounts;
   final Pool pool;
@@ -46,18 +52,25 @@ public final class Contract {
   private long windowClock;
 
   public Contract(Genesis genesis) {
-    this(genesis, createInitialSnapshot(genesis));
+    this(
+        genesis,
+        createInitialSnapshot(genesis),
+        new Tables(
+            RowTable.Snapshot.EMPTY,
+            Collections.nCopies(genesis.zones().size(), RowTable.Snapshot.EMPTY)));
   }
 
-  public Contract(Genesis genesis, Snapshot snapshot) {
+  public Contract(Genesis genesis, Snapshot snapshot, Tables tables) {
     this.genesis = genesis;
     this.openHeight = snapshot.height + 1;
     this.windowClock = snapshot.windowClock;
-    this.accounts = new Accounts(snapshot.accounts);
+    this.accounts = new Accounts(snapshot.accounts, tables.executedOrders);
     this.pool = new Pool(snapshot.pool);
     this.zones =
         IntStream.range(0, snapshot.zones.size())
-            .mapToObj(zone -> new ZoneState(zone, snapshot.zones.get(zone)))
+            .mapToObj(
+                zone ->
+                    new ZoneState(zone, snapshot.zones.get(zone), tables.depositsByZone.get(zone)))
             .toList();
   }
 
@@ -67,7 +80,7 @@ public final class Contract {
     return new Snapshot(
         0,
         0,
-        new Accounts.Snapshot(genesis.accounts(), List.of()),
+        new Accounts.Snapshot(genesis.accounts()),
         genesis.zones().stream()
             .map(zone -> new Pool.Snapshot(Int128.ZERO, Int128.of(zone.bond()), debts))
             .toList(),
@@ -83,6 +96,11 @@ public final class Contract {
         accounts.takeSnapshot(),
         pool.takeSnapshot(),
         zones.stream().map(ZoneState::takeSnapshot).toList());
+  }
+
+  public Tables takeTables() {
+    return new Tables(
+        accounts.takeTable(), zones.stream().map(zone -> zone.records.takeTable()).toList());
   }
 
   /** Returns the height of the last finished block. */
@@ -103,6 +121,7 @@ public final class Contract {
     int zone = instruction.zone();
     return switch (instruction) {
       case Instruction.Deposit deposit -> checkDeposit(deposit);
+      case Instruction.Deposits batch -> checkDeposits(batch);
       case Instruction.Settlement books ->
           zones.get(zone).authority.checkBooks(books.header(), getHeight());
       case Instruction.LastBooks last -> checkLastBooks(zones.get(zone), last.settlement());
@@ -138,6 +157,7 @@ public final class Contract {
     }
     switch (instruction) {
       case Instruction.Deposit deposit -> applyDeposit(deposit);
+      case Instruction.Deposits batch -> batch.items().forEach(this::tryApply);
       case Instruction.Settlement(BlockHeader header, Books books) -> applyBooks(header, books);
       case Instruction.LastBooks last -> applyLastBooks(last.settlement());
       case Instruction.Withdrawal(Debit debit) -> applyWithdrawal(debit);
@@ -208,6 +228,16 @@ public final class Contract {
       throw new ClaimRejectedException("the recipient's zone %d is sealed", deposit.zone());
     }
     return true;
+  }
+
+  private boolean checkDeposits(Instruction.Deposits batch) {
+    long total =
+        batch.items().stream()
+            .filter(this::checkDeposit)
+            .mapToLong(Instruction.Deposit::amount)
+            .sum();
+    accounts.requireFunds(batch.getAccount(), total);
+    return total > 0;
   }
 
   private void applyDeposit(Instruction.Deposit deposit) {

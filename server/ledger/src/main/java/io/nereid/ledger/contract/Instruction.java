@@ -49,6 +49,19 @@ public sealed interface Instruction {
     }
   }
 
+  /** Deposits with distinct ids from one account, whose total fits a {@code long}. */
+  @Variant(20)
+  record Deposits(List<Deposit> items) implements Instruction {
+    @Override
+    public int zone() {
+      return Address.LEDGER_ZONE;
+    }
+
+    public PublicKey getAccount() {
+      return items.getFirst().account;
+    }
+  }
+
   @Variant(2)
   record Settlement(BlockHeader header, Books books) implements Instruction {
     @Override

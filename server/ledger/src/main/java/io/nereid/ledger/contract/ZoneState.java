@@ -41,16 +41,16 @@ final class ZoneState {
   final Exits exits;
   final Withdrawals withdrawals;
   final PayoutQueue payouts;
-  private final ChannelRecords records;
+  final ChannelRecords records;
   private Int128 depositsTotal;
   private Int128 withdrawalsPaid;
   private Int128 exitPayoutsPaid;
 
-  ZoneState(int zone, Snapshot snapshot) {
+  ZoneState(int zone, Snapshot snapshot, RowTable.Snapshot deposits) {
     this.zone = zone;
     authority = new ZoneAuthority(zone, snapshot.authority);
     links = snapshot.links.stream().map(Link::new).toList();
-    records = new ChannelRecords(snapshot.records);
+    records = new ChannelRecords(snapshot.records, deposits);
     payouts = new PayoutQueue(snapshot.payouts);
     exits = new Exits(zone, records, payouts, snapshot.exits);
     withdrawals = new Withdrawals(snapshot.withdrawals);

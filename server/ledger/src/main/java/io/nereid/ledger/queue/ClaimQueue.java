@@ -10,6 +10,7 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * each channel. It is not durable. The thread that owns the contract owns it.
  */
 public final class ClaimQueue {
-  /** What the books, receipt and transfer lanes each get before any challenge. */
-  public static final int RESERVED_ROOM = 10;
+  /** Bounds a block's events. It funds 12 million channels in 1,200 blocks. */
+  public static final int MAX_DEPOSIT_BATCHES_PER_BLOCK = 20;
 
   /** The capacity of each dispute lane: a whole zone's channels with room to spare. */
   public static final int DEFAULT_DISPUTE_CAPACITY = 400_000;
@@ -31,30 +32,67 @@ public final class ClaimQueue {
   /** Books, last books, a close request, a retirement and a registration for each zone. */
   private static final int BOOKS_CAPACITY = 5 * Genesis.MAX_ZONES;
 
+  private static final int DEPOSIT_CAPACITY = 65_536;
+  private static final int DEPOSIT_BATCH_CAPACITY = 10 * MAX_DEPOSIT_BATCHES_PER_BLOCK;
+  private static final int BOND_CAPACITY = 4_096;
+  private static final int WITHDRAWAL_CAPACITY = 400_000;
+
   /** The instructions that took effect in a block, in order. */
   public record Selection(List<Instruction> instructions, boolean windowsPaused) {}
 
-  private record ZoneSlot(int zone, Class<?> type) {}
+  /** When a lane gets the room that no lane has reserved. */
+  private enum Priority {
+    CHALLENGE,
+    EXIT,
+    /** After the exits, in equal parts. */
+    SHARED,
+    NEVER
+  }
 
-  private record LinkSlot(int senderZone, int recipientZone) {}
+  /** A lane gets {@code reservedRoom} claims of each block, whatever waits in the others. */
+  private record Allocation(String name, Lane lane, int reservedRoom, Priority priority) {}
 
   private final Contract contract;
   private final ContractReader reader;
-  private final int disputeCapacity;
-  private final FifoLane<ZoneSlot, Instruction> books = new FifoLane<>();
-  private final FifoLane<LinkSlot, Instruction.Received> receipts = new FifoLane<>();
-  private final TransferLane transfers;
-  private final FifoLane<Address, Dispute> challenges = new FifoLane<>();
+  private final FairLane<Class<?>, Instruction> books =
+      new FairLane<>(Instruction::zone, Instruction::getClass, BOOKS_CAPACITY);
+  private final FairLane<Integer, Instruction.Received> receipts =
+      new FairLane<>(
+          Instruction::zone,
+          Instruction.Received::senderZone,
+          Genesis.MAX_ZONES * Genesis.MAX_ZONES);
+  private final FairLane<Instruction, Instruction> withdrawals =
+      new FairLane<>(Instruction::zone, withdrawal -> withdrawal, WITHDRAWAL_CAPACITY);
+  private final FairLane<Hash, Instruction.Deposit> deposits =
+      new FairLane<>(Instruction.Deposit::account, Instruction.Deposit::id, DEPOSIT_CAPACITY);
+  private final FairLane<Instruction, Instruction.Deposits> depositBatches =
+      new FairLane<>(Instruction.Deposits::getAccount, batch -> batch, DEPOSIT_BATCH_CAPACITY);
+  private final FairLane<Hash, Instruction.TopUpBond> bonds =
+      new FairLane<>(Instruction::zone, Instruction.TopUpBond::id, BOND_CAPACITY);
+  private final FairLane<Address, Dispute> challenges;
   private final ExitLane exits;
-  private final FifoLane<Address, Dispute> topUps = new FifoLane<>();
+  private final FairLane<Address, Dispute> topUps;
+  private final List<Allocation> allocations;
   private final Map<Lane, Long> includedCounts = new HashMap<>();
 
   public ClaimQueue(Contract contract, int disputeCapacity) {
     this.contract = contract;
     this.reader = new ContractReader(contract);
-    this.disputeCapacity = disputeCapacity;
-    this.transfers = new TransferLane(reader.getZoneCount());
+    this.challenges = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
     this.exits = new ExitLane(reader, disputeCapacity);
+    this.topUps = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
+    this.allocations =
+        List.of(
+            new Allocation("books", books, 10, Priority.SHARED),
+            new Allocation("receipts", receipts, 10, Priority.SHARED),
+            new Allocation("withdrawals", withdrawals, 10, Priority.SHARED),
+            new Allocation("challenges", challenges, 0, Priority.CHALLENGE),
+            new Allocation("exits", exits, 16, Priority.EXIT),
+            new Allocation("top_ups", topUps, 4, Priority.SHARED),
+            new Allocation("deposits", deposits, 44, Priority.SHARED),
+            new Allocation(
+                "deposit_batches", depositBatches, MAX_DEPOSIT_BATCHES_PER_BLOCK, Priority.NEVER),
+            new Allocation("bonds", bonds, 2, Priority.SHARED));
   }
 
   public ClaimResult offer(Instruction instruction) {
@@ -64,21 +102,21 @@ public final class ClaimQueue {
       }
       return contract.check(instruction) ? toResult(enqueue(instruction)) : ClaimResult.DONE;
     } catch (ClaimRejectedException e) {
-      return ClaimResult.ofRejection(e);
+      // The precondition may hold again when the queued copy's turn comes.
+      return isQueued(instruction) ? ClaimResult.QUEUED : ClaimResult.ofRejection(e);
     }
   }
 
   /** Applies the next block's instructions to the contract. The caller finishes the block. */
   public Selection fillBlock() {
     List<Instruction> block = new ArrayList<>();
-    takeFrom(books, block, RESERVED_ROOM);
-    takeFrom(receipts, block, block.size() + RESERVED_ROOM);
-    takeFrom(transfers, block, block.size() + RESERVED_ROOM);
-    takeFrom(challenges, block, Genesis.CLAIMS_PER_BLOCK);
-    boolean windowsPaused = block.size() == Genesis.CLAIMS_PER_BLOCK;
-    for (Lane lane : List.of(exits, topUps, books, transfers, receipts)) {
-      takeFrom(lane, block, Genesis.CLAIMS_PER_BLOCK);
+    for (Allocation allocation : allocations) {
+      takeFrom(allocation.lane, block, allocation.reservedRoom);
     }
+    shareRoom(Priority.CHALLENGE, block);
+    boolean windowsPaused = block.size() == Genesis.CLAIMS_PER_BLOCK;
+    shareRoom(Priority.EXIT, block);
+    shareRoom(Priority.SHARED, block);
     return new Selection(block, windowsPaused);
   }
 
@@ -88,22 +126,32 @@ public final class ClaimQueue {
   }
 
   public List<LedgerStatus.Lane> describeLanes() {
-    return List.of(
-        describeLane("books", books),
-        describeLane("receipts", receipts),
-        describeLane("transfers", transfers),
-        describeLane("challenges", challenges),
-        describeLane("exits", exits),
-        describeLane("top_ups", topUps));
+    return allocations.stream()
+        .map(
+            it ->
+                new LedgerStatus.Lane(
+                    it.name, it.lane.size(), includedCounts.getOrDefault(it.lane, 0L)))
+        .toList();
+  }
+
+  private boolean isQueued(Instruction instruction) {
+    return instruction.equals(
+        switch (instruction) {
+          case Instruction.Deposit deposit -> deposits.find(deposit);
+          case Instruction.Deposits batch -> depositBatches.find(batch);
+          case Instruction.TopUpBond topUp -> bonds.find(topUp);
+          case Instruction.Withdrawal _ -> withdrawals.find(instruction);
+          case Dispute dispute -> exits.find(dispute.channel());
+          default -> books.find(instruction);
+        });
   }
 
   private boolean enqueue(Instruction instruction) {
     return switch (instruction) {
-      case Instruction.Deposit deposit -> transfers.offer(deposit.id(), deposit);
-      case Instruction.TopUpBond topUp -> transfers.offer(topUp.id(), topUp);
-      case Instruction.Withdrawal withdrawal ->
-          transfers.offer(withdrawal.debit().id(), withdrawal);
-      case Instruction.Reclaim reclaim -> transfers.offer(reclaim.debit().id(), reclaim);
+      case Instruction.Deposit deposit -> deposits.offer(deposit);
+      case Instruction.Deposits batch -> depositBatches.offer(batch);
+      case Instruction.TopUpBond topUp -> bonds.offer(topUp);
+      case Instruction.Withdrawal _, Instruction.Reclaim _ -> withdrawals.offer(instruction);
       case Instruction.Received received -> enqueueReceipt(received);
       case Dispute challenge -> enqueueChallenge(challenge);
       case Instruction.Settlement _,
@@ -116,15 +164,14 @@ public final class ClaimQueue {
   }
 
   private boolean enqueueForZone(Instruction instruction) {
-    ZoneSlot slot = new ZoneSlot(instruction.zone(), instruction.getClass());
-    Instruction queued = books.find(slot);
+    Instruction queued = books.find(instruction);
     if (queued != null
         && getBooksHeight(instruction) > 0
         && getBooksHeight(queued) >= getBooksHeight(instruction)
         && contract.isEffective(queued)) {
       return true;
     }
-    return books.offer(slot, instruction, BOOKS_CAPACITY);
+    return books.offer(instruction);
   }
 
   /** Returns the zone block whose books {@code instruction} settles, or 0. */
@@ -137,27 +184,25 @@ public final class ClaimQueue {
   }
 
   private boolean enqueueReceipt(Instruction.Received received) {
-    LinkSlot slot = new LinkSlot(received.senderZone(), received.zone());
-    Instruction.Received queued = receipts.find(slot);
+    Instruction.Received queued = receipts.find(received);
     if (queued != null
         && queued.linkSequence() >= received.linkSequence()
         && contract.isEffective(queued)) {
       return true;
     }
-    return receipts.offer(slot, received, Genesis.MAX_ZONES * Genesis.MAX_ZONES);
+    return receipts.offer(received);
   }
 
   private boolean enqueueChallenge(Dispute challenge) {
-    Address channel = challenge.channel();
-    Dispute urgent = challenges.find(channel);
-    Dispute merged = mergeUsable(urgent != null ? urgent : topUps.find(channel), challenge);
+    Dispute urgent = challenges.find(challenge);
+    Dispute merged = mergeUsable(urgent != null ? urgent : topUps.find(challenge), challenge);
     if (urgent == null && !reader.hasDeadline(merged)) {
-      return topUps.offer(channel, merged, disputeCapacity);
+      return topUps.offer(merged);
     }
-    if (!challenges.offer(channel, merged, disputeCapacity)) {
+    if (!challenges.offer(merged)) {
       return false;
     }
-    topUps.remove(channel);
+    topUps.remove(merged);
     return true;
   }
 
@@ -182,8 +227,22 @@ public final class ClaimQueue {
     return queued == null ? usable : contract.retainUsable(queued).merge(usable);
   }
 
+  /** Fills {@code block} from the lanes of {@code priority}, one claim of each in turn. */
+  private void shareRoom(Priority priority, List<Instruction> block) {
+    int priorSize;
+    do {
+      priorSize = block.size();
+      for (Allocation allocation : allocations) {
+        if (allocation.priority == priority) {
+          takeFrom(allocation.lane, block, 1);
+        }
+      }
+    } while (block.size() > priorSize);
+  }
+
   /** An instruction that no longer takes effect is dropped, and takes no room. */
-  private void takeFrom(Lane lane, List<Instruction> block, int maxBlockSize) {
+  private void takeFrom(Lane lane, List<Instruction> block, int maxCount) {
+    int maxBlockSize = Math.min(block.size() + maxCount, Genesis.CLAIMS_PER_BLOCK);
     while (block.size() < maxBlockSize) {
       Instruction instruction = lane.poll();
       if (instruction == null) {
@@ -194,10 +253,6 @@ public final class ClaimQueue {
         includedCounts.merge(lane, 1L, Long::sum);
       }
     }
-  }
-
-  private LedgerStatus.Lane describeLane(String name, Lane lane) {
-    return new LedgerStatus.Lane(name, lane.size(), includedCounts.getOrDefault(lane, 0L));
   }
 
   private static ClaimResult toResult(boolean queued) {

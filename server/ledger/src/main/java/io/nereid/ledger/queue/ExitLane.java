@@ -16,8 +16,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exits: silent and sealed zones first, round-robin by zone, largest balance first. A full lane
- * evicts the smallest exit of the zone that has the most, so dust cannot keep another exit out.
+ * Exits: silent and sealed zones before most live ones, round-robin by zone, largest balance first.
+ * A full lane evicts the smallest exit of the zone that has the most, so dust cannot keep another
+ * exit out.
  */
 final class ExitLane implements Lane {
   private record QueuedExit(Dispute exit, Int128 balance, long arrivalIndex) {}
@@ -27,6 +28,9 @@ final class ExitLane implements Lane {
           .reversed()
           .thenComparingLong(QueuedExit::arrivalIndex);
 
+  /** While both wait, live zones get one in this many exits. */
+  private static final int LIVE_ZONE_PERIOD = 8;
+
   private final ContractReader reader;
   private final int capacity;
   private final Map<Address, QueuedExit> exits = new HashMap<>();
@@ -34,6 +38,7 @@ final class ExitLane implements Lane {
   private final RoundRobin silentRotation;
   private final RoundRobin liveRotation;
   private long arrivalCount;
+  private long pollCount;
 
   ExitLane(ContractReader reader, int capacity) {
     this.reader = reader;
@@ -72,7 +77,12 @@ final class ExitLane implements Lane {
   @Override
   public @Nullable Instruction poll() {
     int zone =
-        silentRotation.selectNext(index -> hasExits(index) && reader.isSilentOrSealed(index));
+        ++pollCount % LIVE_ZONE_PERIOD == 0
+            ? liveRotation.selectNext(index -> hasExits(index) && !reader.isSilentOrSealed(index))
+            : -1;
+    if (zone < 0) {
+      zone = silentRotation.selectNext(index -> hasExits(index) && reader.isSilentOrSealed(index));
+    }
     if (zone < 0) {
       zone = liveRotation.selectNext(this::hasExits);
     }

@@ -1,6 +1,7 @@
 package io.nereid.peer.ledger;
 
 import io.nereid.peer.ledger.LedgerTopics.Blocks;
+import io.nereid.peer.ledger.LedgerTopics.CheckHeader;
 import io.nereid.peer.ledger.LedgerTopics.ClaimResults;
 import io.nereid.peer.ledger.LedgerTopics.Cursors;
 import io.nereid.peer.ledger.LedgerTopics.Exits;
@@ -11,6 +12,7 @@ import io.nereid.peer.ledger.LedgerTopics.FetchFreshHead;
 import io.nereid.peer.ledger.LedgerTopics.FetchZoneBlocks;
 import io.nereid.peer.ledger.LedgerTopics.FreshHead;
 import io.nereid.peer.ledger.LedgerTopics.Freshness;
+import io.nereid.peer.ledger.LedgerTopics.HeaderConfirmed;
 import io.nereid.peer.ledger.LedgerTopics.NewHead;
 import io.nereid.peer.ledger.LedgerTopics.Request;
 import io.nereid.peer.ledger.LedgerTopics.Response;
@@ -67,6 +69,7 @@ public final class LedgerClient {
   private final List<Call<FetchCursors, CursorView>> cursorCalls = new ArrayList<>();
   private final List<Call<StoreZoneBlocks, Hash>> storeCalls = new ArrayList<>();
   private final List<Call<FetchZoneBlocks, List<ZoneBlock>>> zoneBlockCalls = new ArrayList<>();
+  private final List<Call<CheckHeader, CheckHeader>> checkCalls = new ArrayList<>();
   private final Map<Long, Consumer<List<ClaimResult>>> submissions = new HashMap<>();
   private @Nullable LedgerHead head;
   private @Nullable SignedLedgerHeader storedHeader;
@@ -89,11 +92,20 @@ public final class LedgerClient {
 
   /**
    * Shows the ledger a header from this node's disk. A ledger that has lost that block then stops,
-   * even if every node restarted with it and none has a head in memory.
+   * even if every node restarted with it and none has a head in memory. Until the ledger confirms
+   * the header, this client accepts no head and no block.
    */
   public void reportStoredHeader(SignedLedgerHeader header) {
     storedHeader = header;
-    renewSubscription();
+    List.copyOf(checkCalls).forEach(Call::cancel);
+    new Call<>(
+        checkCalls,
+        new CheckHeader(header),
+        _ -> {
+          renewSubscription();
+          blockCalls.forEach(call -> sendRequest(call.request));
+          freshHeadCalls.forEach(call -> sendRequest(call.request));
+        });
   }
 
   /** Returns the newest head that this client has seen. */
@@ -204,7 +216,9 @@ public final class LedgerClient {
     }
     switch (response) {
       case NewHead(LedgerHead newHead) -> {
-        if (newHead.getHeight() > getHeight() && isVerified(() -> newHead.verify(genesis))) {
+        if (checkCalls.isEmpty()
+            && newHead.getHeight() > getHeight()
+            && isVerified(() -> newHead.verify(genesis))) {
           advanceHead(newHead);
         }
       }
@@ -218,6 +232,7 @@ public final class LedgerClient {
           List.copyOf(storeCalls).stream()
               .filter(call -> call.request.nonce().equals(nonce))
               .forEach(call -> call.complete(nonce));
+      case HeaderConfirmed(CheckHeader request) -> completeCalls(checkCalls, request, request);
       case FreshHead fresh -> receiveFreshHead(fresh);
       case ClaimResults(long requestId, List<ClaimResult> results) ->
           finishSubmit(requestId, results);
@@ -232,7 +247,7 @@ public final class LedgerClient {
         () ->
             isVerified(() -> LedgerBlock.verifyConsecutive(blocks, request.fromHeight(), genesis)),
         verified -> {
-          if (verified) {
+          if (verified && checkCalls.isEmpty()) {
             advanceHead(blocks.getLast().head());
             completeCalls(blockCalls, request, blocks);
           }
@@ -249,7 +264,9 @@ public final class LedgerClient {
 
   private void receiveFreshHead(FreshHead fresh) {
     for (Call<FetchFreshHead, LedgerHead> call : List.copyOf(freshHeadCalls)) {
-      if (call.request.nonce().equals(fresh.nonce()) && isVerified(() -> verifyFreshness(fresh))) {
+      if (checkCalls.isEmpty()
+          && call.request.nonce().equals(fresh.nonce())
+          && isVerified(() -> verifyFreshness(fresh))) {
         advanceHead(fresh.head());
         call.complete(fresh.head());
       }
@@ -301,8 +318,16 @@ public final class LedgerClient {
       this.activeCalls = activeCalls;
       this.request = request;
       this.callback = callback;
-      this.retryTimer = loop.scheduleRepeating(RETRY_PERIOD, () -> sendRequest(request));
+      this.retryTimer = loop.scheduleRepeating(RETRY_PERIOD, this::send);
       activeCalls.add(this);
+      send();
+    }
+
+    private void send() {
+      // The ledger serves blocks only to nodes that have shown it their newest header.
+      if (followers.isEmpty()) {
+        renewSubscription();
+      }
       sendRequest(request);
     }
 

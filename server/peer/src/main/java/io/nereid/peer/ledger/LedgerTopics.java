@@ -57,6 +57,10 @@ public final class LedgerTopics {
   @Variant(8)
   public record FetchZoneBlocks(int zone, long fromHeight) implements Request {}
 
+  /** Asks whether the ledger's chain holds a header from the sender's disk. If not, it stops. */
+  @Variant(20)
+  public record CheckHeader(SignedLedgerHeader header) implements Request {}
+
   /** A zone's encoded block, which the ledger does not verify. */
   public record ZoneBlock(BlockId id, Bytes payload) {}
 
@@ -66,7 +70,7 @@ public final class LedgerTopics {
   @Variant(1)
   public record NewHead(LedgerHead head) implements Response {}
 
-  /** A non-empty run of consecutive blocks. */
+  /** Consecutive blocks; none if the first is unreadable. */
   @Variant(2)
   public record Blocks(FetchBlocks request, List<LedgerBlock> blocks) implements Response {}
 
@@ -89,6 +93,9 @@ public final class LedgerTopics {
 
   @Variant(8)
   public record ZoneBlocks(FetchZoneBlocks request, List<ZoneBlock> blocks) implements Response {}
+
+  @Variant(20)
+  public record HeaderConfirmed(CheckHeader request) implements Response {}
 
   /** States that {@code header} was the newest after the ledger had received {@code nonce}. */
   public record Freshness(Hash nonce, LedgerHeader header) {}

@@ -1,0 +1,186 @@
+package io.nereid.ledger;
+
+import io.nereid.ledger.contract.Contract;
+import io.nereid.ledger.contract.RowTable;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.codec.NewerVersionException;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The file that holds the contract's newest snapshot: its header, the pages of its tables, and one
+ * checksum of all of them. It is streamed, because the tables take gigabytes. Calls block.
+ */
+final class ContractSnapshotFile {
+  static final String NAME = "contract-snapshot";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ContractSnapshotFile.class);
+  private static final String TEMPORARY_NAME = NAME + ".tmp";
+
+  /** The first release's files. Both are derived from the log. */
+  private static final List<String> OBSOLETE_NAMES = List.of("snapshot", "block-index");
+
+  private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class).withVersion(2);
+
+  /** Keeps a block's sync from waiting behind gigabytes of dirty pages. */
+  private static final int SYNC_INTERVAL_BYTES = 32 << 20;
+
+  /** The contract after the block {@code head}, and the log's index up to that block. */
+  record Snapshot(
+      LedgerHead head,
+      List<BlockStore.Location> index,
+      Contract.Snapshot contract,
+      Contract.Tables tables) {}
+
+  record TableShape(int rowCount, int pageWords) {}
+
+  record Header(
+      LedgerHead head,
+      List<BlockStore.Location> index,
+      Contract.Snapshot contract,
+      List<TableShape> tables) {}
+
+  private final Disk disk;
+  private final Genesis genesis;
+
+  ContractSnapshotFile(Disk disk, Genesis genesis) {
+    this.disk = disk;
+    this.genesis = genesis;
+  }
+
+  /** Returns null if the file is absent, damaged or another network's. The log replaces it. */
+  @Nullable Snapshot read() {
+    if (!disk.listFiles().contains(NAME)) {
+      return null;
+    }
+    try (DiskFile file = disk.open(NAME)) {
+      Cursor in = new Cursor(file);
+      byte[] headerBytes = in.read(in.read(Integer.BYTES).getInt()).array();
+      in.verifyChecksum();
+      Header header = HEADER_CODEC.decode(headerBytes);
+      header.head.verify(genesis);
+      List<RowTable.Snapshot> tables = header.tables.stream().map(in::readTable).toList();
+      in.verifyChecksum();
+      return new Snapshot(
+          header.head,
+          header.index,
+          header.contract,
+          new Contract.Tables(tables.getFirst(), tables.subList(1, tables.size())));
+    } catch (NewerVersionException e) {
+      throw new NewerVersionException(this + ": " + e.getMessage());
+    } catch (UncheckedIOException | MalformedException | VerificationException e) {
+      LOG.warn("Replaying the whole log, because {} is unusable: {}", this, e.getMessage());
+      return null;
+    }
+  }
+
+  /** Replaces the file, and returns once {@code snapshot} is durable. */
+  void write(Snapshot snapshot) {
+    List<RowTable.Snapshot> tables = new ArrayList<>(snapshot.tables.depositsByZone());
+    tables.addFirst(snapshot.tables.executedOrders());
+    List<TableShape> shapes =
+        tables.stream()
+            .map(
+                it ->
+                    new TableShape(
+                        it.rowCount(), it.pages().isEmpty() ? 0 : it.pages().getFirst().length))
+            .toList();
+    byte[] header =
+        HEADER_CODEC.encode(new Header(snapshot.head, snapshot.index, snapshot.contract, shapes));
+    disk.delete(TEMPORARY_NAME);
+    try (DiskFile file = disk.open(TEMPORARY_NAME)) {
+      Cursor out = new Cursor(file);
+      out.writeInt(header.length);
+      out.write(ByteBuffer.wrap(header));
+      out.writeChecksum();
+      tables.forEach(table -> table.pages().forEach(out::writePage));
+      out.writeChecksum();
+      file.sync();
+    }
+    disk.rename(TEMPORARY_NAME, NAME);
+    OBSOLETE_NAMES.forEach(disk::delete);
+    disk.syncDirectory();
+  }
+
+  @Override
+  public String toString() {
+    return disk + "/" + NAME;
+  }
+
+  /** Sequential access to a file. Each checksum covers every byte before it. */
+  private static final class Cursor {
+    private final DiskFile file;
+    private final CRC32C checksum = new CRC32C();
+    private long position;
+    private long syncedPosition;
+
+    Cursor(DiskFile file) {
+      this.file = file;
+    }
+
+    ByteBuffer read(int length) {
+      if (length < 0 || length > file.size() - position) {
+        throw new CorruptDataException(
+            "the file has no " + length + " bytes at offset " + position);
+      }
+      ByteBuffer buffer = ByteBuffer.allocate(length);
+      file.read(position, buffer);
+      position += length;
+      checksum.update(buffer.array());
+      return buffer.clear();
+    }
+
+    RowTable.Snapshot readTable(TableShape shape) {
+      List<long[]> pages = new ArrayList<>();
+      while (pages.size() < Math.ceilDiv(shape.rowCount, RowTable.PAGE_ROWS)) {
+        pages.add(new long[shape.pageWords]);
+        read(shape.pageWords * Long.BYTES).asLongBuffer().get(pages.getLast());
+      }
+      return new RowTable.Snapshot(shape.rowCount, pages);
+    }
+
+    void verifyChecksum() {
+      int expected = (int) checksum.getValue();
+      if (read(Integer.BYTES).getInt() != expected) {
+        throw new CorruptDataException("the checksum before offset " + position + " is wrong");
+      }
+    }
+
+    void write(ByteBuffer buffer) {
+      checksum.update(buffer.duplicate());
+      file.write(position, buffer);
+      position += buffer.capacity();
+      if (position - syncedPosition >= SYNC_INTERVAL_BYTES) {
+        file.sync();
+        syncedPosition = position;
+      }
+    }
+
+    void writePage(long[] page) {
+      ByteBuffer buffer = ByteBuffer.allocate(page.length * Long.BYTES);
+      buffer.asLongBuffer().put(page);
+      write(buffer);
+    }
+
+    void writeInt(int value) {
+      write(ByteBuffer.allocate(Integer.BYTES).putInt(0, value));
+    }
+
+    void writeChecksum() {
+      writeInt((int) checksum.getValue());
+    }
+  }
+}
