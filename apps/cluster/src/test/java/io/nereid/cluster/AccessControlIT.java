@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.QueryTopics;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.api.ReadAuthorization;
@@ -231,7 +232,9 @@ class AccessControlIT {
     QueryTopics.Query query = new QueryTopics.Credits(PageQuery.ofSingle(CHANNEL, 1), 0);
     peer.sendFrame(
         QueryTopics.REQUESTS.id(),
-        QueryTopics.REQUESTS.codec().encode(new QueryTopics.Request(1, 0, query)));
+        QueryTopics.REQUESTS
+            .codec()
+            .encode(new QueryTopics.Request(1, 0, query, ReadPriority.HISTORY, 10_000)));
     byte[] response = peer.readFrame(QueryTopics.RESPONSES.id(), TIMEOUT).orElseThrow();
     return QueryTopics.RESPONSES.codec().decode(response).body();
   }

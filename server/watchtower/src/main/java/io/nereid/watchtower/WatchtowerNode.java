@@ -34,10 +34,9 @@ public final class WatchtowerNode {
       StoreOptions options,
       @Nullable WatchtowerCredentials credentials) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
-    List<ZoneArchive> archives =
-        new WatchtowerStore(environment, genesis, topology, ledger, options).listArchives();
-    WatchtowerServices.start(environment, genesis, topology, ledger, archives);
-    return new WatchtowerNode(archives);
+    WatchtowerStore store = new WatchtowerStore(environment, genesis, topology, ledger, options);
+    WatchtowerServices.start(environment, genesis, topology, ledger, store);
+    return new WatchtowerNode(store.listArchives());
   }
 
   /** Returns the archives of the assigned zones, in zone order. */

@@ -74,13 +74,37 @@ final class Account {
       Hash priorHash,
       Totals priorTotals,
       long expiresAt) {
+    return sign(recipient, amount, sequence, priorHash, priorTotals, expiresAt, "");
+  }
+
+  Submission signWithReference(Account recipient, String reference) {
+    ChannelView view = readView();
+    return sign(
+        recipient.address,
+        1,
+        view.sequence() + 1,
+        view.stateHash(),
+        view.totals(),
+        getTime() + 20_000,
+        reference);
+  }
+
+  private Submission sign(
+      Address recipient,
+      long amount,
+      long sequence,
+      Hash priorHash,
+      Totals priorTotals,
+      long expiresAt,
+      String reference) {
     StateOpening opening =
         new StateOpening(
             priorTotals.addDebit(amount), Hash.generate(cluster.getSimulation().getRandom()));
     return new Submission(
         SignedTransfer.sign(
             Transfer.create(
-                networkId, address, recipient, amount, sequence, priorHash, expiresAt, "", opening),
+                networkId, address, recipient, amount, sequence, priorHash, expiresAt, reference,
+                opening),
             key),
         opening);
   }
@@ -119,6 +143,10 @@ final class Account {
   HttpResponse read(String suffix, Map<String, String> query) {
     return cluster.fetch(
         cluster.waitForLeader(address.zone()), createRead(suffix, query, key, null));
+  }
+
+  HttpResponse readAt(NodeId node, String suffix, Map<String, String> query) {
+    return cluster.fetch(node, createRead(suffix, query, key, null));
   }
 
   HttpRequest createRead(

@@ -111,18 +111,22 @@ class LastBlocksTest extends ZoneFixture {
     cluster.submitClaim(exit);
     ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
     ledger.runForBlocks(2);
-    assertThat(readEvidenceStatus(lagging)).isEqualTo(503);
-    assertThat(readEvidenceStatus(holder)).isEqualTo(200);
+    assertThat(readEvidenceStatus(lagging, "current")).isEqualTo(503);
+    assertThat(readEvidenceStatus(lagging, "stale")).isEqualTo(503);
+    assertThat(readEvidenceStatus(holder, "current")).isEqualTo(200);
 
     // Old evidence still allows an exit, so a watchtower that is alone serves what it has.
     network.partition(List.of(lagging), List.of(holder, peers.getFirst()));
     simulation.runFor(Duration.ofSeconds(3));
-    assertThat(readEvidenceStatus(lagging)).isEqualTo(200);
+    assertThat(readEvidenceStatus(lagging, "current")).isEqualTo(503);
+    assertThat(readEvidenceStatus(lagging, "stale")).isEqualTo(200);
   }
 
-  private int readEvidenceStatus(Host watchtower) {
+  private int readEvidenceStatus(Host watchtower, String consistency) {
     return cluster
-        .fetch(watchtower.getNodeId(), alice.createRead("/evidence", Map.of(), alice.key, null))
+        .fetch(
+            watchtower.getNodeId(),
+            alice.createRead("/evidence", Map.of("consistency", consistency), alice.key, null))
         .status();
   }
 

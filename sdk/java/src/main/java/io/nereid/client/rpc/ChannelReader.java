@@ -42,11 +42,17 @@ public final class ChannelReader {
   private final ReadCredentials credentials;
   private final Address channel;
   private final Hash networkId;
+  private final boolean allowsStale;
   private long clockOffsetMillis;
   private long tokenExpiry;
   private String token = "";
 
-  ChannelReader(ServerGroup servers, RefreshingVerifier verifier, ReadCredentials credentials) {
+  ChannelReader(
+      ServerGroup servers,
+      RefreshingVerifier verifier,
+      ReadCredentials credentials,
+      boolean allowsStale) {
+    this.allowsStale = allowsStale;
     this.servers = servers;
     this.verifier = verifier;
     this.credentials = credentials;
@@ -243,7 +249,12 @@ public final class ChannelReader {
       token = ReadAuthorization.sign(scope, credentials.key(), credentials.delegation()).toHeader();
     }
     Map<String, String> headers = new TreeMap<>(Map.of("authorization", token, "accept", accept));
-    return new HttpRequest("GET", "/v1/channels/" + channel + suffix, query, headers, Bytes.EMPTY);
+    Map<String, String> parameters = new TreeMap<>(query);
+    if (allowsStale) {
+      parameters.put("consistency", "stale");
+    }
+    return new HttpRequest(
+        "GET", "/v1/channels/" + channel + suffix, parameters, headers, Bytes.EMPTY);
   }
 
   private void verifyTitle(EvidenceVerifier keys, TitleProof proof) {

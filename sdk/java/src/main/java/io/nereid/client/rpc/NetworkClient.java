@@ -108,7 +108,11 @@ public final class NetworkClient {
 
   /** Returns a reader on {@code servers}, such as {@link #getWatchtowers}, which may lag. */
   public ChannelReader createReader(ReadCredentials credentials, ServerGroup servers) {
-    return new ChannelReader(servers, verifier, credentials);
+    return new ChannelReader(
+        servers,
+        verifier,
+        credentials,
+        servers.equals(getWatchtowers(credentials.channel().zone())));
   }
 
   /**

@@ -10,6 +10,11 @@ public interface ChannelHistory {
   /** Throws an {@link ApiException} unless this server can answer for {@code channel} now. */
   void requireServing(Address channel);
 
+  /** Returns the source for a reader who accepts stale data. It labels what may be stale. */
+  default ChannelHistory allowStaleReads() {
+    return this;
+  }
+
   void readStates(PageQuery query, Reply<StatePage> reply);
 
   void readCredits(PageQuery query, Reply<CreditPage> reply);

@@ -12,6 +12,7 @@ import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
@@ -22,13 +23,18 @@ import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The authorized read routes that zones and watchtowers share. Owned by the event loop. */
 public final class ChannelReads {
-  /** The cost of the reads that may be open at once. A read costs 1 per token or record. */
+  /**
+   * The cost of the reads that may be open at once. A read costs 1 per token, and 1 per record from
+   * when it has them, so that empty pages cost little whatever their limit.
+   */
   private static final int MAX_OPEN_COST = 8_192;
 
   private static final int RETRY_AFTER_MILLIS = 100;
@@ -51,34 +57,39 @@ public final class ChannelReads {
         "/v1/channels/{address}/evidence",
         (exchange, path) -> {
           Address channel = Address.parse(path.getFirst());
+          ChannelHistory source = selectHistory(exchange);
           this.<ChannelEvidence>serve(
-              exchange, channel, 2, reply -> history.readEvidence(channel, reply));
+              exchange, channel, reply -> source.readEvidence(channel, reply));
         });
     router.addRoute(
         "GET",
         "/v1/channels/{address}/states",
         (exchange, path) -> {
-          PageQuery query = PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
+          PageQuery query =
+              PageQuery.parseStates(Address.parse(path.getFirst()), exchange.getRequest());
+          ChannelHistory source = selectHistory(exchange);
           this.<StatePage>serve(
-              exchange, query.channel(), query.limit(), reply -> history.readStates(query, reply));
+              exchange, query.channel(), reply -> source.readStates(query, reply));
         });
     router.addRoute(
         "GET",
         "/v1/channels/{address}/credits",
         (exchange, path) -> {
-          PageQuery query = PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
+          PageQuery query =
+              PageQuery.parseCredits(Address.parse(path.getFirst()), exchange.getRequest());
+          ChannelHistory source = selectHistory(exchange);
           this.<CreditPage>serve(
-              exchange, query.channel(), query.limit(), reply -> history.readCredits(query, reply));
+              exchange, query.channel(), reply -> source.readCredits(query, reply));
         });
   }
 
   /** Checks the request's token for {@code channel}, runs {@code read}, and sends its result. */
-  public <T> void serve(HttpExchange exchange, Address channel, int cost, Consumer<Reply<T>> read) {
+  public <T> void serve(HttpExchange exchange, Address channel, Consumer<Reply<T>> read) {
     ReadAuthorization token = parseToken(exchange, channel);
     boolean binary = BatchFormat.CONTENT_TYPE.equals(exchange.getRequest().headers().get("accept"));
     Reply<T> reply =
         new Response<>(
-            exchange, cost, binary, value -> binary ? encodeBinary(value) : Json.encode(value));
+            exchange, 1, binary, value -> binary ? encodeBinary(value) : Json.encode(value));
     authorizer.verify(List.of(token), reply.continueWith(_ -> read.accept(reply)));
   }
 
@@ -110,6 +121,23 @@ public final class ChannelReads {
             }));
   }
 
+  private ChannelHistory selectHistory(HttpExchange exchange) {
+    String consistency = exchange.getRequest().query().getOrDefault("consistency", "current");
+    return switch (consistency) {
+      case "current" -> history;
+      case "stale" -> history.allowStaleReads();
+      default ->
+          throw new MalformedException(
+              "consistency is '" + consistency + "', expected current or stale");
+    };
+  }
+
+  private static int countRecords(@Nullable Object value) {
+    return value instanceof StatePage states
+        ? states.states().size()
+        : value instanceof CreditPage credits ? credits.credits().size() : 0;
+  }
+
   private ReadAuthorization parseToken(HttpExchange exchange, Address channel) {
     ReadAuthorization token =
         ReadAuthorization.fromHeader(exchange.getRequest().headers().get("authorization"));
@@ -131,9 +159,9 @@ public final class ChannelReads {
   /** Holds a share of {@link #MAX_OPEN_COST} until it is sent. */
   private final class Response<T> implements Reply<T> {
     private final HttpExchange exchange;
-    private final int cost;
-    private final boolean binary;
+    private final Map<String, String> headers = new TreeMap<>();
     private final Function<T, byte[]> encoder;
+    private int cost;
     private boolean completed;
 
     Response(HttpExchange exchange, int cost, boolean binary, Function<T, byte[]> encoder) {
@@ -145,8 +173,13 @@ public final class ChannelReads {
       openCost += cost;
       this.exchange = exchange;
       this.cost = cost;
-      this.binary = binary;
+      headers.put("content-type", binary ? BatchFormat.CONTENT_TYPE : "application/json");
       this.encoder = encoder;
+    }
+
+    @Override
+    public void addLabel(Label label) {
+      label.addTo(headers);
     }
 
     @Override
@@ -155,14 +188,17 @@ public final class ChannelReads {
         return;
       }
       completed = true;
+      if (!exchange.isOpen()) {
+        close();
+        return;
+      }
+      cost += countRecords(value);
+      openCost += countRecords(value);
       loop.compute(
           () -> encoder.apply(value),
           body -> {
             close();
-            exchange.respond(
-                200,
-                Map.of("content-type", binary ? BatchFormat.CONTENT_TYPE : "application/json"),
-                body);
+            exchange.respond(200, headers, body);
           });
     }
 

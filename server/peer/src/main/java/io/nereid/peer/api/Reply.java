@@ -1,10 +1,34 @@
 package io.nereid.peer.api;
 
 import io.nereid.protocol.api.ApiError;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The pending answer to a client. Only the first call has an effect. */
 public interface Reply<T> {
+  /** A qualification of an answer, which a response header reports. */
+  enum Label {
+    /** Final transfers may be missing. */
+    STALE("nereid-consistency", "stale"),
+    /** A debit that is shown as pending may be final. */
+    FINALITY_UNKNOWN("nereid-finality", "unknown");
+
+    private final String headerName;
+    private final String headerValue;
+
+    Label(String headerName, String headerValue) {
+      this.headerName = headerName;
+      this.headerValue = headerValue;
+    }
+
+    public void addTo(Map<String, String> headers) {
+      headers.put(headerName, headerValue);
+    }
+  }
+
+  /** Qualifies the value that follows. Streams and batches have no labels. */
+  default void addLabel(Label label) {}
+
   void succeed(T value);
 
   void fail(ApiError error);
@@ -13,6 +37,11 @@ public interface Reply<T> {
   default <S> Reply<S> continueWith(Consumer<S> next) {
     Reply<T> outer = this;
     return new Reply<>() {
+      @Override
+      public void addLabel(Label label) {
+        outer.addLabel(label);
+      }
+
       @Override
       public void succeed(S value) {
         next.accept(value);

@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends a query to one watchtower after another until one answers. Owned by the event loop. */
+/**
+ * Sends a query to one watchtower after another until one answers. A watchtower drops an attempt
+ * that it cannot start within the attempt's timeout, and an answer that it did start is used until
+ * the call's deadline. Owned by the event loop.
+ */
 final class QueryDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(QueryDispatcher.class);
   private static final int MAX_CALLS = 16_384;
@@ -35,21 +39,28 @@ final class QueryDispatcher {
   /** A rebuild races the seal countdown, so a silent watchtower must not hold a download longer. */
   private static final Duration MAX_FAILOVER_DELAY = Duration.ofMillis(600);
 
-  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+  /** A client's read goes to a second watchtower if the first has not answered by then. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(60);
+
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(25);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(400);
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
 
   private final EventLoop loop;
   private final Network network;
   private final Map<Long, Call<?>> calls = new HashMap<>();
 
-  /** When each unresponsive watchtower last missed an attempt's timeout. */
-  private final Map<NodeId, Long> timeoutNanos = new HashMap<>();
+  private final RetryBudget retryBudget;
+
+  /** When each watchtower last refused an attempt or missed its timeout. */
+  private final Map<NodeId, Long> failureNanos = new HashMap<>();
 
   private long nextRequestId;
 
   QueryDispatcher(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
+    this.retryBudget = new RetryBudget(loop.nanoTime());
     // Random, so that a response to an earlier process matches nothing.
     this.nextRequestId = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
     network.subscribe(QueryTopics.RESPONSES, this::receiveResponse);
@@ -63,21 +74,29 @@ final class QueryDispatcher {
       List<NodeId> watchtowers,
       int zone,
       Query query,
+      ReadPriority priority,
       Function<byte[], T> decoder,
       Duration timeout,
       Consumer<@Nullable T> callback) {
-    if (calls.size() >= MAX_CALLS) {
-      loop.execute(() -> callback.accept(null));
-      return;
+    if (priority.isClientDriven()) {
+      if (calls.size() >= MAX_CALLS) {
+        loop.execute(() -> callback.accept(null));
+        return;
+      }
+      retryBudget.recordCall();
     }
-    Request request = new Request(nextRequestId++, zone, query);
+    long attemptMillis = timeout.toMillis() / ATTEMPTS_PER_TIMEOUT;
+    if (watchtowers.size() > 1) {
+      attemptMillis = Math.min(attemptMillis, MAX_FAILOVER_DELAY.toMillis());
+    }
+    Request request = new Request(nextRequestId++, zone, query, priority, (int) attemptMillis);
     Call<T> call = new Call<>(watchtowers, request, decoder, timeout, callback);
     calls.put(request.requestId(), call);
     call.startRound();
   }
 
   private void receiveResponse(NodeId sender, Response response) {
-    timeoutNanos.remove(sender);
+
     Call<?> call = calls.get(response.requestId());
     if (call != null && call.watchtowers.contains(sender)) {
       call.receiveBody(sender, response.body());
@@ -85,22 +104,26 @@ final class QueryDispatcher {
   }
 
   private boolean isSuspected(NodeId watchtower) {
-    Long nanos = timeoutNanos.get(watchtower);
+    Long nanos = failureNanos.get(watchtower);
     return nanos != null && loop.nanoTime() - nanos < SUSPICION_PERIOD.toNanos();
   }
 
   /** One query. A late answer to an earlier attempt still completes it. */
   private final class Call<T> {
     final List<NodeId> watchtowers;
-    private final long requestId;
-    private final int zone;
+    private final Request request;
     private final byte[] payload;
     private final Function<byte[], T> decoder;
-    private final Duration attemptTimeout;
     private final long deadlineNanos;
     private final Consumer<@Nullable T> callback;
+    private final Backoff backoff = new Backoff(loop.getRandom(), MIN_RETRY_DELAY, MAX_RETRY_DELAY);
     private final Deque<NodeId> untried = new ArrayDeque<>(3);
-    private @Nullable NodeId current;
+
+    /** The watchtowers whose attempt has no answer yet, oldest first. */
+    private final List<NodeId> awaited = new ArrayList<>(3);
+
+    private boolean isFirstAttempt = true;
+    private long attemptEndNanos;
     private @Nullable T emptyAnswer;
     private Cancellable timer = () -> {};
 
@@ -111,16 +134,9 @@ final class QueryDispatcher {
         Duration timeout,
         Consumer<@Nullable T> callback) {
       this.watchtowers = watchtowers;
-      this.requestId = request.requestId();
-      this.zone = request.zone();
+      this.request = request;
       this.payload = QueryTopics.REQUESTS.codec().encode(request);
       this.decoder = decoder;
-      long attemptNanos = timeout.toNanos() / ATTEMPTS_PER_TIMEOUT;
-      this.attemptTimeout =
-          Duration.ofNanos(
-              watchtowers.size() == 1
-                  ? attemptNanos
-                  : Math.min(attemptNanos, MAX_FAILOVER_DELAY.toNanos()));
       this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
       this.callback = callback;
     }
@@ -129,34 +145,56 @@ final class QueryDispatcher {
       // A zone's queries start at the same watchtower, whose block cache is then warm.
       List<NodeId> suspects = new ArrayList<>();
       for (int i = 0; i < watchtowers.size(); i++) {
-        NodeId watchtower = watchtowers.get((zone + i) % watchtowers.size());
+        NodeId watchtower = watchtowers.get((request.zone() + i) % watchtowers.size());
         (isSuspected(watchtower) ? suspects : untried).add(watchtower);
       }
       // After a partition all are suspected, and a fixed order could repeat the lost one.
-      suspects.sort(Comparator.comparingLong(it -> timeoutNanos.getOrDefault(it, 0L)));
+      suspects.sort(Comparator.comparingLong(it -> failureNanos.getOrDefault(it, 0L)));
       untried.addAll(suspects);
       startAttempt();
     }
 
     private void startAttempt() {
-      timer.cancel();
-      NodeId next = untried.pollFirst();
-      current = next;
-      if (loop.nanoTime() - deadlineNanos >= 0
-          || (emptyAnswer != null && (next == null || isSuspected(next)))) {
+      NodeId next = untried.peekFirst();
+      long remainingNanos = deadlineNanos - loop.nanoTime();
+      if (remainingNanos <= 0 || (emptyAnswer != null && (next == null || isSuspected(next)))) {
         complete(emptyAnswer);
       } else if (next == null) {
-        timer = loop.schedule(RETRY_DELAY, this::startRound);
+        // No attempt is repeated while it may still be queued.
+        long queuedNanos = awaited.isEmpty() ? 0 : attemptEndNanos - loop.nanoTime();
+        setTimer(Math.max(0, queuedNanos) + backoff.takeDelay().toNanos(), this::startRound);
+      } else if (isFirstAttempt
+          || !request.priority().isClientDriven()
+          || retryBudget.tryWithdraw(loop.nanoTime())) {
+        sendAttempt(untried.removeFirst());
+      } else if (awaited.isEmpty()) {
+        complete(emptyAnswer);
       } else {
-        network.sendBytes(next, QueryTopics.REQUESTS.id(), payload);
-        timer =
-            loop.schedule(
-                attemptTimeout,
-                () -> {
-                  timeoutNanos.put(next, loop.nanoTime());
-                  startAttempt();
-                });
+        setTimer(remainingNanos, this::startAttempt);
       }
+    }
+
+    private void sendAttempt(NodeId watchtower) {
+      long timeoutNanos = Duration.ofMillis(request.timeoutMillis()).toNanos();
+      boolean isHedged = isFirstAttempt && request.priority().isClientDriven();
+      isFirstAttempt = false;
+      attemptEndNanos = loop.nanoTime() + timeoutNanos;
+      awaited.remove(watchtower);
+      awaited.add(watchtower);
+      network.sendBytes(watchtower, QueryTopics.REQUESTS.id(), payload);
+      setTimer(
+          isHedged ? HEDGE_DELAY.toNanos() : timeoutNanos,
+          () -> {
+            failureNanos.put(watchtower, loop.nanoTime());
+            startAttempt();
+          });
+    }
+
+    private void setTimer(long delayNanos, Runnable task) {
+      timer.cancel();
+      timer =
+          loop.schedule(
+              Duration.ofNanos(Math.clamp(deadlineNanos - loop.nanoTime(), 0, delayNanos)), task);
     }
 
     void receiveBody(NodeId sender, @Nullable Bytes body) {
@@ -179,24 +217,31 @@ final class QueryDispatcher {
     }
 
     private void receiveAnswer(NodeId sender, Optional<T> answer) {
-      if (!calls.containsKey(requestId)) {
+      if (!calls.containsKey(request.requestId())) {
         return;
       }
-      if (answer.isPresent()) {
-        if (!(answer.get() instanceof List<?> list && list.isEmpty())) {
-          complete(answer.get());
-          return;
-        }
+      boolean isNewestAttempt = !awaited.isEmpty() && awaited.getLast().equals(sender);
+      awaited.remove(sender);
+      if (answer.isEmpty()) {
+        failureNanos.put(sender, loop.nanoTime());
+      } else if (answer.get() instanceof List<?> list && list.isEmpty()) {
         emptyAnswer = answer.get();
+      } else {
+        // A late answer ends no suspicion, or a watchtower that is mostly paused would stay first.
+        if (isNewestAttempt) {
+          failureNanos.remove(sender);
+        }
+        complete(answer.get());
+        return;
       }
-      if (sender.equals(current)) {
+      if (isNewestAttempt) {
         startAttempt();
       }
     }
 
     private void complete(@Nullable T answer) {
       timer.cancel();
-      calls.remove(requestId);
+      calls.remove(request.requestId());
       callback.accept(answer);
     }
   }

@@ -6,14 +6,16 @@ import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.runtime.net.Topic;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Requests from zones to watchtowers, each with one response. */
+/** Requests to watchtowers, each with one response. */
 public final class QueryTopics {
   public static final Topic<Request> REQUESTS = Topic.of(33, Request.class);
   public static final Topic<Response> RESPONSES = Topic.of(34, Response.class);
@@ -30,7 +32,11 @@ public final class QueryTopics {
   public static final Codec<Integer> CHUNK_INDEX = Codec.of(Integer.class);
   public static final Codec<BlockId> BLOCK_ID = Codec.of(BlockId.class);
 
-  public record Request(long requestId, int zone, Query query) {}
+  public static final Codec<LinkCredits> LINK_CREDITS = Codec.of(LinkCredits.class);
+
+  /** The receiver gives no answer unless it can start the read within {@code timeoutMillis}. */
+  public record Request(
+      long requestId, int zone, Query query, ReadPriority priority, int timeoutMillis) {}
 
   /** {@code body} is absent if the watchtower cannot answer now. */
   public record Response(long requestId, @Nullable Bytes body) {}
@@ -86,6 +92,21 @@ public final class QueryTopics {
    */
   @Variant(9)
   public record RecoveredHead(int generation) implements Query {}
+
+  /** {@link #LINK_CREDITS}, for ascending positions on the link from {@code peerZone}. */
+  @Variant(20)
+  public record Countersignatures(int peerZone, List<Long> linkSequences) implements Query {}
+
+  /**
+   * Answers {@link Countersignatures}.
+   *
+   * @param credits those of a prefix of the requested positions
+   * @param isComplete none of the other positions had been released when the query was sent
+   */
+  public record LinkCredits(List<LinkCredit> credits, boolean isComplete) {}
+
+  /** The transfer that the recipient's zone credited at one link position. */
+  public record LinkCredit(Hash transferId, Countersignature countersignature) {}
 
   private QueryTopics() {}
 }

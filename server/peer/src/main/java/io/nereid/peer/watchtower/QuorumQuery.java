@@ -45,6 +45,7 @@ final class QuorumQuery<T> {
           List.of(watchtower),
           zone,
           query,
+          ReadPriority.SETTLEMENT,
           codec::decode,
           WatchtowerClient.QUERY_TIMEOUT,
           loop.bind(this::receiveAnswer));

@@ -62,6 +62,7 @@ final class SnapshotTransfer {
         List.of(watchtower),
         zone,
         new PutChunk(id, index, new Bytes(chunks.get(index))),
+        ReadPriority.SETTLEMENT,
         QueryTopics.CHUNK_INDEX::decode,
         WatchtowerClient.BULK_TIMEOUT,
         (@Nullable Integer next) -> {
@@ -100,6 +101,7 @@ final class SnapshotTransfer {
         watchtowers,
         zone,
         new GetChunk(id, chunks.size()),
+        ReadPriority.SETTLEMENT,
         Bytes.CUSTOM_CODEC::decode,
         WatchtowerClient.BULK_TIMEOUT,
         (@Nullable Bytes chunk) -> {

@@ -5,23 +5,24 @@ import io.nereid.peer.watchtower.QueryTopics.Query;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.block.SignedBlock;
-import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A zone replica's connection to watchtowers. Create one per process, since it is the only receiver
- * of their messages. Owned by the event loop; no callback runs inside the call that registers it.
+ * A node's connection to watchtowers. Create one per process, since it is the only receiver of
+ * their messages. Owned by the event loop; no callback runs inside the call that registers it.
  *
  * <p>A query tries each of the zone's watchtowers and yields null if none answers in time.
  */
@@ -82,32 +83,77 @@ public final class WatchtowerClient {
     return releaser;
   }
 
-  /** Reads a state chain as of the released block {@code minHeight} or a later one. */
+  /** Reads a state chain as of {@code head} or later. A short page counts as no answer. */
   public void queryStates(
-      Address channel,
-      long fromSequence,
-      int limit,
-      @Nullable String reference,
-      long minHeight,
+      PageQuery query,
+      KnownHead head,
+      ReadPriority priority,
       Consumer<@Nullable StatePage> callback) {
-    PageQuery page = new PageQuery(channel, fromSequence, limit, reference);
+    Function<byte[], StatePage> decoder =
+        body -> {
+          StatePage page = QueryTopics.STATE_PAGE.decode(body);
+          head.verifyPage(
+              query,
+              page.states().stream().map(it -> it.terms().sequence()).toList(),
+              page.headSequence());
+          return page;
+        };
     sendQuery(
-        channel.zone(), new QueryTopics.States(page, minHeight), QueryTopics.STATE_PAGE, callback);
+        query.channel().zone(),
+        new QueryTopics.States(query, head.blockHeight()),
+        priority,
+        decoder,
+        callback);
   }
 
-  /** Reads a credit chain as of the released block {@code minHeight} or a later one. */
+  /** Like {@link #queryStates}, for a credit chain. */
   public void queryCredits(
-      Address channel,
-      long fromSequence,
-      int limit,
-      @Nullable String reference,
-      long minHeight,
-      Consumer<@Nullable CreditPage> callback) {
-    PageQuery page = new PageQuery(channel, fromSequence, limit, reference);
+      PageQuery query, KnownHead head, Consumer<@Nullable CreditPage> callback) {
+    Function<byte[], CreditPage> decoder =
+        body -> {
+          CreditPage page = QueryTopics.CREDIT_PAGE.decode(body);
+          head.verifyPage(
+              query,
+              page.credits().stream().map(CreditRecord::getCreditSequence).toList(),
+              page.headSequence());
+          return page;
+        };
     sendQuery(
-        channel.zone(),
-        new QueryTopics.Credits(page, minHeight),
-        QueryTopics.CREDIT_PAGE,
+        query.channel().zone(),
+        new QueryTopics.Credits(query, head.blockHeight()),
+        ReadPriority.HISTORY,
+        decoder,
+        callback);
+  }
+
+  /**
+   * Reads what {@code zone} has credited at {@code linkSequences} of its link from {@code
+   * peerZone}.
+   */
+  void queryCountersignatures(
+      int zone,
+      int peerZone,
+      List<Long> linkSequences,
+      ReadPriority priority,
+      Consumer<QueryTopics.@Nullable LinkCredits> callback) {
+    sendQuery(
+        zone,
+        new QueryTopics.Countersignatures(peerZone, linkSequences),
+        priority,
+        QueryTopics.LINK_CREDITS::decode,
+        callback);
+  }
+
+  /** Reads the {@link QueryTopics.RecoveredHead} of {@code zone} at one watchtower. */
+  public void queryRecoveredHead(
+      NodeId watchtower, int zone, Consumer<@Nullable BlockId> callback) {
+    dispatcher.send(
+        List.of(watchtower),
+        zone,
+        new QueryTopics.RecoveredHead(0),
+        ReadPriority.SETTLEMENT,
+        QueryTopics.BLOCK_ID::decode,
+        QUERY_TIMEOUT,
         callback);
   }
 
@@ -123,7 +169,8 @@ public final class WatchtowerClient {
     sendQuery(
         zone,
         new QueryTopics.DebitSegments(peerZone, fromLinkSequence),
-        QueryTopics.DEBIT_SEGMENTS,
+        ReadPriority.LINK_RECOVERY,
+        QueryTopics.DEBIT_SEGMENTS::decode,
         callback);
   }
 
@@ -136,19 +183,19 @@ public final class WatchtowerClient {
     sendQuery(
         zone,
         new QueryTopics.CreditSegments(peerZone, fromLinkSequence),
-        QueryTopics.CREDIT_SEGMENTS,
+        ReadPriority.LINK_RECOVERY,
+        QueryTopics.CREDIT_SEGMENTS::decode,
         callback);
   }
 
   /** Reads a few MiB of consecutive released blocks; none if {@code fromHeight} is not released. */
   public void queryBlocks(
       int zone, long fromHeight, Consumer<@Nullable List<SignedBlock>> callback) {
-    dispatcher.send(
-        topology.getWatchtowers(zone),
+    sendQuery(
         zone,
         new QueryTopics.Blocks(fromHeight),
+        ReadPriority.SETTLEMENT,
         WatchtowerClient::decodeBlocks,
-        BULK_TIMEOUT,
         callback);
   }
 
@@ -189,13 +236,19 @@ public final class WatchtowerClient {
   }
 
   private <T> void sendQuery(
-      int zone, Query query, Codec<T> codec, Consumer<@Nullable T> callback) {
+      int zone,
+      Query query,
+      ReadPriority priority,
+      Function<byte[], T> decoder,
+      Consumer<@Nullable T> callback) {
     BlockReleaser releaser = releasers.get(zone);
     if (releaser != null) {
       releaser.sendPendingNotice(); // The query may name a height that was just released.
     }
+    // Segments and blocks are signed evidence, which is useful however late it arrives.
+    Duration timeout = priority.isClientDriven() ? QUERY_TIMEOUT : BULK_TIMEOUT;
     dispatcher.send(
-        topology.getWatchtowers(zone), zone, query, codec::decode, QUERY_TIMEOUT, callback);
+        topology.getWatchtowers(zone), zone, query, priority, decoder, timeout, callback);
   }
 
   private static List<SignedBlock> decodeBlocks(byte[] body) {

@@ -3,6 +3,8 @@ package io.nereid.watchtower.api;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.watchtower.FinalityResolver;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
@@ -10,23 +12,39 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.store.ArchiveStatus;
+import io.nereid.watchtower.store.PublicReader;
 import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHistory;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers channel reads from a watchtower's archives, which may lag behind the zones. */
+/**
+ * Answers channel reads from a watchtower's archives. A read reflects every final transfer or
+ * fails, unless {@code allowsStale}.
+ */
 final class ArchiveHistory implements ChannelHistory {
   private static final int RETRY_AFTER_MILLIS = 200;
 
-  private final Map<Integer, ZoneArchive> archives = new TreeMap<>();
+  private final Map<Integer, PublicReader> readers = new TreeMap<>();
+  private final FinalityResolver resolver;
+  private final boolean allowsStale;
 
-  ArchiveHistory(List<ZoneArchive> archives) {
-    archives.forEach(archive -> this.archives.put(archive.getZone(), archive));
+  ArchiveHistory(Collection<PublicReader> readers, FinalityResolver resolver, boolean allowsStale) {
+    readers.forEach(reader -> this.readers.put(reader.getArchive().getZone(), reader));
+    this.resolver = resolver;
+    this.allowsStale = allowsStale;
+  }
+
+  @Override
+  public ChannelHistory allowStaleReads() {
+    return new ArchiveHistory(readers.values(), resolver, true);
   }
 
   @Override
@@ -35,16 +53,17 @@ final class ArchiveHistory implements ChannelHistory {
     // A sealed zone has no other source, so the client must turn to the peer that has more.
     if (status.awaitingBackfill() || status.outdated()) {
       throw new ApiException(
-          ApiError.ofRetryable(
-              ErrorCode.UNAVAILABLE,
-              "this watchtower is recovering the blocks of zone " + channel.zone(),
-              RETRY_AFTER_MILLIS));
+          createUnavailableError(
+              "this watchtower is recovering the blocks of zone " + channel.zone()));
     }
   }
 
   @Override
   public void readStates(PageQuery query, Reply<StatePage> reply) {
-    readArchive(query.channel(), history -> history.readStates(query), reply);
+    readArchive(
+        query.channel(),
+        history -> history.readStates(query),
+        reply.continueWith(page -> resolvePage(page, reply)));
   }
 
   @Override
@@ -54,34 +73,83 @@ final class ArchiveHistory implements ChannelHistory {
 
   @Override
   public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
-    readArchive(channel, history -> history.readEvidence(channel), reply);
+    readArchive(
+        channel,
+        history -> history.readEvidence(channel),
+        reply.continueWith(evidence -> resolveEvidence(evidence, reply)));
   }
 
   ZoneArchive getArchive(int zone) {
-    ZoneArchive archive = archives.get(zone);
-    if (archive == null) {
+    return getReader(zone).getArchive();
+  }
+
+  private PublicReader getReader(int zone) {
+    PublicReader reader = readers.get(zone);
+    if (reader == null) {
       throw new ApiException(
           ErrorCode.WRONG_ZONE,
-          "zone is " + zone + ", but this watchtower stores zones " + archives.keySet());
+          "zone is " + zone + ", but this watchtower stores zones " + readers.keySet());
     }
-    return archive;
+    return reader;
+  }
+
+  private void resolveEvidence(ChannelEvidence evidence, Reply<ChannelEvidence> reply) {
+    StateRecord state = evidence.state();
+    if (state == null) {
+      reply.succeed(evidence);
+    } else {
+      resolvePage(
+          new StatePage(List.of(state), state.terms().sequence()),
+          reply.continueWith(
+              page ->
+                  reply.succeed(new ChannelEvidence(page.states().getFirst(), evidence.credit()))));
+    }
+  }
+
+  private void resolvePage(StatePage page, Reply<StatePage> reply) {
+    if (!allowsStale) {
+      resolver.resolvePage(page, ReadPriority.HISTORY, reply);
+      return;
+    }
+    if (page.states().stream().anyMatch(state -> state.status() == StateRecord.Status.PENDING)) {
+      reply.addLabel(Reply.Label.FINALITY_UNKNOWN);
+    }
+    reply.succeed(page);
   }
 
   private <T> void readArchive(
       Address channel, Function<ZoneHistory, @Nullable T> query, Reply<T> reply) {
-    getArchive(channel.zone())
-        .read(
-            query,
-            (@Nullable T result) -> {
-              if (result != null) {
-                reply.succeed(result);
-              } else {
-                reply.fail(
-                    ApiError.ofRetryable(
-                        ErrorCode.UNAVAILABLE,
-                        "the archive of zone " + channel.zone() + " is busy or awaits repair",
-                        RETRY_AFTER_MILLIS));
-              }
-            });
+    PublicReader reader = getReader(channel.zone());
+    Consumer<@Nullable T> onResult =
+        result -> {
+          if (result != null) {
+            reply.succeed(result);
+          } else {
+            reply.fail(
+                createUnavailableError(
+                    "the archive of zone " + channel.zone() + " is busy or awaits repair"));
+          }
+        };
+    if (allowsStale) {
+      reply.addLabel(Reply.Label.STALE);
+      reader.read(query, onResult);
+      return;
+    }
+    reader.awaitCurrent(
+        isCurrent -> {
+          if (isCurrent) {
+            reader.read(query, onResult);
+          } else {
+            reply.fail(
+                createUnavailableError(
+                    "no second watchtower confirms that this copy of zone "
+                        + channel.zone()
+                        + " is current; consistency=stale reads it regardless"));
+          }
+        });
+  }
+
+  private static ApiError createUnavailableError(String message) {
+    return ApiError.ofRetryable(ErrorCode.UNAVAILABLE, message, RETRY_AFTER_MILLIS);
   }
 }

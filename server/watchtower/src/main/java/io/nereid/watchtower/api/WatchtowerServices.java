@@ -2,12 +2,14 @@ package io.nereid.watchtower.api;
 
 import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.FinalityResolver;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.audit.AuditService;
 import io.nereid.watchtower.audit.ReportSource;
 import io.nereid.watchtower.duty.Duties;
+import io.nereid.watchtower.store.WatchtowerStore;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.util.List;
 
@@ -20,13 +22,16 @@ public final class WatchtowerServices {
       Genesis genesis,
       Topology topology,
       LedgerClient ledger,
-      List<ZoneArchive> archives) {
+      WatchtowerStore store) {
+    List<ZoneArchive> archives = store.listArchives();
     Duties duties = new Duties(env, genesis, topology, ledger, archives);
     AuditService audit =
         new AuditService(env, genesis, topology, ledger, new ReportSource(archives, duties));
     env.router().addRoute("GET", "/v1/audit", new AuditRoute(env.loop(), audit));
     new StatusRoutes(env, ledger, archives, duties).addRoutes();
-    ArchiveHistory history = new ArchiveHistory(archives);
+    ArchiveHistory history =
+        new ArchiveHistory(
+            store.listReaders(), new FinalityResolver(store.getWatchtowers()), false);
     new ChannelReads(env, genesis.computeNetworkId(), history);
     env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));
   }

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.store;
 
+import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
@@ -45,6 +46,7 @@ final class BlockIndexer {
       case Entry.Debit debit -> {
         Transfer terms = debit.transfer().terms();
         addChainElement(Kind.STATES, terms.sender(), terms.reference(), terms.sequence(), offset);
+        addPaymentLookups(terms, offset);
         if (debit.linkSequence() > 0) {
           lastDebits.put(terms.recipient().zone(), debit.linkSequence());
         }
@@ -59,6 +61,11 @@ final class BlockIndexer {
       }
       case Entry.LedgerCredit(LedgerEvent.Credited event, CreditOpening opening) -> {
         addChainElement(Kind.CREDITS, event.channel(), "", opening.creditSequence(), offset);
+        records.add(
+            keys.getSourceKey(Kind.DEPOSITS, event.channel(), event.sourceId()),
+            opening.creditSequence(),
+            height,
+            offset);
         LedgerEvent.LinkPosition link = event.reclaimed();
         if (link != null) {
           IndexKey key =
@@ -87,6 +94,17 @@ final class BlockIndexer {
     if (!reference.isEmpty()) {
       records.add(keys.getChannelKey(kind, channel, reference), sequence, height, offset);
     }
+  }
+
+  private void addPaymentLookups(Transfer terms, int offset) {
+    if (terms.reference().isEmpty()) {
+      return;
+    }
+    IndexKey key = keys.getPaymentKey(terms.sender(), terms.recipient(), terms.reference());
+    records.add(key, terms.sequence(), height, offset);
+    RefundReference.parse(terms.reference())
+        .map(refund -> keys.getSourceKey(Kind.REFUNDS, terms.sender(), refund.paymentId()))
+        .ifPresent(refundKey -> records.add(refundKey, terms.sequence(), height, offset));
   }
 
   private void addLink(Kind kind, int peerZone, long lastLinkSequence, int offset) {

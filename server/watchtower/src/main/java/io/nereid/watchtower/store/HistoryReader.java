@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store;
 
 import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
@@ -10,6 +11,7 @@ import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CheckpointEvidence;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditEvidence;
@@ -17,6 +19,7 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.protocol.evidence.Receipt;
@@ -43,29 +46,31 @@ final class HistoryReader implements ZoneHistory {
   private static final int MAX_SEGMENT_TRANSFERS = 4_096;
 
   private final BlockReader blocks;
+  private final SegmentCache segments;
   private final IndexView index;
   private final IndexKeys keys;
   private final int zone;
   private final int zoneCount;
 
-  HistoryReader(BlockReader blocks, int zoneCount) {
+  HistoryReader(BlockReader blocks, StoreContext context) {
     this.blocks = blocks;
     this.index = blocks.index;
     this.keys = blocks.keys;
     this.zone = blocks.zone;
-    this.zoneCount = zoneCount;
+    this.zoneCount = context.topology().zoneWatchtowers().size();
+    this.segments = context.reads().getSegmentCache();
   }
 
   @Override
   public StatePage readStates(PageQuery query) {
-    List<StateRecord> states = readChain(Kind.STATES, query, this::readState);
-    return new StatePage(states, findStateHead(query.channel()));
+    long head = findStateHead(query.channel());
+    return new StatePage(readChain(Kind.STATES, query, head, this::readState), head);
   }
 
   @Override
   public CreditPage readCredits(PageQuery query) {
-    List<CreditRecord> credits = readChain(Kind.CREDITS, query, this::readCredit);
-    return new CreditPage(credits, findCreditHead(query.channel()));
+    long head = findCreditHead(query.channel());
+    return new CreditPage(readChain(Kind.CREDITS, query, head, this::readCredit), head);
   }
 
   @Override
@@ -163,13 +168,42 @@ final class HistoryReader implements ZoneHistory {
   @Override
   public List<DebitSegment> readDebitSegments(int peerZone, long fromLinkSequence) {
     return readSegments(
-        Kind.LINK_DEBITS, peerZone, fromLinkSequence, ProvenBlock::extractDebitSegments);
+        Kind.LINK_DEBITS, peerZone, fromLinkSequence, SegmentCache.Segments::debits);
   }
 
   @Override
   public List<CreditSegment> readCreditSegments(int peerZone, long fromLinkSequence) {
     return readSegments(
-        Kind.LINK_CREDITS, peerZone, fromLinkSequence, ProvenBlock::extractCreditSegments);
+        Kind.LINK_CREDITS, peerZone, fromLinkSequence, SegmentCache.Segments::credits);
+  }
+
+  /**
+   * Returns the credits at a prefix of {@code linkSequences}, on the link from {@code peerZone}.
+   */
+  List<QueryTopics.LinkCredit> readLinkCredits(int peerZone, List<Long> linkSequences) {
+    IndexKey key = keys.getZoneKey(Kind.LINK_CREDITS, zone, peerZone);
+    return readPage(
+        linkSequences,
+        1,
+        linkSequence -> {
+          IndexEntry entry = index.findCeiling(key, linkSequence);
+          CreditSegment segment =
+              entry == null
+                  ? null
+                  : segments.readSegments(blocks, entry.location()).credits().get(peerZone);
+          if (segment == null || segment.firstLinkSequence() > linkSequence) {
+            throw new VerificationException(
+                "the index lacks credit " + linkSequence + " from zone " + peerZone);
+          }
+          int offset = (int) (linkSequence - segment.firstLinkSequence());
+          CreditSegment.Item item = segment.credits().get(offset);
+          Inclusion inclusion =
+              blocks.readEvidence(
+                  segment.block().header().height(),
+                  block -> block.getInclusion(segment.proof().indices().get(offset)));
+          return new QueryTopics.LinkCredit(
+              item.transferId(), new Countersignature(item.creditStateHash(), inclusion));
+        });
   }
 
   @Override
@@ -206,22 +240,37 @@ final class HistoryReader implements ZoneHistory {
     return index.findLast(keys.getChannelKey(kind, channel, null));
   }
 
-  private <T> List<T> readChain(Kind kind, PageQuery query, Function<IndexEntry, T> reader) {
-    IndexKey key = keys.getChannelKey(kind, query.channel(), query.reference());
+  /** {@code head} was read first, so the page has every match up to it while blocks are indexed. */
+  private <T> List<T> readChain(
+      Kind kind, PageQuery query, long head, Function<IndexEntry, T> reader) {
     int limit = Math.min(query.limit(), PageQuery.MAX_LIMIT);
-    return readPage(index.listEntries(key, query.from(), limit), reader);
+    List<IndexEntry> entries =
+        index.listEntries(selectKey(kind, query), query.from(), limit).stream()
+            .filter(entry -> entry.sequence() <= head)
+            .toList();
+    return readPage(entries, PageQuery.MIN_PARTIAL_PAGE_SIZE, reader);
+  }
+
+  private IndexKey selectKey(Kind kind, PageQuery query) {
+    if (query.sourceId() != null) {
+      return keys.getSourceKey(
+          kind == Kind.STATES ? Kind.REFUNDS : Kind.DEPOSITS, query.channel(), query.sourceId());
+    }
+    return query.recipient() != null && query.reference() != null && kind == Kind.STATES
+        ? keys.getPaymentKey(query.channel(), query.recipient(), query.reference())
+        : keys.getChannelKey(kind, query.channel(), query.reference());
   }
 
   private <T> List<T> readSegments(
       Kind kind,
       int peerZone,
       long fromLinkSequence,
-      Function<ProvenBlock, Map<Integer, T>> extractor) {
+      Function<SegmentCache.Segments, Map<Integer, T>> extractor) {
     return readPage(
         listLinkBlocks(kind, peerZone, fromLinkSequence, MAX_SEGMENT_TRANSFERS),
         entry ->
             Objects.requireNonNull(
-                extractor.apply(blocks.readBlock(entry.location())).get(peerZone)));
+                extractor.apply(segments.readSegments(blocks, entry.location())).get(peerZone)));
   }
 
   /** Lists the blocks that hold the next {@code transferCount} transfers of a link. */
@@ -239,9 +288,13 @@ final class HistoryReader implements ZoneHistory {
   }
 
   private <T> List<T> readPage(List<IndexEntry> entries, Function<IndexEntry, T> reader) {
+    return readPage(entries, 1, reader);
+  }
+
+  private <E, T> List<T> readPage(List<E> entries, int minSize, Function<E, T> reader) {
     long byteLimit = blocks.getReadBytes() + MAX_PAGE_READ_BYTES;
     List<T> page = new ArrayList<>();
-    for (int i = 0; i < entries.size() && blocks.getReadBytes() < byteLimit; i++) {
+    for (int i = 0; i < entries.size() && (i < minSize || blocks.getReadBytes() < byteLimit); i++) {
       page.add(reader.apply(entries.get(i)));
     }
     return page;

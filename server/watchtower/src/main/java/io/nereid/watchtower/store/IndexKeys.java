@@ -33,7 +33,13 @@ final class IndexKeys {
     /** By zone and height: the log positions of later copies of a corrupt block. */
     REPLACEMENTS(10),
     /** By link: the last link sequence that a notice of the ledger's deliveries covers. */
-    DELIVERIES(20);
+    DELIVERIES(20),
+    /** By channel, recipient and reference: sequence, to height and entry. */
+    PAYMENTS(30),
+    /** By channel and deposit id: credit sequence, to height and entry. */
+    DEPOSITS(31),
+    /** By channel and the id of the refunded payment: sequence, to height and entry. */
+    REFUNDS(32);
 
     final int tag;
 
@@ -60,6 +66,28 @@ final class IndexKeys {
                 out.writeByte(1).writeRaw(reference.getBytes(StandardCharsets.UTF_8));
               }
             }));
+  }
+
+  IndexKey getPaymentKey(Address sender, Address recipient, String reference) {
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out -> {
+              sender.key().value().writeTo(writePrefix(out, Kind.PAYMENTS, sender.zone()));
+              recipient
+                  .key()
+                  .value()
+                  .writeTo(out)
+                  .writeInt(recipient.zone())
+                  .writeRaw(reference.getBytes(StandardCharsets.UTF_8));
+            }));
+  }
+
+  IndexKey getSourceKey(Kind kind, Address channel, Hash sourceId) {
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out ->
+                sourceId.writeTo(
+                    channel.key().value().writeTo(writePrefix(out, kind, channel.zone())))));
   }
 
   IndexKey getZoneKey(Kind kind, int zone, long... qualifiers) {

@@ -3,35 +3,42 @@ package io.nereid.watchtower.store;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.Blocks;
+import io.nereid.peer.watchtower.QueryTopics.Countersignatures;
 import io.nereid.peer.watchtower.QueryTopics.CreditSegments;
 import io.nereid.peer.watchtower.QueryTopics.Credits;
 import io.nereid.peer.watchtower.QueryTopics.DebitSegments;
 import io.nereid.peer.watchtower.QueryTopics.FindSnapshot;
 import io.nereid.peer.watchtower.QueryTopics.GetChunk;
+import io.nereid.peer.watchtower.QueryTopics.LinkCredits;
 import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.Query;
 import io.nereid.peer.watchtower.QueryTopics.States;
+import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers replicas' queries about one zone. Answers are encoded off the event loop. */
+/** Answers other nodes' queries about one zone. Answers are encoded off the event loop. */
 final class QueryEndpoint {
   private final ZoneStore zoneStore;
   private final StandingTracker tracker;
-  private final ReadPool reads;
+  private final StoreContext context;
+  private final ReadBarrier barrier;
   private final SnapshotStore snapshots;
   private final int zone;
   private final int zoneCount;
 
-  QueryEndpoint(StoreContext context, ZoneStore zoneStore) {
+  QueryEndpoint(StoreContext context, ZoneStore zoneStore, ReadBarrier barrier) {
     this.zoneStore = zoneStore;
     this.tracker = zoneStore.getTracker();
-    this.reads = context.reads();
+    this.context = context;
+    this.barrier = barrier;
     this.zone = zoneStore.getChain().getZone();
     this.zoneCount = context.topology().zoneWatchtowers().size();
     Environment environment = context.environment();
@@ -42,7 +49,9 @@ final class QueryEndpoint {
   }
 
   /** Passes the encoded answer to {@code responder}, or null if there is none now. */
-  void answerQuery(NodeId sender, Query query, Consumer<@Nullable Bytes> responder) {
+  void answerQuery(
+      NodeId sender, QueryTopics.Request request, Consumer<@Nullable Bytes> responder) {
+    Query query = request.query();
     if (!isPermitted(sender, query)) {
       responder.accept(null);
       return;
@@ -50,30 +59,51 @@ final class QueryEndpoint {
     switch (query) {
       case States(PageQuery page, long minHeight) ->
           readHistory(
-              minHeight, QueryTopics.STATE_PAGE, history -> history.readStates(page), responder);
+              request,
+              minHeight,
+              QueryTopics.STATE_PAGE,
+              history -> history.readStates(page),
+              responder);
       case Credits(PageQuery page, long minHeight) ->
           readHistory(
-              minHeight, QueryTopics.CREDIT_PAGE, history -> history.readCredits(page), responder);
+              request,
+              minHeight,
+              QueryTopics.CREDIT_PAGE,
+              history -> history.readCredits(page),
+              responder);
       case DebitSegments(int peerZone, long from) ->
-          readHistory(
-              0,
+          readSegments(
+              request,
+              from <= getLink(peerZone).sentCount(),
               QueryTopics.DEBIT_SEGMENTS,
               history -> history.readDebitSegments(peerZone, from),
               responder);
       case CreditSegments(int peerZone, long from) ->
-          readHistory(
-              0,
+          readSegments(
+              request,
+              from <= getLink(peerZone).receivedCount(),
               QueryTopics.CREDIT_SEGMENTS,
               history -> history.readCreditSegments(peerZone, from),
               responder);
+      case Countersignatures credits -> {
+        if (listCredited(credits).size() == credits.linkSequences().size()) {
+          readLinkCredits(request, credits, true, responder);
+        } else {
+          barrier.awaitCurrent(
+              isCurrent -> readLinkCredits(request, credits, isCurrent, responder));
+        }
+      }
+
       case Blocks(long fromHeight) ->
-          reads.read(
-              zone,
-              blocks ->
-                  new Bytes(
-                      QueryTopics.ENCODED_BLOCKS.encode(
-                          blocks.readPayloads(fromHeight, Long.MAX_VALUE))),
-              responder);
+          context
+              .reads()
+              .read(
+                  zone,
+                  blocks ->
+                      new Bytes(
+                          QueryTopics.ENCODED_BLOCKS.encode(
+                              blocks.readPayloads(fromHeight, Long.MAX_VALUE))),
+                  responder);
       case QueryTopics.RecoveredHead(int generation) ->
           responder.accept(
               tracker.isWitness(generation)
@@ -92,28 +122,94 @@ final class QueryEndpoint {
       case Credits credits -> sender.isReplicaOf(zone) && credits.page().channel().zone() == zone;
       case DebitSegments segments -> mayReadLink(sender, segments.peerZone());
       case CreditSegments segments -> mayReadLink(sender, segments.peerZone());
+      case Countersignatures(int peerZone, List<Long> linkSequences) ->
+          linkSequences.size() <= PageQuery.MAX_LIMIT
+              && linkSequences.stream().allMatch(linkSequence -> linkSequence > 0)
+              && (mayReadLink(sender, peerZone) || isWatchtowerOf(sender, peerZone));
+      case QueryTopics.RecoveredHead _ -> sender.isReplicaOf(zone) || isWatchtowerOf(sender, zone);
       default -> sender.isReplicaOf(zone);
     };
   }
 
   private boolean mayReadLink(NodeId sender, int peerZone) {
-    return peerZone < zoneCount && (sender.isReplicaOf(zone) || sender.isReplicaOf(peerZone));
+    return isZone(peerZone) && (sender.isReplicaOf(zone) || sender.isReplicaOf(peerZone));
+  }
+
+  private boolean isWatchtowerOf(NodeId node, int storedZone) {
+    return isZone(storedZone) && context.topology().getWatchtowers(storedZone).contains(node);
+  }
+
+  private boolean isZone(int index) {
+    return index >= 0 && index < zoneCount;
+  }
+
+  private LinkTotals getLink(int peerZone) {
+    ZoneHead head = zoneStore.getChain().getReleasedHead();
+    return head == null ? LinkTotals.ZERO : head.books().peers().get(peerZone);
+  }
+
+  private List<Long> listCredited(Countersignatures query) {
+    long receivedCount = getLink(query.peerZone()).receivedCount();
+    return query.linkSequences().stream().takeWhile(it -> it <= receivedCount).toList();
+  }
+
+  private void readLinkCredits(
+      QueryTopics.Request request,
+      Countersignatures query,
+      boolean isCurrent,
+      Consumer<@Nullable Bytes> responder) {
+    List<Long> credited = listCredited(query);
+    if (credited.isEmpty()) {
+      responder.accept(
+          isCurrent
+              ? new Bytes(QueryTopics.LINK_CREDITS.encode(new LinkCredits(List.of(), true)))
+              : null);
+      return;
+    }
+    readHistory(
+        request,
+        0,
+        QueryTopics.LINK_CREDITS,
+        history -> {
+          List<QueryTopics.LinkCredit> credits =
+              history.readLinkCredits(query.peerZone(), credited);
+          return new LinkCredits(credits, isCurrent && credits.size() == credited.size());
+        },
+        responder);
+  }
+
+  /** The books say whether there are segments, so a poll of an idle link needs no thread. */
+  private <T> void readSegments(
+      QueryTopics.Request request,
+      boolean hasSegments,
+      Codec<List<T>> codec,
+      Function<HistoryReader, List<T>> query,
+      Consumer<@Nullable Bytes> responder) {
+    if (hasSegments) {
+      readHistory(request, 0, codec, query, responder);
+    } else {
+      responder.accept(zoneStore.isHistoryReplicated() ? new Bytes(codec.encode(List.of())) : null);
+    }
   }
 
   private <T> void readHistory(
+      QueryTopics.Request request,
       long minHeight,
       Codec<T> codec,
-      Function<ZoneHistory, T> query,
+      Function<HistoryReader, T> query,
       Consumer<@Nullable Bytes> responder) {
     if (zoneStore.getChain().getReleasedHeight() < minHeight) {
       responder.accept(null);
     } else {
       // A zone turns the answer into receipts, which must survive the loss of this disk. The check
       // follows the read, since blocks may be released while the read is queued.
-      zoneStore
-          .getArchive()
+      context
+          .reads()
           .read(
-              history -> new Bytes(codec.encode(query.apply(history))),
+              zone,
+              request.priority(),
+              Duration.ofMillis(request.timeoutMillis()),
+              blocks -> new Bytes(codec.encode(query.apply(new HistoryReader(blocks, context)))),
               answer -> responder.accept(zoneStore.isHistoryReplicated() ? answer : null));
     }
   }

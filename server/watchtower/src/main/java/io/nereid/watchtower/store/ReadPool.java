@@ -1,31 +1,35 @@
 package io.nereid.watchtower.store;
 
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.BlockReader.CorruptBlockException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs reads of the store on a few blocking threads, in batches. Owned by the event loop. */
+/**
+ * Runs reads of the store on a few blocking threads, in batches. Each priority can always run one
+ * batch, and the shared threads go to the highest. A read that cannot start within its timeout is
+ * dropped, on arrival if that is foreseeable. Owned by the event loop.
+ */
 final class ReadPool {
   private static final Logger LOG = LoggerFactory.getLogger(ReadPool.class);
-  private static final int MAX_THREADS = 4;
-  private static final int MAX_BATCH_READS = 16;
-  private static final int MAX_QUEUED_READS = 32_768;
-
-  /** A read that has waited this long is dropped, since its caller has tried elsewhere. */
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(3);
+  private static final int SHARED_THREAD_COUNT = 4;
+  private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(3);
 
   /** Learns of a block that must be copied from a peer. */
   interface CorruptionListener {
@@ -35,71 +39,135 @@ final class ReadPool {
   private final EventLoop loop;
   private final BlockStore store;
   private final BlockCache cache;
+  private final SegmentCache segmentCache;
   private final CorruptionListener corruptionListener;
-  private final Deque<Read<?>> queue = new ArrayDeque<>();
+  private final Map<ReadPriority, ReadLane<Read<?>>> lanes = new EnumMap<>(ReadPriority.class);
   private int runningCount;
 
   ReadPool(
       EventLoop loop, BlockStore store, long cacheBytes, CorruptionListener corruptionListener) {
     this.loop = loop;
     this.store = store;
-    this.cache = new BlockCache(cacheBytes);
+    this.cache = new BlockCache(cacheBytes - cacheBytes / 4);
+    this.segmentCache = new SegmentCache(cacheBytes / 4);
     this.corruptionListener = corruptionListener;
+    for (ReadPriority priority : ReadPriority.values()) {
+      lanes.put(priority, new ReadLane<>());
+    }
+  }
+
+  /** Runs a read of {@link ReadPriority#SETTLEMENT}. */
+  <T> void read(
+      int zone, Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
+    read(zone, ReadPriority.SETTLEMENT, SETTLEMENT_TIMEOUT, query, callback);
   }
 
   /** Passes the result of {@code query} to {@code callback}, or null if it could not run. */
   <T> void read(
-      int zone, Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
-    if (queue.size() >= MAX_QUEUED_READS) {
+      int zone,
+      ReadPriority priority,
+      Duration timeout,
+      Function<BlockReader, @Nullable T> query,
+      Consumer<@Nullable T> callback) {
+    ReadLane<Read<?>> lane = Objects.requireNonNull(lanes.get(priority));
+    if (!lane.canStartWithin(timeout, Math.max(1, lane.runningCount))) {
+      lane.droppedCount++;
       loop.execute(() -> callback.accept(null));
       return;
     }
-    queue.add(new Read<>(zone, query, callback));
+    lane.queue.add(new Read<>(zone, loop.nanoTime() + timeout.toNanos(), query, callback));
     startBatches();
   }
 
-  int getQueueLength() {
-    return queue.size();
+  SegmentCache getSegmentCache() {
+    return segmentCache;
+  }
+
+  void registerMetrics(Metrics metrics) {
+    lanes.forEach(
+        (priority, lane) -> {
+          String[] labels = {"priority", priority.name().toLowerCase(Locale.ROOT)};
+          metrics.registerGauge(
+              "nereid_watchtower_queued_reads",
+              "Reads that wait for a thread.",
+              lane.queue::size,
+              labels);
+          metrics.registerCounter(
+              "nereid_watchtower_dropped_reads_total",
+              "Reads that could not start within their timeout.",
+              () -> lane.droppedCount,
+              labels);
+        });
   }
 
   private void startBatches() {
-    while (runningCount < MAX_THREADS && !queue.isEmpty()) {
-      List<Read<?>> batch = new ArrayList<>();
-      for (int i = Math.min(MAX_BATCH_READS, Math.ceilDiv(queue.size(), MAX_THREADS)); i > 0; i--) {
-        batch.add(queue.removeFirst());
+    for (ReadLane<Read<?>> lane : lanes.values()) {
+      while (!lane.queue.isEmpty()
+          && (lane.runningCount == 0 || runningCount < SHARED_THREAD_COUNT)) {
+        List<Read<?>> batch = takeBatch(lane);
+        if (!batch.isEmpty()) {
+          runBatch(lane, batch);
+        }
       }
-      IndexView view = store.getIndex().openView();
-      long nowNanos = loop.nanoTime();
-      runningCount++;
-      loop.runBlocking(
-          () -> batch.forEach(read -> read.run(view, nowNanos)),
-          () -> {
-            view.close();
-            runningCount--;
-            startBatches();
-            batch.forEach(Read::complete);
-          });
     }
+  }
+
+  private List<Read<?>> takeBatch(ReadLane<Read<?>> lane) {
+    List<Read<?>> batch = new ArrayList<>();
+    int batchSize = lane.getBatchSize(SHARED_THREAD_COUNT);
+    while (batch.size() < batchSize && !lane.queue.isEmpty()) {
+      Read<?> read = lane.queue.removeFirst();
+      if (read.isExpired()) {
+        lane.droppedCount++;
+        loop.execute(read::complete);
+      } else {
+        batch.add(read);
+      }
+    }
+    return batch;
+  }
+
+  private void runBatch(ReadLane<Read<?>> lane, List<Read<?>> batch) {
+    IndexView view = store.getIndex().openView();
+    long startNanos = loop.nanoTime();
+    runningCount++;
+    lane.runningCount++;
+    loop.runBlocking(
+        () -> batch.forEach(read -> read.run(view)),
+        () -> {
+          view.close();
+          runningCount--;
+          lane.runningCount--;
+          lane.recordBatch(batch.size(), loop.nanoTime() - startNanos);
+          startBatches();
+          batch.forEach(Read::complete);
+        });
   }
 
   private final class Read<T> {
     private final int zone;
     private final Function<BlockReader, @Nullable T> query;
     private final Consumer<@Nullable T> callback;
-    private final long queuedNanos = loop.nanoTime();
+    private final long deadlineNanos;
     private @Nullable T result;
     private long corruptHeight;
 
-    Read(int zone, Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
+    Read(
+        int zone,
+        long deadlineNanos,
+        Function<BlockReader, @Nullable T> query,
+        Consumer<@Nullable T> callback) {
       this.zone = zone;
+      this.deadlineNanos = deadlineNanos;
       this.query = query;
       this.callback = callback;
     }
 
-    void run(IndexView view, long nowNanos) {
-      if (nowNanos - queuedNanos > QUEUE_TIMEOUT.toNanos()) {
-        return;
-      }
+    boolean isExpired() {
+      return loop.nanoTime() - deadlineNanos > 0;
+    }
+
+    void run(IndexView view) {
       try {
         result = query.apply(new BlockReader(zone, view, store.getKeys(), store.getLog(), cache));
       } catch (CorruptBlockException e) {

@@ -68,10 +68,10 @@ final class StoredArchive implements ZoneArchive {
 
   @Override
   public <T> void read(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
-    int zoneCount = context.topology().zoneWatchtowers().size();
+
     context
         .reads()
-        .read(getZone(), blocks -> query.apply(new HistoryReader(blocks, zoneCount)), callback);
+        .read(getZone(), blocks -> query.apply(new HistoryReader(blocks, context)), callback);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.Request;
 import io.nereid.peer.watchtower.QueryTopics.Response;
 import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Genesis;
@@ -42,11 +43,13 @@ public final class WatchtowerStore {
       LeaderEndpoint leaders,
       ZoneRepair repair,
       QueryEndpoint queries,
+      PublicReader reader,
       LastBlockExchange lastBlocks) {}
 
   private final StoreContext context;
   private final int challengeWindow;
   private final Network network;
+  private final WatchtowerClient watchtowers;
   private final Map<Integer, AssignedZone> zones = new TreeMap<>();
   private final Map<NodeId, List<StandingTracker>> sharedZones = new LinkedHashMap<>();
 
@@ -59,6 +62,7 @@ public final class WatchtowerStore {
       StoreOptions options) {
     EventLoop loop = environment.loop();
     this.network = environment.network();
+    this.watchtowers = new WatchtowerClient(environment, topology);
     Disk disk = environment.disk();
     Disk archive = disk.openDirectory("archive");
     TieredDirectory logDirectory = new TieredDirectory(disk.openDirectory("blocks"), archive);
@@ -92,6 +96,15 @@ public final class WatchtowerStore {
     return zones.values().stream().map(zone -> zone.store.getArchive()).toList();
   }
 
+  public List<PublicReader> listReaders() {
+    return zones.values().stream().map(AssignedZone::reader).toList();
+  }
+
+  /** Returns this process's client of all watchtowers. */
+  public WatchtowerClient getWatchtowers() {
+    return watchtowers;
+  }
+
   private static void scheduleArchiving(
       EventLoop loop, TieredDirectory directory, int localSegments) {
     loop.schedule(
@@ -104,12 +117,14 @@ public final class WatchtowerStore {
 
   private void addZone(int zone, BlockInbox.Budget inboxBudget, LedgerClient ledger) {
     ZoneStore store = new ZoneStore(context, zone, inboxBudget);
+    ReadBarrier barrier = new ReadBarrier(context, watchtowers, store);
     AssignedZone assigned =
         new AssignedZone(
             store,
             new LeaderEndpoint(context, store),
             new ZoneRepair(context, store),
-            new QueryEndpoint(context, store),
+            new QueryEndpoint(context, store, barrier),
+            new PublicReader(context, store, barrier),
             new LastBlockExchange(context.environment().loop(), ledger, store));
     zones.put(zone, assigned);
     for (NodeId peer : context.listPeers(zone)) {
@@ -165,7 +180,7 @@ public final class WatchtowerStore {
     if (zone == null) {
       responder.accept(null);
     } else {
-      zone.queries.answerQuery(sender, request.query(), responder);
+      zone.queries.answerQuery(sender, request, responder);
     }
   }
 
@@ -229,10 +244,7 @@ public final class WatchtowerStore {
     metrics.registerGauge(indexBytes, indexHelp, store.getIndex()::getLocalBytes, "tier", "local");
     metrics.registerGauge(
         indexBytes, indexHelp, store.getIndex()::countArchivedBytes, "tier", "archive");
-    metrics.registerGauge(
-        "nereid_watchtower_queued_reads",
-        "Reads that wait for a thread.",
-        context.reads()::getQueueLength);
+    context.reads().registerMetrics(metrics);
   }
 
   private static void registerZoneMetrics(Metrics metrics, AssignedZone zone) {

@@ -2,6 +2,9 @@ package io.nereid.watchtower.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.watchtower.KnownHead;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.peer.watchtower.ZoneSnapshot;
 import io.nereid.protocol.api.ChannelEvidence;
@@ -136,12 +139,18 @@ class HistoryTest {
                   .toList());
       assertThat(
               fixture.<CreditPage>waitForResult(
-                  callback -> client.queryCredits(channel, 3, 100, null, 0, callback)))
+                  callback ->
+                      client.queryCredits(
+                          new PageQuery(channel, 3, 100, null), new KnownHead(0, 0), callback)))
           .contains(new CreditPage(creditChain.subList(2, creditChain.size()), creditChain.size()));
       assertThat(
               fixture
                   .<CreditPage>waitForResult(
-                      callback -> client.queryCredits(channel, 1, 100, "order-0", 0, callback))
+                      callback ->
+                          client.queryCredits(
+                              new PageQuery(channel, 1, 100, "order-0"),
+                              new KnownHead(0, 0),
+                              callback))
                   .orElseThrow()
                   .credits())
           .isEqualTo(
@@ -213,11 +222,20 @@ class HistoryTest {
     assertThat(
             fixture.<StatePage>waitForResult(
                 callback ->
-                    client.queryStates(channel, 1, 1, null, zone.getHeight() + 1, callback)))
+                    client.queryStates(
+                        PageQuery.ofSingle(channel, 1),
+                        new KnownHead(zone.getHeight() + 1, 0),
+                        ReadPriority.HISTORY,
+                        callback)))
         .isEmpty();
     assertThat(
             fixture.<StatePage>waitForResult(
-                callback -> peerClient.queryStates(channel, 1, 1, null, 0, callback)))
+                callback ->
+                    peerClient.queryStates(
+                        PageQuery.ofSingle(channel, 1),
+                        new KnownHead(0, 0),
+                        ReadPriority.HISTORY,
+                        callback)))
         .isEmpty();
     assertThat(
             fixture.<List<SignedBlock>>waitForResult(
@@ -368,6 +386,10 @@ class HistoryTest {
       Address channel, long from, int limit, @Nullable String reference) {
     return fixture.waitForResult(
         callback ->
-            client.queryStates(channel, from, limit, reference, zone.getHeight(), callback));
+            client.queryStates(
+                new PageQuery(channel, from, limit, reference),
+                new KnownHead(zone.getHeight(), 0),
+                ReadPriority.HISTORY,
+                callback));
   }
 }

@@ -25,13 +25,17 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.replica.Replica;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +72,6 @@ public final class ZoneApi implements ChannelHistory {
           reads.<ChannelView>serve(
               exchange,
               channel,
-              1,
               reply ->
                   readChannels(
                       List.of(channel),
@@ -82,7 +85,6 @@ public final class ZoneApi implements ChannelHistory {
           reads.<TitleProof>serve(
               exchange,
               channel,
-              1,
               reply ->
                   withLeader(reply, leader -> leader.getReads().readTitleProof(channel, reply)));
         });
@@ -100,7 +102,6 @@ public final class ZoneApi implements ChannelHistory {
           reads.<Outcome>serve(
               exchange,
               channel,
-              1,
               reply ->
                   withLeader(
                       reply,
@@ -125,6 +126,24 @@ public final class ZoneApi implements ChannelHistory {
                     page ->
                         reply.succeed(new ChainStream.Page(page.credits(), page.headSequence())))));
     new StatusApi(context, currentReplica).addRoutes();
+    registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
+    registerLeaderCheck(HealthCheck.RELEASE_STALLED, Leader::findStalledRelease);
+  }
+
+  private void registerLeaderCheck(
+      HealthCheck check, Function<Leader, @Nullable String> findFailure) {
+    context
+        .env()
+        .metrics()
+        .registerHealthCheck(
+            check,
+            () -> {
+              Replica replica = currentReplica.get();
+              Leader leader = replica == null ? null : replica.getLeader();
+              return leader == null ? null : findFailure.apply(leader);
+            },
+            "zone",
+            Integer.toString(context.getZone()));
   }
 
   @Override
@@ -250,10 +269,20 @@ public final class ZoneApi implements ChannelHistory {
     return leader;
   }
 
-  private record JsonReply<T>(HttpExchange exchange) implements Reply<T> {
+  private record JsonReply<T>(HttpExchange exchange, Map<String, String> headers)
+      implements Reply<T> {
+    JsonReply(HttpExchange exchange) {
+      this(exchange, new TreeMap<>(Map.of("content-type", "application/json")));
+    }
+
+    @Override
+    public void addLabel(Label label) {
+      label.addTo(headers);
+    }
+
     @Override
     public void succeed(T value) {
-      Responses.sendJson(exchange, Objects.requireNonNull(value));
+      exchange.respond(200, headers, Json.encode(Objects.requireNonNull(value)));
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.nereid.zone.state.Block;
 import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +28,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Leader {
+  private static final Duration MAX_PENDING_AGE = Duration.ofSeconds(20);
+  private static final Duration MAX_UNRELEASED_AGE = Duration.ofSeconds(10);
 
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final ZoneStateMachine machine;
   private final OpenReplies replies = new OpenReplies();
+  private final RecentOutcomes recent = new RecentOutcomes();
   private final ChannelWatchers watchers = new ChannelWatchers();
   private final LedgerFollower ledger;
   private final BooksPublisher books;
@@ -66,11 +70,21 @@ public final class Leader {
             machine.getReleasedHeight(),
             this::onReleased,
             this::confirmLeadership);
-    outcomes = new OutcomeSender(context, loop, releases, this::resolveTakenSequence);
-    links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes::onCredits);
+    outcomes = new OutcomeSender(context, loop, releases, recent, this::resolveTakenSequence);
+    links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes);
     admission = new Admission(context, loop, state, replies, links, this::resolveTakenSequence);
     sequencer = new Sequencer(context, loop, clock, ledger, links, admission, releases, log);
-    reads = new ZoneReads(context, loop, machine, key, clock, sequencer, releases, links, replies);
+    reads =
+        new ZoneReads(
+            context,
+            loop,
+            machine,
+            key,
+            clock,
+            sequencer,
+            releases,
+            new PendingDebits(context, loop, links, recent),
+            replies);
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
     unreleased.forEach(releases::append);
@@ -87,6 +101,11 @@ public final class Leader {
   }
 
   public void submit(Submission submission, Reply<Outcome> reply) {
+    Outcome known = recent.findOutcome(submission.transfer());
+    if (known != null) {
+      reply.succeed(known);
+      return;
+    }
     admission.enqueue(submission, reply, getReads().hasLookupCapacity());
     sequencer.wake();
   }
@@ -105,6 +124,30 @@ public final class Leader {
 
   public int countDownLinks() {
     return links.listDownLinks().size();
+  }
+
+  /** Describes the transfers that have been pending for too long, or returns null. */
+  public @Nullable String findOverdueTransfers() {
+    List<Integer> peers = links.listOverdueLinks(MAX_PENDING_AGE);
+    return peers.isEmpty()
+        ? null
+        : "transfers to the zones "
+            + peers
+            + " have been pending for over "
+            + MAX_PENDING_AGE.toSeconds()
+            + " s";
+  }
+
+  /** Describes a block that two watchtowers have not stored in time, or returns null. */
+  public @Nullable String findStalledRelease() {
+    Duration age = releases.getOldestAge();
+    return age.compareTo(MAX_UNRELEASED_AGE) <= 0
+        ? null
+        : "block "
+            + (getReleasedHeight() + 1)
+            + " has awaited two watchtowers for "
+            + age.toSeconds()
+            + " s";
   }
 
   public void onLedgerHead(LedgerHead head) {

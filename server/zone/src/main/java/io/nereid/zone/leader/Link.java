@@ -37,6 +37,9 @@ final class Link {
   /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
   interface CreditListener {
     void onCredits(CreditSegment segment, MerkleTree tree);
+
+    /** Reports that a segment which was passed on has failed verification. */
+    void onCreditsRejected();
   }
 
   private final ZoneContext context;
@@ -59,6 +62,11 @@ final class Link {
   private long lastSentNanos;
   private long lastBroadcastNanos;
   private long lastPollNanos;
+
+  /** The last debit that was released at {@code markedNanos}. It moves on once that is credited. */
+  private long markedSequence;
+
+  private long markedNanos;
 
   Link(
       ZoneContext context,
@@ -118,6 +126,22 @@ final class Link {
     return loop.nanoTime() - lastHeardNanos > DOWN_NANOS || ledger.isSealed(peer);
   }
 
+  /**
+   * Returns whether the countersignature of {@code linkSequence} is absent, and may arrive soon.
+   */
+  boolean awaitsCredit(long linkSequence) {
+    return linkSequence >= credits.getNextSequence() && !isDown();
+  }
+
+  /**
+   * Returns a lower bound on the age of the oldest pending transfer to a peer that is not sealed.
+   */
+  Duration getPendingAge() {
+    return markedSequence < credits.getNextSequence() || ledger.isSealed(peer)
+        ? Duration.ZERO
+        : Duration.ofNanos(loop.nanoTime() - markedNanos);
+  }
+
   void onUpdate(NodeId sender, LinkUpdate update) {
     lastHeardNanos = loop.nanoTime();
     if (!sender.equals(peerLeader)) {
@@ -150,6 +174,10 @@ final class Link {
       peerLeader = null;
     }
     channels.tick(isDown());
+    if (markedSequence < credits.getNextSequence()) {
+      markedSequence = released.sentCount();
+      markedNanos = now;
+    }
     if (now - lastSentNanos >= HEARTBEAT_NANOS) {
       send(null, null, true);
     }
@@ -210,6 +238,7 @@ final class Link {
         peer);
     confirmations.removeIf(queued -> queued.firstLinkSequence() >= segment.firstLinkSequence());
     credits.rewind(segment.firstLinkSequence());
+    creditListener.onCreditsRejected();
   }
 
   private void drainCredits() {

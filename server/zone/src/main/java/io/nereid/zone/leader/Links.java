@@ -8,6 +8,7 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.state.ZoneState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,13 @@ final class Links {
 
   List<Integer> listDownLinks() {
     return links.stream().filter(Link::isDown).map(Link::getPeer).toList();
+  }
+
+  List<Integer> listOverdueLinks(Duration maxPendingAge) {
+    return links.stream()
+        .filter(link -> link.getPendingAge().compareTo(maxPendingAge) > 0)
+        .map(Link::getPeer)
+        .toList();
   }
 
   boolean hasArrivals() {

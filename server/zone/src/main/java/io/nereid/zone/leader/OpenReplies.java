@@ -27,6 +27,11 @@ final class OpenReplies {
     }
 
     @Override
+    public void addLabel(Label label) {
+      target.addLabel(label);
+    }
+
+    @Override
     public void succeed(T value) {
       if (close()) {
         target.succeed(value);

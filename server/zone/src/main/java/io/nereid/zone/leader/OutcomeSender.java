@@ -20,9 +20,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that a batch decided, each as soon as its evidence may be released. */
-final class OutcomeSender {
+final class OutcomeSender implements Link.CreditListener {
   /** A debit that has no countersignature this long after its commit is answered as pending. */
   private static final Duration FINALITY_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Bounds the late payments whose debit is kept for a receipt. The others are only timed. */
+  private static final int MAX_LATE_DEBITS = RecentOutcomes.MAX_SIZE;
+
+  /** A payment that was answered as pending. */
+  private record LatePayment(long linkSequence, long arrivalNanos, @Nullable DebitEvidence debit) {}
 
   private record Waiter(
       Request request, ProvenBlock block, int entryIndex, long linkSequence, long commitNanos) {
@@ -34,22 +40,31 @@ final class OutcomeSender {
   private final EventLoop loop;
   private final ZoneMetrics metrics;
   private final ReleaseQueue releases;
+  private final RecentOutcomes recent;
   private final Consumer<Request> onSequenceTaken;
 
   /** By peer zone, the cross-zone debits that await their countersignature, in link order. */
   private final List<Deque<Waiter>> waiters = new ArrayList<>();
 
+  /** Likewise for those whose timeout has passed; at most each link's pending transfers. */
+  private final List<Deque<LatePayment>> latePayments = new ArrayList<>();
+
+  private int lateDebitCount;
+
   OutcomeSender(
       ZoneContext context,
       EventLoop loop,
       ReleaseQueue releases,
+      RecentOutcomes recent,
       Consumer<Request> onSequenceTaken) {
     this.loop = loop;
     this.metrics = context.metrics();
     this.releases = releases;
+    this.recent = recent;
     this.onSequenceTaken = onSequenceTaken;
     for (int peer = 0; peer < context.getZoneCount(); peer++) {
       waiters.add(new ArrayDeque<>());
+      latePayments.add(new ArrayDeque<>());
     }
     loop.scheduleRepeating(
         FINALITY_TIMEOUT.dividedBy(8), () -> waiters.forEach(this::expireWaiters));
@@ -71,7 +86,9 @@ final class OutcomeSender {
    * Completes receipts. The header's signature is verified before it enters the log; the wallet
    * verifies it too, so its receipt need not wait for that.
    */
-  void onCredits(CreditSegment segment, MerkleTree tree) {
+  @Override
+  public void onCredits(CreditSegment segment, MerkleTree tree) {
+    completeLatePayments(segment, tree);
     Deque<Waiter> queue = waiters.get(segment.getRecipientZone());
     while (!queue.isEmpty() && queue.getFirst().linkSequence <= segment.getLastLinkSequence()) {
       Waiter waiter = queue.remove();
@@ -89,6 +106,31 @@ final class OutcomeSender {
       } else {
         releases.runWhenReleased(
             () -> send(waiter.request, new Outcome.Pending(waiter.getDebit())));
+      }
+    }
+  }
+
+  /** A forged countersignature may have entered the table. */
+  @Override
+  public void onCreditsRejected() {
+    recent.clear();
+  }
+
+  private void completeLatePayments(CreditSegment segment, MerkleTree tree) {
+    Deque<LatePayment> queue = latePayments.get(segment.getRecipientZone());
+    while (!queue.isEmpty() && queue.getFirst().linkSequence <= segment.getLastLinkSequence()) {
+      LatePayment payment = queue.remove();
+      metrics.lateCount++;
+      metrics.recordFinal(loop.nanoTime() - payment.arrivalNanos);
+      DebitEvidence debit = payment.debit;
+      if (debit != null) {
+        lateDebitCount--;
+        int offset = (int) (payment.linkSequence - segment.firstLinkSequence());
+        if (offset >= 0
+            && segment.credits().get(offset).transferId().equals(debit.transfer().id())) {
+          recent.recordOutcome(
+              new Outcome.Final(new Receipt(debit, segment.getCountersignature(tree, offset))));
+        }
       }
     }
   }
@@ -119,17 +161,25 @@ final class OutcomeSender {
         && loop.nanoTime() - queue.getFirst().commitNanos > FINALITY_TIMEOUT.toNanos()
         && queue.getFirst().block.getHeader().height() <= releases.getReleasedHeight()) {
       Waiter waiter = queue.remove();
-      send(waiter.request, new Outcome.Pending(waiter.getDebit()));
+      DebitEvidence debit = waiter.getDebit();
+      boolean keepsDebit = lateDebitCount < MAX_LATE_DEBITS;
+      lateDebitCount += keepsDebit ? 1 : 0;
+      latePayments
+          .get(debit.terms().recipient().zone())
+          .add(
+              new LatePayment(
+                  waiter.linkSequence, waiter.request.arrivalNanos, keepsDebit ? debit : null));
+      send(waiter.request, new Outcome.Pending(debit));
     }
   }
 
   private void send(Request request, Outcome outcome) {
     if (outcome instanceof Outcome.Final) {
-      metrics.finalCount++;
-      metrics.paymentTime.accept(loop.nanoTime() - request.arrivalNanos);
+      metrics.recordFinal(loop.nanoTime() - request.arrivalNanos);
     } else if (outcome instanceof Outcome.Refused refused) {
       metrics.refusedCountByReason.merge(refused.reason(), 1L, Long::sum);
     }
+    recent.recordOutcome(outcome);
     request.succeed(outcome);
   }
 }

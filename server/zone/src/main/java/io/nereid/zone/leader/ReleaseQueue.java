@@ -5,6 +5,7 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.zone.state.Block;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -54,6 +55,13 @@ final class ReleaseQueue {
 
   long getReleasedHeight() {
     return releasedHeight;
+  }
+
+  /** Returns how long the oldest unreleased block has waited. */
+  Duration getOldestAge() {
+    return unreleased.isEmpty()
+        ? Duration.ZERO
+        : Duration.ofNanos(context.env().loop().nanoTime() - unreleased.getFirst().appendedNanos);
   }
 
   boolean isFull() {

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.watchtower.Backoff;
 import io.nereid.runtime.ScopedLoop;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentInbox<S> {
   private static final int MAX_BUFFERED_TRANSFERS = 16_384;
-  private static final Duration PULL_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
   /** Asks the peer's watchtowers for segments; the result is null if none answers. */
   interface Source<S> {
@@ -30,6 +32,7 @@ final class SegmentInbox<S> {
   private final ToLongFunction<S> lastSequenceOf;
   private final Runnable onAvailable;
   private final TreeMap<Long, Buffered<S>> buffer = new TreeMap<>();
+  private final Backoff backoff;
   private long bufferedTransfers;
   private long nextSequence;
   private long announcedSequence;
@@ -43,6 +46,7 @@ final class SegmentInbox<S> {
       ToLongFunction<S> lastSequenceOf,
       Runnable onAvailable) {
     this.loop = loop;
+    this.backoff = new Backoff(loop.getRandom(), MIN_RETRY_DELAY, MAX_RETRY_DELAY);
     this.nextSequence = nextSequence;
     this.source = source;
     this.firstSequenceOf = firstSequenceOf;
@@ -81,6 +85,7 @@ final class SegmentInbox<S> {
       bufferedTransfers -= removed.getValue().lastSequence - removed.getKey() + 1;
     }
     nextSequence = last + 1;
+    backoff.reset();
     pullIfGap();
   }
 
@@ -118,7 +123,7 @@ final class SegmentInbox<S> {
     if (peek() != null || nextSequence > expectedSequence) {
       endPull();
     } else {
-      loop.schedule(PULL_RETRY_DELAY, this::endPull);
+      loop.schedule(backoff.takeDelay(), this::endPull);
     }
   }
 

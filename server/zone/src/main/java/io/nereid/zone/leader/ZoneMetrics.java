@@ -12,8 +12,9 @@ public final class ZoneMetrics {
   final LongConsumer verificationTime;
   final LongConsumer commitTime;
   final LongConsumer releaseTime;
-  final LongConsumer paymentTime;
-  long finalCount;
+  private final LongConsumer paymentTime;
+  private long finalCount;
+  long lateCount;
   final Map<RefusalReason, Long> refusedCountByReason = new EnumMap<>(RefusalReason.class);
   long shedCount;
   long batchCount;
@@ -28,9 +29,10 @@ public final class ZoneMetrics {
     releaseTime = metrics.registerTimer(stage, stageHelp, "stage", "release");
     paymentTime =
         metrics.registerTimer(
-            "nereid_zone_payment_seconds", "Time from the arrival of a submission to its receipt.");
+            "nereid_zone_payment_seconds",
+            "Time from the arrival of a submission until it is known to be final, however late.");
     String outcomes = "nereid_zone_submissions_total";
-    String outcomesHelp = "Submissions answered, by outcome.";
+    String outcomesHelp = "Submissions, by outcome.";
     metrics.registerCounter(outcomes, outcomesHelp, () -> finalCount, "outcome", "final");
     metrics.registerCounter(
         outcomes,
@@ -47,6 +49,10 @@ public final class ZoneMetrics {
           "reason",
           reason.name().toLowerCase(Locale.ROOT));
     }
+    metrics.registerCounter(
+        "nereid_zone_late_payments_total",
+        "Payments that became final after they were answered as pending.",
+        () -> lateCount);
     metrics.registerCounter("nereid_zone_batches_total", "Batches proposed.", () -> batchCount);
     metrics.registerCounter(
         "nereid_zone_link_pulls_total", "Segment queries to peers' watchtowers.", () -> pullCount);
@@ -54,5 +60,10 @@ public final class ZoneMetrics {
         "nereid_zone_recipient_queries_total",
         "Transfers that waited for a peer zone to say whether their recipient has a channel.",
         () -> recipientQueryCount);
+  }
+
+  void recordFinal(long latencyNanos) {
+    finalCount++;
+    paymentTime.accept(latencyNanos);
   }
 }

@@ -2,6 +2,8 @@ package io.nereid.zone.leader;
 
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.watchtower.KnownHead;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
@@ -19,7 +21,6 @@ import io.nereid.runtime.ScopedLoop;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -36,10 +37,6 @@ public final class ZoneReads {
   private static final ApiError HISTORY_UNAVAILABLE =
       ApiError.ofRetryable(ErrorCode.UNAVAILABLE, "the zone's watchtowers did not answer", 200);
 
-  /** How long a read waits for the countersignature of a pending debit over a link that is up. */
-  private static final long PENDING_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private static final Duration FIRST_PENDING_RETRY = Duration.ofMillis(10);
   private static final int MAX_OPEN_LOOKUPS = 2_048;
 
   /**
@@ -57,7 +54,7 @@ public final class ZoneReads {
   private final ZoneClock clock;
   private final Sequencer sequencer;
   private final ReleaseQueue releases;
-  private final Links links;
+  private final PendingDebits pendingDebits;
   private final OpenReplies replies;
   private final OpenReplies lookups = new OpenReplies();
 
@@ -69,7 +66,7 @@ public final class ZoneReads {
       ZoneClock clock,
       Sequencer sequencer,
       ReleaseQueue releases,
-      Links links,
+      PendingDebits pendingDebits,
       OpenReplies replies) {
     this.context = context;
     this.loop = loop;
@@ -79,7 +76,7 @@ public final class ZoneReads {
     this.clock = clock;
     this.sequencer = sequencer;
     this.releases = releases;
-    this.links = links;
+    this.pendingDebits = pendingDebits;
     this.replies = replies;
   }
 
@@ -88,8 +85,7 @@ public final class ZoneReads {
   }
 
   public void readStates(PageQuery query, Reply<StatePage> reply) {
-    readStates(
-        query, replies.track(reply), loop.nanoTime() + PENDING_TIMEOUT_NANOS, FIRST_PENDING_RETRY);
+    readStates(query, ReadPriority.HISTORY, replies.track(reply));
   }
 
   public void readCredits(PageQuery query, Reply<CreditPage> reply) {
@@ -106,23 +102,20 @@ public final class ZoneReads {
             queryStates(
                 view,
                 PageQuery.ofSingle(channel, Math.max(1, view.sequence())),
-                tracked.continueWith(
-                    states ->
-                        queryCredits(
-                            view,
-                            PageQuery.ofSingle(channel, Math.max(1, view.creditSequence())),
-                            tracked.continueWith(
-                                credits ->
-                                    tracked.succeed(
-                                        new ChannelEvidence(
-                                            states.states().isEmpty()
-                                                ? null
-                                                : states.states().getFirst(),
-                                            credits.credits().isEmpty()
-                                                ? null
-                                                : credits.credits().getFirst()))))),
-                loop.nanoTime() + PENDING_TIMEOUT_NANOS,
-                FIRST_PENDING_RETRY));
+                ReadPriority.HISTORY,
+                tracked.continueWith(states -> queryEvidence(view, states, tracked))));
+  }
+
+  private void queryEvidence(ChannelView view, StatePage states, Reply<ChannelEvidence> reply) {
+    StateRecord state = states.states().isEmpty() ? null : states.states().getFirst();
+    queryCredits(
+        view,
+        PageQuery.ofSingle(view.channel(), Math.max(1, view.creditSequence())),
+        reply.continueWith(
+            page ->
+                reply.succeed(
+                    new ChannelEvidence(
+                        state, page.credits().isEmpty() ? null : page.credits().getFirst()))));
   }
 
   public void readTitleProof(Address channel, Reply<TitleProof> reply) {
@@ -145,6 +138,7 @@ public final class ZoneReads {
     Reply<Outcome> tracked = replies.track(reply);
     readStates(
         PageQuery.ofSingle(sender, sequence),
+        ReadPriority.RESUBMISSION,
         tracked.continueWith(
             page -> {
               if (!page.states().isEmpty()) {
@@ -191,47 +185,23 @@ public final class ZoneReads {
     }
   }
 
-  private void readStates(
-      PageQuery query, Reply<StatePage> reply, long deadlineNanos, Duration retryDelay) {
-    read(
-        () -> createView(query.channel()),
-        view -> queryStates(view, query, reply, deadlineNanos, retryDelay));
+  private void readStates(PageQuery query, ReadPriority priority, Reply<StatePage> reply) {
+    read(() -> createView(query.channel()), view -> queryStates(view, query, priority, reply));
   }
 
   private void queryStates(
-      ChannelView view,
-      PageQuery query,
-      Reply<StatePage> reply,
-      long deadlineNanos,
-      Duration retryDelay) {
+      ChannelView view, PageQuery query, ReadPriority priority, Reply<StatePage> reply) {
     if (query.from() > view.sequence()) {
       reply.succeed(new StatePage(List.of(), view.sequence()));
       return;
     }
-    Consumer<StatePage> onPage =
-        page -> {
-          if (deadlineNanos - loop.nanoTime() <= 0
-              || page.states().stream().noneMatch(this::awaitsPeer)) {
-            reply.succeed(page);
-            return;
-          }
-          // The peer may have released its signature already. Later debits are left out of the
-          // retry, since a busy channel always has a pending one.
-          PageQuery retry =
-              new PageQuery(query.channel(), query.from(), page.states().size(), query.reference());
-          loop.schedule(
-              retryDelay,
-              () -> readStates(retry, reply, deadlineNanos, retryDelay.multipliedBy(2)));
-        };
     context
         .watchtowers()
         .queryStates(
-            query.channel(),
-            query.from(),
-            query.limit(),
-            query.reference(),
-            view.blockHeight(),
-            bindHistory(reply, onPage));
+            query,
+            new KnownHead(view.blockHeight(), view.sequence()),
+            priority,
+            bindHistory(reply, page -> pendingDebits.resolvePage(page, priority, reply)));
   }
 
   private void queryCredits(ChannelView view, PageQuery query, Reply<CreditPage> reply) {
@@ -242,17 +212,9 @@ public final class ZoneReads {
     context
         .watchtowers()
         .queryCredits(
-            query.channel(),
-            query.from(),
-            query.limit(),
-            query.reference(),
-            view.blockHeight(),
+            query,
+            new KnownHead(view.blockHeight(), view.creditSequence()),
             bindHistory(reply, reply::succeed));
-  }
-
-  private boolean awaitsPeer(StateRecord record) {
-    return record.status() == StateRecord.Status.PENDING
-        && !links.getLink(record.terms().recipient().zone()).isDown();
   }
 
   private <T> void read(Supplier<T> query, Consumer<T> callback) {

@@ -19,6 +19,7 @@ final class ChannelRecord {
   final FingerprintArray debitIds = new FingerprintArray();
 
   long sequence;
+  long finalSequence;
   long creditSequence;
 
   /** The highest totals that the zone has shown in a view, a state or a credit. */

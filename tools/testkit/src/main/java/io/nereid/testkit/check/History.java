@@ -137,6 +137,8 @@ final class History {
 
   void addCountersignature(SignedTransfer transfer, Countersignature credit) {
     addHeader(credit.inclusion().header());
+    ChannelRecord sender = getChannel(transfer.terms().sender());
+    sender.finalSequence = Math.max(sender.finalSequence, transfer.terms().sequence());
     if (addFlag(transfer.id(), Flag.FINAL)) {
       finalCount++;
       ChannelRecord recipient = getChannel(transfer.terms().recipient());

@@ -120,6 +120,7 @@ public final class HistoryChecker {
     return new ReadStart(
         channel,
         known.sequence,
+        known.finalSequence,
         known.creditSequence,
         history.releasedHeights[channel.zone()],
         known.finalIncome);
@@ -129,7 +130,7 @@ public final class HistoryChecker {
     history.addView(start, view);
   }
 
-  /** Records a zone's unfiltered page of the state chain. */
+  /** Records an unfiltered page of the state chain. */
   public synchronized void recordStatePage(ReadStart start, long from, StatePage page) {
     recordStates(start.channel(), from, page.states());
     recordStateHead(
@@ -137,7 +138,15 @@ public final class HistoryChecker {
         page.states().isEmpty() ? Math.min(page.headSequence(), from - 1) : page.headSequence());
   }
 
-  /** Records a zone's unfiltered page of the credit chain. */
+  /** Records the statuses in an answer that does not say that their finality is unknown. */
+  public synchronized void recordStatuses(ReadStart start, List<StateRecord> records) {
+    records.stream()
+        .filter(record -> record.status() == StateRecord.Status.PENDING)
+        .forEach(
+            record -> history.notifyInvariants(it -> it.onPendingState(start, record.terms())));
+  }
+
+  /** Records an unfiltered page of the credit chain. */
   public synchronized void recordCreditPage(ReadStart start, long from, CreditPage page) {
     recordCredits(start.channel(), from, page.credits());
     recordCreditHead(
@@ -145,14 +154,14 @@ public final class HistoryChecker {
         page.credits().isEmpty() ? Math.min(page.headSequence(), from - 1) : page.headSequence());
   }
 
-  /** Records a zone's answer, which is linearizable. */
+  /** Records an answer that is not labelled as stale. */
   public synchronized void recordEvidence(ReadStart start, ChannelEvidence latest) {
     recordStoredEvidence(start.channel(), latest);
     recordStateHead(start, latest.state() == null ? 0 : latest.state().terms().sequence());
     recordCreditHead(start, latest.credit() == null ? 0 : latest.credit().getCreditSequence());
   }
 
-  /** Records evidence that may be stale, such as a watchtower's. */
+  /** Records evidence that may be stale. */
   public synchronized void recordStoredEvidence(Address channel, ChannelEvidence latest) {
     if (latest.state() != null) {
       recordStates(channel, latest.state().terms().sequence(), List.of(latest.state()));
@@ -162,9 +171,7 @@ public final class HistoryChecker {
     }
   }
 
-  /**
-   * Records states of a stream or a watchtower's page, which must be consecutive from {@code from}.
-   */
+  /** Records states of a stream or a stale page, which must be consecutive from {@code from}. */
   public synchronized void recordStates(Address channel, long from, List<StateRecord> records) {
     long nextSequence = from;
     for (StateRecord record : records) {
@@ -190,10 +197,7 @@ public final class HistoryChecker {
     }
   }
 
-  /**
-   * Records credits of a stream or a watchtower's page, which must be consecutive from {@code
-   * from}.
-   */
+  /** Records credits of a stream or a stale page, which must be consecutive from {@code from}. */
   public synchronized void recordCredits(Address channel, long from, List<CreditRecord> records) {
     long nextSequence = from;
     for (CreditRecord record : records) {

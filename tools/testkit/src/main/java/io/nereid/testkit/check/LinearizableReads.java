@@ -1,6 +1,7 @@
 package io.nereid.testkit.check;
 
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.channel.Transfer;
 
 /** P1: a read reflects every payment to the channel, and every block, that anyone saw before it. */
 final class LinearizableReads extends Invariant {
@@ -27,6 +28,15 @@ final class LinearizableReads extends Invariant {
         start.channel(),
         view.totals().creditTotal(),
         start.finalIncome());
+  }
+
+  @Override
+  void onPendingState(ReadStart start, Transfer terms) {
+    require(
+        terms.sequence() != start.finalSequence(),
+        "a read of %s returned state %d as pending after a client held its receipt",
+        start.channel(),
+        terms.sequence());
   }
 
   @Override

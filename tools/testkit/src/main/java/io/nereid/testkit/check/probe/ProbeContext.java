@@ -93,6 +93,10 @@ public record ProbeContext(
   /** Sends {@code request} to {@code node} once, without following a redirect to the leader. */
   <T> CompletableFuture<T> fetchOnce(
       NodeId node, HttpRequest request, Class<T> type, Duration timeout) {
+    return sendOnce(node, request, timeout).thenApply(answer -> answer.decodeJson(type));
+  }
+
+  CompletableFuture<HttpResponse> sendOnce(NodeId node, HttpRequest request, Duration timeout) {
     CompletableFuture<HttpResponse> response = new CompletableFuture<>();
     network
         .getServer(node)
@@ -103,7 +107,7 @@ public record ProbeContext(
             timeout,
             response::complete,
             response::completeExceptionally);
-    return response.thenApply(answer -> answer.decodeJson(type));
+    return response;
   }
 
   /** An API error or a broken connection is allowed during a fault. Any other failure is not. */

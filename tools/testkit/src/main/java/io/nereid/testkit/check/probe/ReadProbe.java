@@ -7,22 +7,26 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.ReadStart;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Reads busy channels from random replicas and watchtowers. It does not look for the leader, so a
- * deposed or recovering replica that answers is caught.
+ * deposed replica or a lagging watchtower that answers is caught.
  */
 public final class ReadProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -63,29 +67,41 @@ public final class ReadProbe {
     ReadStart start = checker.beginRead(channel);
     long state = chooseSequence(start.sequence());
     long credit = chooseSequence(start.creditSequence());
+    NodeId node = random.nextBoolean() ? replica : watchtower;
     return switch (random.nextInt(10)) {
       case 0, 1, 2, 3 ->
-          fetch(replica, channel, "", 0, ChannelView.class)
-              .thenAccept(view -> checker.recordView(start, view));
-      case 4 ->
-          fetch(replica, channel, "/evidence", 0, ChannelEvidence.class)
-              .thenAccept(evidence -> checker.recordEvidence(start, evidence));
-      case 5 ->
-          fetch(replica, channel, "/states", state, StatePage.class)
-              .thenAccept(page -> checker.recordStatePage(start, state, page));
-      case 6 ->
-          fetch(replica, channel, "/credits", credit, CreditPage.class)
-              .thenAccept(page -> checker.recordCreditPage(start, credit, page));
-      case 7 ->
-          fetch(watchtower, channel, "/evidence", 0, ChannelEvidence.class)
-              .thenAccept(evidence -> checker.recordStoredEvidence(channel, evidence));
-      case 8 ->
-          fetch(watchtower, channel, "/states", state, StatePage.class)
-              .thenAccept(page -> checker.recordStates(channel, state, page.states()));
+          fetch(replica, channel, "", 0)
+              .thenAccept(
+                  response -> checker.recordView(start, response.decodeJson(ChannelView.class)));
+      case 4, 5 ->
+          fetch(node, channel, "/evidence", 0)
+              .thenAccept(
+                  response -> {
+                    ChannelEvidence evidence = response.decodeJson(ChannelEvidence.class);
+                    checker.recordEvidence(start, evidence);
+                    recordStatuses(start, response, Stream.ofNullable(evidence.state()).toList());
+                  });
+      case 6, 7 ->
+          fetch(node, channel, "/states", state)
+              .thenAccept(
+                  response -> {
+                    StatePage page = response.decodeJson(StatePage.class);
+                    checker.recordStatePage(start, state, page);
+                    recordStatuses(start, response, page.states());
+                  });
       default ->
-          fetch(watchtower, channel, "/credits", credit, CreditPage.class)
-              .thenAccept(page -> checker.recordCredits(channel, credit, page.credits()));
+          fetch(node, channel, "/credits", credit)
+              .thenAccept(
+                  response ->
+                      checker.recordCreditPage(
+                          start, credit, response.decodeJson(CreditPage.class)));
     };
+  }
+
+  private void recordStatuses(ReadStart start, HttpResponse response, List<StateRecord> records) {
+    if (!"unknown".equals(response.headers().get("nereid-finality"))) {
+      checker.recordStatuses(start, records);
+    }
   }
 
   /** Half the pages are at the head, where races are, and half anywhere in the history. */
@@ -93,8 +109,8 @@ public final class ReadProbe {
     return random.nextBoolean() ? Math.max(1, head - 2) : random.nextLong(head + 1) + 1;
   }
 
-  private <T> CompletableFuture<T> fetch(
-      NodeId node, Address channel, String suffix, long from, Class<T> type) {
+  private CompletableFuture<HttpResponse> fetch(
+      NodeId node, Address channel, String suffix, long from) {
     Map<String, String> query = new TreeMap<>();
     if (from > 0) {
       query.put("from", Long.toString(from));
@@ -103,6 +119,6 @@ public final class ReadProbe {
     Map<String, String> headers = Map.of("authorization", context.signToken(channel).toHeader());
     HttpRequest request =
         new HttpRequest("GET", "/v1/channels/" + channel + suffix, query, headers, Bytes.EMPTY);
-    return context.fetchOnce(node, request, type, TIMEOUT);
+    return context.sendOnce(node, request, TIMEOUT);
   }
 }
