@@ -33,6 +33,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-08T00:00:00Z</project.build.outputTimestamp>
+    <!-- Corretto's jars for two architectures hold the same paths, so a build can have only one. -->
+    <corretto.classifier>linux-x86_64</corretto.classifier>
     <lint.option>-Xlint:all,-processing,-classfile</lint.option>
     <!-- One test JVM per 8 cores, and at least one. A test may start a dozen more JVMs. -->
     <forkCount>0.125C</forkCount>
@@ -147,7 +149,7 @@
         <groupId>software.amazon.cryptools</groupId>
         <artifactId>AmazonCorrettoCryptoProvider</artifactId>
         <version>2.5.0</version>
-        <classifier>linux-x86_64</classifier>
+        <classifier>${corretto.classifier}</classifier>
       </dependency>
       <dependency>
         <groupId>tools.jackson.core</groupId>
@@ -294,6 +296,17 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>arm64</id>
+      <activation>
+        <os>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <corretto.classifier>linux-aarch_64</corretto.classifier>
+      </properties>
+    </profile>
     <!-- Static analysis triples the compile time, so only `./nereid test` activates it. -->
     <profile>
       <id>check</id>

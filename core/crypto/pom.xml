@@ -22,7 +22,7 @@
     <dependency>
       <groupId>software.amazon.cryptools</groupId>
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
-      <classifier>linux-x86_64</classifier>
+      <classifier>${corretto.classifier}</classifier>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

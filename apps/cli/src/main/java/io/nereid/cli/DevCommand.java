@@ -82,6 +82,13 @@ public final class DevCommand implements Callable<Integer> {
   @Nullable Integer challengeWindow;
 
   @Option(
+      names = "--fallback-window",
+      paramLabel = "BLOCKS",
+      description =
+          "How long a sealed zone's exits wait for watchtowers. Default: unchanged, or 7 days.")
+  @Nullable Long fallbackWindow;
+
+  @Option(
       names = "--console-port",
       paramLabel = "P",
       description = "Default: the port after the nodes' ports if it is free, else any free port.")
@@ -109,6 +116,9 @@ public final class DevCommand implements Callable<Integer> {
             Objects.requireNonNullElse(
                 challengeWindow,
                 Math.clamp(twoMinutesOfBlocks, DEFAULT_CHALLENGE_WINDOW, Integer.MAX_VALUE)));
+    if (fallbackWindow != null) {
+      options = options.withFallbackWindow(fallbackWindow);
+    }
     Deployment deployment = new Deployment(directory);
     if (deployment.exists()) {
       checkOptionsMatch(deployment.readNetwork());

@@ -16,16 +16,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code nereid init}, and the renewal of its certificates. */
+/** {@code nereid init}, the renewal of its certificates and the upgrade of its files. */
 @Command(
     name = "init",
     description = "Turns a topology file into a genesis, keys, certificates and node directories.",
-    subcommands = InitCommand.Renew.class)
+    subcommands = {InitCommand.Renew.class, InitCommand.Upgrade.class})
 @SuppressWarnings("NullAway.Init")
 final class InitCommand implements Callable<Integer> {
   private record Result(Hash networkId, String genesis, String client, Topology topology) {}
@@ -79,6 +80,50 @@ final class InitCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** The options of the subcommands. */
+  static final class Target {
+    @Option(
+        names = "--deployment",
+        paramLabel = "DIR",
+        defaultValue = "deployment",
+        description = "The output of 'nereid init'.")
+    Path directory;
+
+    @Option(names = "--dry-run", description = "Check the arguments, and write nothing.")
+    boolean isDryRun;
+  }
+
+  /** {@code nereid init upgrade}. */
+  @Command(name = "upgrade", description = "Adds the files that an earlier release did not write.")
+  static final class Upgrade implements Callable<Integer> {
+    @Mixin Output output;
+    @Mixin Target target;
+
+    @Option(
+        names = "--fallback-window",
+        paramLabel = "BLOCKS",
+        description =
+            "How long a sealed zone's exits wait for watchtowers. Default: unchanged, or 7 days.")
+    @Nullable Long fallbackWindow;
+
+    @Override
+    public Integer call() {
+      Deployment deployment = new Deployment(target.directory);
+      List<String> files =
+          deployment.listOutdatedFiles(fallbackWindow).stream().map(Path::toString).toList();
+      if (!target.isDryRun) {
+        deployment.upgradeFiles(fallbackWindow);
+      }
+      String heading = target.isDryRun ? "Would write:" : "Copy each file to its node:";
+      output.printResult(
+          Map.of("dry_run", target.isDryRun, "files", files),
+          files.isEmpty()
+              ? "Every file is current."
+              : heading + "\n  " + String.join("\n  ", files));
+      return 0;
+    }
+  }
+
   /** {@code nereid init renew}. */
   @Command(
       name = "renew",
@@ -86,12 +131,7 @@ final class InitCommand implements Callable<Integer> {
   static final class Renew implements Callable<Integer> {
     @Mixin Output output;
 
-    @Option(
-        names = "--deployment",
-        paramLabel = "DIR",
-        defaultValue = "deployment",
-        description = "The output of 'nereid init'.")
-    Path directory;
+    @Mixin Target target;
 
     @Option(names = "--validity", defaultValue = "365d", description = "Default: ${DEFAULT-VALUE}.")
     Duration validity;
@@ -102,11 +142,17 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() {
       Ranges.require("--validity in hours", validity.toHours(), 1, 24 * 3650);
-      Deployment deployment = new Deployment(directory);
+      Deployment deployment = new Deployment(target.directory);
       List<NodeId> nodes =
           names.isEmpty()
               ? deployment.readNetwork().topology().listNames()
               : names.stream().map(NodeId::parse).distinct().toList();
+      if (target.isDryRun) {
+        nodes.forEach(deployment.readNetwork().topology()::getNode);
+        output.printResult(
+            Map.of("dry_run", true, "nodes", nodes), "Would renew the certificates of " + nodes);
+        return 0;
+      }
       List<Deployment.IssuedCertificate> issued = deployment.renewCertificates(nodes, validity);
       output.printResult(
           Map.of("certificates", issued),

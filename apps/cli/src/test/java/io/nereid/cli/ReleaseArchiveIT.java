@@ -73,6 +73,7 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
             200,
             null,
             null,
+            null,
             true,
             machine.apply(1),
             watchtowers,

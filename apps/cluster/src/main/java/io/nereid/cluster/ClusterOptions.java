@@ -13,11 +13,13 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a {@link LocalCluster}. A resumed cluster keeps its genesis and ports, and uses
- * only {@code jvmOptions} and {@code peerRouter}.
+ * only {@code fallbackWindow}, {@code jvmOptions} and {@code peerRouter}.
  *
+ * @param fallbackWindow in ledger blocks; null keeps the stored one, or the default of 7 days
  * @param basePort the first of two consecutive ports per node; 0 picks free ones
  * @param tls whether the HTTP ports serve HTTPS, as in a deployment; peers always use TLS
  * @param jvmOptions the options that follow a node's own, and so override them
@@ -27,6 +29,7 @@ public record ClusterOptions(
     int watchtowerCount,
     Duration blockInterval,
     int challengeWindow,
+    @Nullable Long fallbackWindow,
     long bond,
     int basePort,
     boolean tls,
@@ -95,6 +98,7 @@ public record ClusterOptions(
         3,
         Duration.ofMillis(Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS),
         Genesis.DEFAULT_CHALLENGE_WINDOW,
+        null,
         DEFAULT_BOND,
         0,
         false,
@@ -112,6 +116,10 @@ public record ClusterOptions(
 
   public ClusterOptions withChallengeWindow(int blocks) {
     return modify(copy -> copy.challengeWindow = blocks);
+  }
+
+  public ClusterOptions withFallbackWindow(long blocks) {
+    return modify(copy -> copy.fallbackWindow = blocks);
   }
 
   public ClusterOptions withBond(long amount) {
@@ -163,6 +171,7 @@ public record ClusterOptions(
         bond,
         Math.toIntExact(blockInterval.toMillis()),
         challengeWindow,
+        fallbackWindow,
         null,
         tls,
         machines.next(),
@@ -181,6 +190,7 @@ public record ClusterOptions(
         copy.watchtowerCount,
         copy.blockInterval,
         copy.challengeWindow,
+        copy.fallbackWindow,
         copy.bond,
         copy.basePort,
         copy.tls,
@@ -192,6 +202,7 @@ public record ClusterOptions(
     int watchtowerCount = watchtowerCount();
     Duration blockInterval = blockInterval();
     int challengeWindow = challengeWindow();
+    @Nullable Long fallbackWindow = fallbackWindow();
     long bond = bond();
     int basePort = basePort();
     boolean tls = tls();

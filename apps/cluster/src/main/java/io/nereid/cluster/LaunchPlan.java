@@ -49,6 +49,10 @@ final class LaunchPlan {
       String dataDirectory = root.resolve("data").resolve(name.toString()).toString();
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      if (System.getProperty("os.name").equals("Linux")) {
+        // Saves 14% of the CPU per payment (journal/payment-cost.md). Other JVMs reject it.
+        command.add("-XX:+UseTransparentHugePages");
+      }
       command.add("@" + config.getJvmOptionsFile());
       String classArchive = System.getenv(CLASS_ARCHIVE_VARIABLE);
       if (classArchive != null) {

@@ -80,6 +80,7 @@ public final class LocalCluster implements AutoCloseable {
       if (!deployment.exists()) {
         Deployment.create(deployment.path(), options.createSpec(), Placement.Isolation.SHARED_HOST);
       }
+      deployment.upgradeFiles(options.fallbackWindow());
       deployment.renewExpiringCertificates();
       return new LocalCluster(
           deployment,

@@ -2,7 +2,9 @@ package io.nereid.cluster.deploy;
 
 import io.nereid.cluster.ClusterException;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.KeyFiles;
@@ -24,7 +26,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's directory: the public files, the operator's secrets and one directory per node.
@@ -59,6 +63,7 @@ public record Deployment(Path path) {
             operatorKey.getPublicKey(),
             treasuryKey.getPublicKey(),
             zoneKeys.stream().map(SigningKey::getPublicKey).toList());
+    checkFallbackWindow(genesis, spec.fallbackWindow());
     CertificateAuthority authority = CertificateAuthority.generate(Instant.now());
     ClientConfig network =
         new ClientConfig(genesis, topology, Pem.encode(authority.getCertificate()));
@@ -76,6 +81,7 @@ public record Deployment(Path path) {
     for (int zone = 0; zone < zoneKeys.size(); zone++) {
       deployment.writeZoneKey(zone, 0, zoneKeys.get(zone));
     }
+    deployment.listMissingFiles(network, spec.fallbackWindow()).values().forEach(Runnable::run);
     deployment.issueCertificates(network, names, DEFAULT_CERTIFICATE_VALIDITY, List.of());
     JsonFiles.write(deployment.getGenesisFile(), genesis);
     SecretFiles.writePublic(
@@ -87,6 +93,16 @@ public record Deployment(Path path) {
   /** Returns true once {@link #create} has completed; it writes the client file last. */
   public boolean exists() {
     return Files.exists(getClientFile());
+  }
+
+  /** Returns the files that {@link #upgradeFiles} would write. */
+  public List<Path> listOutdatedFiles(@Nullable Long fallbackWindow) {
+    return List.copyOf(listMissingFiles(readNetwork(), fallbackWindow).keySet());
+  }
+
+  /** Adds what an earlier release did not write, and sets {@code fallbackWindow} unless null. */
+  public void upgradeFiles(@Nullable Long fallbackWindow) {
+    listMissingFiles(readNetwork(), fallbackWindow).values().forEach(Runnable::run);
   }
 
   /** Gives {@code nodes} new TLS keys. Their old certificates stay valid, for a rolling restart. */
@@ -128,6 +144,9 @@ public record Deployment(Path path) {
     IssuedCertificate issued =
         issueCertificates(network, List.of(node), DEFAULT_CERTIFICATE_VALIDITY, registry)
             .getFirst();
+    if (node.role() == NodeId.Role.WATCHTOWER) {
+      writeNextWatchtowerKey(network, node);
+    }
     publish(network);
     return issued;
   }
@@ -164,6 +183,50 @@ public record Deployment(Path path) {
 
   public Path getTreasuryKeyFile() {
     return path.resolve("operator/treasury.key");
+  }
+
+  /** Returns each file to write, with the step that writes it. */
+  private Map<Path, Runnable> listMissingFiles(
+      ClientConfig network, @Nullable Long fallbackWindow) {
+    checkFallbackWindow(network.genesis(), fallbackWindow);
+    Map<Path, Runnable> steps = new LinkedHashMap<>();
+    for (NodeId node : network.topology().listNames()) {
+      NodeDirectory directory = getNodeDirectory(node);
+      if (node.role() == NodeId.Role.WATCHTOWER && directory.findWatchtowerCredentials() == null) {
+        steps.put(directory.getWatchtowerKeyFile(), () -> writeNextWatchtowerKey(network, node));
+      } else if (node.equals(NodeId.LEDGER)
+          && fallbackWindow != null
+          && !fallbackWindow.equals(directory.readSettings().fallbackWindow())) {
+        steps.put(directory.getSettingsFile(), () -> directory.writeFallbackWindow(fallbackWindow));
+      }
+    }
+    return steps;
+  }
+
+  private static void checkFallbackWindow(Genesis genesis, @Nullable Long blocks) {
+    if (blocks != null) {
+      Ranges.require("fallback_window", blocks, genesis.challengeWindow(), Integer.MAX_VALUE);
+    }
+  }
+
+  /** The new key's registration revokes the earlier one, so the two never count as two. */
+  private void writeNextWatchtowerKey(ClientConfig network, NodeId watchtower) {
+    NodeDirectory directory = getNodeDirectory(watchtower);
+    WatchtowerCredentials previous = directory.findWatchtowerCredentials();
+    Topology topology = network.topology();
+    Map<Integer, Integer> slotsByZone =
+        topology.listAssignedZones(watchtower).stream()
+            .collect(
+                Collectors.toMap(
+                    zone -> zone, zone -> topology.getWatchtowers(zone).indexOf(watchtower)));
+    JsonFiles.writeSecret(
+        directory.getWatchtowerKeyFile(),
+        WatchtowerCredentials.create(
+            network.genesis().computeNetworkId(),
+            KeyFiles.read(getOperatorKeyFile()),
+            slotsByZone,
+            previous == null ? 1 : previous.generation() + 1,
+            new SecureRandom()));
   }
 
   private Path getAuthorityKeyFile() {

@@ -4,7 +4,10 @@ import io.nereid.runtime.net.NodeId;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The JVM options of each role. They are written to each node's {@code jvm.options}. */
+/**
+ * The JVM options of each role. They are written to each node's {@code jvm.options}, which may go
+ * to another operating system, so each must be valid on all of them.
+ */
 final class JvmOptions {
   private static final List<String> COMMON_OPTIONS =
       List.of(
@@ -15,8 +18,6 @@ final class JvmOptions {
           // A full collection would outlast an election timeout, which rules out the serial
           // collector.
           "-XX:+UseG1GC",
-          // Saves 14% of the CPU per payment (journal/payment-cost.md).
-          "-XX:+UseTransparentHugePages",
           "-XX:MaxGCPauseMillis=20",
           // The defaults grow with the heap limit and the core count, and nodes may share a
           // machine.

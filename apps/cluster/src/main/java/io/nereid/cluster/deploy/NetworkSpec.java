@@ -1,6 +1,5 @@
 package io.nereid.cluster.deploy;
 
-import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.PublicKey;
@@ -14,8 +13,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /**
  * The topology file that {@code nereid init} reads. Amounts are in minor units.
@@ -31,12 +28,19 @@ public record NetworkSpec(
     long bond,
     @Nullable Integer blockIntervalMillis,
     @Nullable Integer challengeWindow,
+    @Nullable Long fallbackWindow,
     @Nullable Long minimumWithdrawal,
     @Nullable Boolean httpsOnLoopback,
     Machine ledger,
     List<Machine> watchtowers,
     List<Zone> zones) {
   private static final long DEFAULT_MINIMUM_WITHDRAWAL = 100;
+
+  public NetworkSpec {
+    if (name.isBlank()) {
+      throw new MalformedException("name is '" + name + "', expected the network's name");
+    }
+  }
 
   /** Where one node runs. Omitted ports are assigned; {@code region} applies to watchtowers. */
   public record Machine(
@@ -67,19 +71,8 @@ public record NetworkSpec(
     }
   }
 
-  /**
-   * Reads {@code file}, and rejects unknown fields: a misspelt one would silently get its default.
-   */
   public static NetworkSpec read(Path file) {
-    JsonFiles.read(file, NetworkSpec.class);
-    try {
-      return Json.MAPPER
-          .readerFor(NetworkSpec.class)
-          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .readValue(file);
-    } catch (UnrecognizedPropertyException e) {
-      throw new MalformedException(file + ": unknown field '" + e.getPropertyName() + "'");
-    }
+    return JsonFiles.readStrictly(file, NetworkSpec.class);
   }
 
   Genesis createGenesis(

@@ -1,7 +1,9 @@
 package io.nereid.cluster.deploy;
 
+import io.nereid.cluster.ClusterException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.KeyFiles;
@@ -36,6 +38,7 @@ public record NodeDirectory(Path path) {
    * @param workerCount threads for signature checks; by default one per core, at most 8
    * @param zone replaces defaults of a replica
    * @param store replaces defaults of a watchtower
+   * @param fallbackWindow for the ledger, in blocks; by default 7 days
    */
   public record Settings(
       int version,
@@ -43,7 +46,8 @@ public record NodeDirectory(Path path) {
       @Nullable String bindAddress,
       @Nullable Integer workerCount,
       @Nullable ZoneSettings zone,
-      @Nullable StoreSettings store) {
+      @Nullable StoreSettings store,
+      @Nullable Long fallbackWindow) {
     public Settings {
       Ranges.require("version", version, VERSION, VERSION);
       Ranges.require("worker_count", Objects.requireNonNullElse(workerCount, 1), 1, 1024);
@@ -62,7 +66,7 @@ public record NodeDirectory(Path path) {
   private record Revocations(List<String> serials) {}
 
   public Settings readSettings() {
-    return JsonFiles.read(path.resolve("node.json"), Settings.class);
+    return JsonFiles.readStrictly(getSettingsFile(), Settings.class);
   }
 
   public ClientConfig readNetwork() {
@@ -82,12 +86,24 @@ public record NodeDirectory(Path path) {
         Files.getLastModifiedTime(getRevocationFile()));
   }
 
+  /** Reads the node's TLS files, and refuses a set with which no handshake could succeed. */
   public TlsCredentials readCredentials(ClientConfig network) {
-    return new TlsCredentials(
-        Pem.parseCertificate(network.caCertificate()),
-        readCertificate(),
-        Pem.parsePrivateKey(
-            new String(SecretFiles.read(path.resolve("tls.key")), StandardCharsets.UTF_8)));
+    Path keyFile = path.resolve("tls.key");
+    Path certificateFile = path.resolve("tls.crt");
+    TlsCredentials credentials =
+        new TlsCredentials(
+            Pem.parseCertificate(network.caCertificate()),
+            readCertificate(),
+            Pem.parsePrivateKey(new String(SecretFiles.read(keyFile), StandardCharsets.UTF_8)));
+    if (!credentials.isIssuedByAuthority()) {
+      throw new ClusterException(
+          certificateFile + " was not issued by the authority in " + getNetworkFile());
+    } else if (!credentials.hasMatchingKey()) {
+      throw new ClusterException(
+          "%s is not the key of %s; copy both from the same run of 'nereid init'"
+              .formatted(keyFile, certificateFile));
+    }
+    return credentials;
   }
 
   X509Certificate readCertificate() {
@@ -108,6 +124,20 @@ public record NodeDirectory(Path path) {
     return Files.exists(file) ? KeyFiles.read(file) : null;
   }
 
+  /** Returns null for a watchtower of the first release, which had no key. */
+  public @Nullable WatchtowerCredentials findWatchtowerCredentials() {
+    Path file = getWatchtowerKeyFile();
+    return Files.exists(file) ? JsonFiles.readSecret(file, WatchtowerCredentials.class) : null;
+  }
+
+  Path getWatchtowerKeyFile() {
+    return path.resolve("watchtower.key");
+  }
+
+  Path getSettingsFile() {
+    return path.resolve("node.json");
+  }
+
   public Path getJvmOptionsFile() {
     return path.resolve("jvm.options");
   }
@@ -118,8 +148,16 @@ public record NodeDirectory(Path path) {
 
   void create(NodeId name) {
     SecretFiles.createDirectories(path);
-    JsonFiles.write(path.resolve("node.json"), new Settings(VERSION, name, null, null, null, null));
+    JsonFiles.write(getSettingsFile(), new Settings(VERSION, name, null, null, null, null, null));
     writeText(getJvmOptionsFile(), String.join("\n", JvmOptions.listOptions(name.role())) + "\n");
+  }
+
+  void writeFallbackWindow(long blocks) {
+    Settings old = readSettings();
+    JsonFiles.write(
+        getSettingsFile(),
+        new Settings(
+            old.version, old.name, old.bindAddress, old.workerCount, old.zone, old.store, blocks));
   }
 
   void writeCredentials(TlsCredentials credentials) {

@@ -4,6 +4,7 @@ import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
@@ -11,6 +12,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.WatchtowerNode;
 import io.nereid.zone.ZoneNode;
 import io.nereid.zone.leader.ZoneOptions;
+import java.util.Objects;
 
 /** Starts the server of a node's role. */
 final class Servers {
@@ -30,11 +32,21 @@ final class Servers {
     return switch (environment.network().getLocalNode().role()) {
       case LEDGER -> {
         LedgerNode.start(
-            environment, genesis, topology, KeyFiles.read(config.getSigningKeyFile(0)));
+            environment,
+            genesis,
+            topology,
+            KeyFiles.read(config.getSigningKeyFile(0)),
+            Objects.requireNonNullElse(
+                settings.fallbackWindow(), DisputeSummary.getDefaultFallbackWindow(genesis)));
         yield Runnable::run;
       }
       case WATCHTOWER -> {
-        WatchtowerNode.start(environment, genesis, topology, settings.resolveStoreOptions());
+        WatchtowerNode.start(
+            environment,
+            genesis,
+            topology,
+            settings.resolveStoreOptions(),
+            config.findWatchtowerCredentials());
         yield Runnable::run;
       }
       case ZONE ->

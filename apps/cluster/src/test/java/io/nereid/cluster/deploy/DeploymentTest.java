@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeploymentTest {
   private static final NodeId REPLICA = NodeId.ofReplica(1, 2);
@@ -105,5 +108,61 @@ class DeploymentTest {
             Files.readString(example).replace("\"bond\"", "\"window\": 9, \"bond\""));
     assertThatThrownBy(() -> NetworkSpec.read(misspelt))
         .hasMessageContaining("unknown field 'window'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "w2.example.com"\\}    | $0,          | at line 11, column
+          "name": "example",    | ''           | name: a value is required
+          "treasury_balance".*  | ''           | treasury_balance: a value is required
+          "name": "example"     | "name": " "  | name is ' ', expected
+          "bond": \\d+          | "bond": true | at line 5, column
+          """)
+  void topologyErrorHasItsCauseAndLocation(String pattern, String replacement, String expected)
+      throws IOException {
+    String example = Files.readString(Path.of("../../deploy/topology.example.json"));
+    Path file =
+        Files.writeString(
+            directory.resolve("topology.json"), example.replaceFirst(pattern, replacement));
+    assertThatThrownBy(() -> NetworkSpec.read(file))
+        .hasMessageContainingAll(file.toString(), expected);
+  }
+
+  @Test
+  void refusesAnotherCertificatesKey() throws IOException {
+    NodeDirectory node = deployment.getNodeDirectory(REPLICA);
+    String oldKey = Files.readString(node.path().resolve("tls.key"));
+    deployment.renewCertificates(List.of(REPLICA), Duration.ofDays(10));
+    Files.writeString(node.path().resolve("tls.key"), oldKey);
+    assertThatThrownBy(() -> node.readCredentials(deployment.readNetwork()))
+        .hasMessageContainingAll("tls.key is not the key of", "tls.crt");
+  }
+
+  @Test
+  void upgradeAddsOnlyMissingKeysAndAReplacementGetsTheNextGeneration() throws IOException {
+    NodeDirectory kept = deployment.getNodeDirectory(NodeId.ofWatchtower(0));
+    NodeDirectory old = deployment.getNodeDirectory(NodeId.ofWatchtower(1));
+    WatchtowerCredentials original = kept.findWatchtowerCredentials();
+    Files.delete(old.getWatchtowerKeyFile());
+    assertThatThrownBy(() -> deployment.upgradeFiles(10L)).hasMessageContaining("fallback_window");
+    assertThat(deployment.listOutdatedFiles(null)).containsExactly(old.getWatchtowerKeyFile());
+
+    deployment.upgradeFiles(9_000L);
+    assertThat(deployment.listOutdatedFiles(9_000L)).isEmpty();
+    assertThat(old.findWatchtowerCredentials().registrations()).hasSize(2);
+    assertThat(kept.findWatchtowerCredentials()).isEqualTo(original);
+    deployment.reissueNode(NodeId.ofWatchtower(0), Specs.parseMachine("w"), SEPARATE_HOSTS);
+    assertThat(kept.findWatchtowerCredentials().generation()).isEqualTo(2);
+  }
+
+  @Test
+  void jvmOptionsFileHasNoLinuxOnlyOption() {
+    assertThat(deployment.getNodeDirectory(REPLICA).getJvmOptionsFile())
+        .content()
+        .contains("-Xmx")
+        .doesNotContain("UseTransparentHugePages");
   }
 }

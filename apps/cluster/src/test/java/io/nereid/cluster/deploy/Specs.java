@@ -19,6 +19,7 @@ final class Specs {
         null,
         null,
         null,
+        null,
         parseMachine("ledger"),
         parseMachines(watchtowers),
         Arrays.stream(zones)

@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.exc.InvalidNullException;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -65,9 +70,19 @@ public final class Json {
 
   /** Parses {@code json}, or throws a {@link MalformedException} that names the field. */
   public static <T> T decode(byte[] json, Class<T> type) {
+    return decode(json, MAPPER.readerFor(type), type);
+  }
+
+  /** Like {@link #decode}, and rejects unknown fields. */
+  public static <T> T decodeStrictly(byte[] json, Class<T> type) {
+    return decode(
+        json, MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES), type);
+  }
+
+  private static <T> T decode(byte[] json, ObjectReader reader, Class<T> type) {
     T value;
     try {
-      value = MAPPER.readValue(json, type);
+      value = type.cast(reader.readValue(json));
     } catch (JacksonException e) {
       String field =
           e.getPath().stream()
@@ -77,17 +92,30 @@ public final class Json {
                           ? String.valueOf(step.getIndex())
                           : step.getPropertyName())
               .collect(Collectors.joining("."));
-      String reason =
-          e.getCause() instanceof MalformedException cause
-              ? cause.getMessage()
-              : e.getOriginalMessage();
-      throw new MalformedException(
-          field.isEmpty() ? String.valueOf(reason) : field + ": " + reason);
+      String reason = describeFailure(e);
+      throw new MalformedException(field.isEmpty() ? reason : field + ": " + reason);
     }
     if (value == null) {
       throw new MalformedException("the JSON document is null, expected a " + type.getSimpleName());
     }
     return value;
+  }
+
+  private static String describeFailure(JacksonException failure) {
+    TokenStreamLocation location = failure.getLocation();
+    return switch (failure) {
+      case JacksonException e when e.getCause() instanceof MalformedException cause ->
+          String.valueOf(cause.getMessage());
+      case InvalidNullException _ -> "a value is required, but it is missing or null";
+      case MismatchedInputException e
+          when String.valueOf(e.getOriginalMessage()).startsWith("Cannot map `null`") ->
+          "a value is required, but it is missing or null";
+      case UnrecognizedPropertyException e -> "unknown field '" + e.getPropertyName() + "'";
+      case JacksonException e when location != null && location.getLineNr() > 0 ->
+          "%s, at line %d, column %d"
+              .formatted(e.getOriginalMessage(), location.getLineNr(), location.getColumnNr());
+      default -> String.valueOf(failure.getOriginalMessage());
+    };
   }
 
   /**

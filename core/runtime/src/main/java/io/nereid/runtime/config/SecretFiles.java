@@ -17,6 +17,10 @@ public final class SecretFiles {
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
 
+  /** The mode that Kubernetes gives a mounted secret, whose group is the pod's own. */
+  private static final Set<PosixFilePermission> READ_ONLY_WITH_GROUP =
+      PosixFilePermissions.fromString("r--r-----");
+
   private SecretFiles() {}
 
   /** Replaces {@code file} atomically and durably, with mode 0600. */
@@ -49,11 +53,14 @@ public final class SecretFiles {
     }
   }
 
-  /** Returns the content of {@code file}, and refuses it if other users have any access. */
+  /**
+   * Returns the content of {@code file}, and refuses it if other users have any access, except with
+   * mode 0440.
+   */
   public static byte[] read(Path file) {
     try {
       Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
-      if (!OWNER_ONLY.containsAll(mode)) {
+      if (!OWNER_ONLY.containsAll(mode) && !READ_ONLY_WITH_GROUP.containsAll(mode)) {
         throw new IOException(
             "secret file %s has mode %s, which other users can access; run 'chmod 600' on it"
                 .formatted(file, PosixFilePermissions.toString(mode)));

@@ -1,7 +1,9 @@
 package io.nereid.runtime.tls;
 
 import io.nereid.runtime.net.NodeId;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 
 /** A certificate, its private key, and the certificate of the authority that issued it. */
@@ -10,6 +12,28 @@ public record TlsCredentials(
   /** Returns the node that {@code certificate} names; its subject is {@code CN=NODE}. */
   public static NodeId getNodeId(X509Certificate certificate) {
     return NodeId.parse(certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", ""));
+  }
+
+  public boolean isIssuedByAuthority() {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  /** Returns true if the certificate's public key verifies a signature by {@code key}. */
+  public boolean hasMatchingKey() {
+    try {
+      Signature algorithm = Signature.getInstance("SHA256withECDSA");
+      algorithm.initSign(key);
+      byte[] signature = algorithm.sign();
+      algorithm.initVerify(certificate.getPublicKey());
+      return algorithm.verify(signature);
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   @Override

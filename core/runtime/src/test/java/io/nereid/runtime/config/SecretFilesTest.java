@@ -23,4 +23,14 @@ class SecretFilesTest {
     assertThatThrownBy(() -> SecretFiles.read(file))
         .hasMessageContainingAll(file.toString(), "rw-r-----");
   }
+
+  @Test
+  void readsASecretAsKubernetesMountsIt(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("key"), "secret");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+    assertThat(SecretFiles.read(file)).asString().isEqualTo("secret");
+
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+    assertThatThrownBy(() -> SecretFiles.read(file)).hasMessageContaining("r--r--r--");
+  }
 }
