@@ -6,13 +6,13 @@ import { createInterface } from 'node:readline';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { loadClient, loadKey } from '@nereid/sdk/node';
-import { DevCluster, waitUntil } from '../../sdk/typescript/dist/test/support/dev-cluster.js';
+import { PASSPHRASE, TestCluster, waitUntil } from '../../sdk/typescript/dist/test/support/test-cluster.js';
 import { openWallet } from '../../sdk/typescript/dist/test/support/test-wallets.js';
 
 const SHOP_ZONE = 1;
 const ADMIN_TOKEN = 'test-token';
 
-const cluster = await DevCluster.start();
+const cluster = await TestCluster.startDeployment(2);
 after(() => cluster.stop());
 
 /** @param {import('node:test').TestContext} context */
@@ -23,7 +23,7 @@ async function startShop(context) {
     [fileURLToPath(new URL('main.js', import.meta.url)), '--wallet', 'shop', '--port', '0'],
     {
       cwd: cluster.directory,
-      env: { ...process.env, SHOP_ADMIN_TOKEN: ADMIN_TOKEN },
+      env: { ...process.env, SHOP_ADMIN_TOKEN: ADMIN_TOKEN, NEREID_PASSPHRASE: PASSPHRASE },
       stdio: ['ignore', 'pipe', 'inherit'],
     },
   );
@@ -44,7 +44,7 @@ async function startShop(context) {
 function payUntilDecided(pay) {
   return waitUntil('a decided payment', async () => {
     const result = await pay();
-    return ['unknown', 'pending'].includes(result.status) || result.reason === 'link_down'
+    return ['unknown', 'not_sent', 'pending'].includes(result.status) || result.reason === 'link_down'
       ? undefined
       : result;
   });
@@ -96,7 +96,7 @@ test("the shop sells, refunds, reconciles and withdraws while its zone's leader 
 
   const withdrawal = { amount: '20.00', reference: 'week-1' };
   assert.match((await callShop('/withdrawals', withdrawal, 'another-token')).error, /Authorization/);
-  const key = await loadKey(join(cluster.directory, 'shop/key.json'));
+  const key = await loadKey(join(cluster.directory, 'shop/key.json'), { passphrase: PASSPHRASE });
   const statement = await cluster.runWithLeaderKilled(SHOP_ZONE, async () => {
     assert.equal((await payUntilDecided(() => callShop('/withdrawals', withdrawal))).status, 'withdrawal');
     return JSON.parse(await cluster.runCli('wallet', 'statement', '-w', 'shop', '--json'));

@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { join } from 'node:path';
 import { SigningKey } from '../src/index.js';
 import { FileStore, loadClient } from '../src/node/index.js';
-import { DevCluster } from '../test/support/dev-cluster.js';
+import { TestCluster } from '../test/support/test-cluster.js';
 import { assertStatus, openWallet, runConcurrently } from '../test/support/test-wallets.js';
 
 const historyLength = Number(process.argv[2] ?? 100_000);
@@ -24,7 +24,7 @@ async function measure(name: string, runCount: number, run: () => Promise<unknow
   );
 }
 
-const cluster = await DevCluster.start();
+const cluster = await TestCluster.startDev();
 try {
   const nereid = await loadClient(cluster.clientFile);
   const key = SigningKey.generate();

@@ -17,10 +17,10 @@ import {
   VerificationError,
 } from '../../src/index.js';
 import { createFetch, FileStore, loadClient, loadKey } from '../../src/node/index.js';
-import { DevCluster } from '../support/dev-cluster.js';
+import { TestCluster } from '../support/test-cluster.js';
 import { assertStatus, listEntries, openWallet, runConcurrently } from '../support/test-wallets.js';
 
-const cluster = await DevCluster.start();
+const cluster = await TestCluster.startDev();
 after(() => cluster.stop());
 const nereid = await loadClient(cluster.clientFile, { timeoutMillis: 120_000 });
 
@@ -408,17 +408,14 @@ describe('faults', () => {
   });
 
   test("a payment is pending while the recipient's zone is paused, and final afterwards", async () => {
-    const signalZone = (signal: NodeJS.Signals) => {
-      for (const { pid } of cluster.listReplicas(1)) process.kill(pid, signal);
-    };
     const controller = new AbortController();
     let isPaused = false;
     const pausingFetch: Fetch = (url, init) => {
-      if (isSubmission(url) && !isPaused) signalZone('SIGSTOP');
+      if (isSubmission(url) && !isPaused) cluster.signalZone(1, 'SIGSTOP');
       isPaused ||= isSubmission(url);
       // Only a wallet that holds the pending debit polls its state.
       if (url.endsWith('/states?from=1&limit=1')) {
-        if (controller.signal.aborted) signalZone('SIGCONT');
+        if (controller.signal.aborted) cluster.signalZone(1, 'SIGCONT');
         controller.abort();
       }
       return fetch(url, init);
@@ -432,7 +429,7 @@ describe('faults', () => {
       assertStatus(result, 'pending');
       assertStatus(await payer.pay(result), 'final');
     } finally {
-      signalZone('SIGCONT');
+      cluster.signalZone(1, 'SIGCONT');
     }
     assert.equal(await payee.getBalance(), 5n);
   });

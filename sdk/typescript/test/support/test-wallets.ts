@@ -11,7 +11,7 @@ import {
   type WalletOptions,
 } from '../../src/index.js';
 import { loadClient, loadKey } from '../../src/node/index.js';
-import type { DevCluster } from './dev-cluster.js';
+import type { TestCluster } from './test-cluster.js';
 
 export type TestWalletOptions = Partial<WalletOptions> & {
   readonly fetch?: Fetch;
@@ -19,7 +19,7 @@ export type TestWalletOptions = Partial<WalletOptions> & {
 };
 
 /** Opens a wallet with its own client, and deposits `balance`. */
-export async function openWallet(cluster: DevCluster, options: TestWalletOptions = {}): Promise<Wallet> {
+export async function openWallet(cluster: TestCluster, options: TestWalletOptions = {}): Promise<Wallet> {
   const { key = SigningKey.generate(), zone = 0, store = new MemoryStore(), fetch, balance } = options;
   const nereid = await loadClient(cluster.clientFile, { fetch, timeoutMillis: 120_000 });
   const wallet = await nereid.openWallet({ key, zone, store });
