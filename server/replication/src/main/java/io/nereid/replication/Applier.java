@@ -2,7 +2,9 @@ package io.nereid.replication;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.CorruptDataException;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the calls to the state machine: committed commands, and changes of leadership. */
@@ -15,18 +17,28 @@ final class Applier {
   private final LogStore store;
   private final ReplicatedLog.StateMachine machine;
   private final Snapshotter snapshotter;
+  private final StateComparison comparison;
+  private final Consumer<String> onUnreadable;
   private long appliedIndex;
   private @Nullable Leadership leadership;
   private boolean leading;
   private boolean sliceScheduled;
   private boolean stopped;
 
+  /** {@code onUnreadable} receives why the state cannot be loaded or advanced, and stops this. */
   Applier(
-      EventLoop loop, LogStore store, ReplicatedLog.StateMachine machine, Snapshotter snapshotter) {
+      EventLoop loop,
+      LogStore store,
+      ReplicatedLog.StateMachine machine,
+      Snapshotter snapshotter,
+      StateComparison comparison,
+      Consumer<String> onUnreadable) {
     this.loop = loop;
     this.store = store;
     this.machine = machine;
     this.snapshotter = snapshotter;
+    this.comparison = comparison;
+    this.onUnreadable = onUnreadable;
   }
 
   long getAppliedIndex() {
@@ -50,6 +62,14 @@ final class Applier {
     if (stopped || sliceScheduled) {
       return;
     }
+    try {
+      applySlice();
+    } catch (CorruptDataException e) {
+      onUnreadable.accept(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void applySlice() {
     if (appliedIndex < store.getBaseIndex()) {
       appliedIndex = store.getBaseIndex();
       store.restoreSnapshot(machine);
@@ -63,6 +83,9 @@ final class Applier {
         break;
       }
       applyEntry(++appliedIndex);
+      if (!stopped && isSampled(appliedIndex)) {
+        comparison.recordSample(appliedIndex, machine.computeDigest());
+      }
     }
     if (!stopped && appliedIndex > startIndex) {
       snapshotter.takeSnapshotIfDue(appliedIndex);
@@ -72,6 +95,12 @@ final class Applier {
   void stop() {
     stopped = true;
     leading = false;
+  }
+
+  /** Includes each term's first entry, which is the only one while the leader cannot serve. */
+  private boolean isSampled(long index) {
+    return StateComparison.isSampled(index)
+        || store.getPosition(index).term() != store.getPosition(index - 1).term();
   }
 
   private void applyNextSlice() {

@@ -5,8 +5,9 @@ package io.nereid.replication;
  * makes every client resubmit, so replacing a leader that is only slow adds to the overload that
  * slowed it (journal/overload.md).
  *
- * <p>The timeout rises to a multiple of any recent stall of a live replica, usually before a stall
- * is long enough to cause an election, and then decays. Only liveness depends on it.
+ * <p>One stall of a live replica only adds its own length. Repeated stalls indicate overload, and
+ * raise the timeout to a multiple, usually before one is long enough to cause an election. It then
+ * decays. Only liveness depends on it.
  */
 final class LeaderTimeout {
   static final int MIN_TICKS = 8;
@@ -23,6 +24,10 @@ final class LeaderTimeout {
   /** The timeout falls from its maximum to its minimum in 11 s. */
   private static final int TICKS_PER_DECREMENT = 10;
 
+  /** A stall within 10 s of another is a repeated one. */
+  private static final int REPETITION_WINDOW_TICKS = 200;
+
+  private int remainingWindowTicks;
   private int timeoutTicks = MIN_TICKS;
   private int ticksSinceChange;
 
@@ -38,6 +43,7 @@ final class LeaderTimeout {
   /** Counts one tick, which ran {@code lateTicks} after it was due. */
   void tick(long lateTicks) {
     leaderSilenceTicks++;
+    remainingWindowTicks = Math.max(0, remainingWindowTicks - 1);
     if (++ticksSinceChange >= TICKS_PER_DECREMENT && timeoutTicks > MIN_TICKS) {
       timeoutTicks--;
       ticksSinceChange = 0;
@@ -64,10 +70,14 @@ final class LeaderTimeout {
 
   /** A stall longer than the largest timeout was an outage, which is no reason to wait longer. */
   private void recordStall(long stallTicks) {
-    if (stallTicks >= MIN_STALL_TICKS
-        && stallTicks <= MAX_TICKS
-        && TIMEOUT_PER_STALL * stallTicks >= timeoutTicks) {
-      timeoutTicks = (int) Math.min(TIMEOUT_PER_STALL * stallTicks, MAX_TICKS);
+    if (stallTicks < MIN_STALL_TICKS || stallTicks > MAX_TICKS) {
+      return;
+    }
+    long neededTicks =
+        remainingWindowTicks > 0 ? TIMEOUT_PER_STALL * stallTicks : MIN_TICKS + stallTicks;
+    remainingWindowTicks = REPETITION_WINDOW_TICKS;
+    if (neededTicks >= timeoutTicks) {
+      timeoutTicks = (int) Math.min(neededTicks, MAX_TICKS);
       ticksSinceChange = 0;
     }
   }

@@ -75,10 +75,11 @@ final class Leadership {
     return unappliedProposals.remove();
   }
 
-  /** Returns whether the followers have synced far more than this replica, whose disk is slow. */
+  /** Returns whether the followers commit without this replica, whose disk is slow or hung. */
   boolean isDiskLagging() {
     long durableIndex = Math.max(store.getDurableIndex(), store.getBaseIndex());
-    return store.countBytes(durableIndex, store.getCommitIndex()) >= MAX_UNSYNCED_BYTES / 2;
+    return store.countBytes(durableIndex, store.getCommitIndex()) >= MAX_UNSYNCED_BYTES / 2
+        || (store.isSyncStalled() && store.getCommitIndex() > durableIndex);
   }
 
   /** Appends and sends whatever can go now. */

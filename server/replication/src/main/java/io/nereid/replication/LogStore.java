@@ -1,12 +1,17 @@
 package io.nereid.replication;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  * in memory at once; changes become durable in order, through {@link #flush}.
  */
 final class LogStore {
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
+
   private final EventLoop loop;
   private final Disk disk;
   private final RecordLog records;
   private final EntryIndex entries;
   private final LongConsumer syncTimer;
+  private final Consumer<String> onDamage;
+  private final Deque<Long> flushStartNanos = new ArrayDeque<>();
   private final List<SnapshotFile> obsoleteSnapshots = new ArrayList<>();
   private final List<Runnable> tasksAfterReads = new ArrayList<>();
   private StoredRecord.Term term;
@@ -35,8 +44,16 @@ final class LogStore {
   private int activeReadCount;
   private boolean closed;
 
-  LogStore(EventLoop loop, Disk disk, int segmentBytes, LongConsumer syncTimer) {
-    RecoveredState state = RecoveredState.load(loop, disk, segmentBytes);
+  /** {@code onDamage} receives the cause of each background read that fails. */
+  LogStore(
+      EventLoop loop,
+      Disk disk,
+      LogId logId,
+      int segmentBytes,
+      LongConsumer syncTimer,
+      Consumer<String> onDamage) {
+    RecoveredState state = RecoveredState.load(loop, disk, logId, segmentBytes);
+    this.onDamage = onDamage;
     this.loop = loop;
     this.disk = disk;
     this.syncTimer = syncTimer;
@@ -99,6 +116,12 @@ final class LogStore {
     return records.getUnsyncedBytes();
   }
 
+  /** Returns whether a sync has not returned for much longer than a slow disk takes. */
+  boolean isSyncStalled() {
+    return !flushStartNanos.isEmpty()
+        && loop.nanoTime() - flushStartNanos.getFirst() >= SYNC_TIMEOUT.toNanos();
+  }
+
   /** Returns the disk space of the entries after {@code fromIndex} up to {@code toIndex}. */
   long countBytes(long fromIndex, long toIndex) {
     return getPositionAfter(toIndex) - getPositionAfter(fromIndex);
@@ -133,16 +156,28 @@ final class LogStore {
     return cached != null ? cached : readEntry(entries.getDiskPosition(index)).command();
   }
 
-  /** Reads a range of entries without blocking. If it is cached, {@code callback} runs at once. */
-  void readEntries(long firstIndex, long lastIndex, Consumer<List<Message.Entry>> callback) {
-    var indexes = LongStream.rangeClosed(firstIndex, lastIndex);
+  /**
+   * Reads a range of entries without blocking, or yields null if one is damaged. If the range is
+   * cached, {@code callback} runs at once.
+   */
+  void readEntries(
+      long firstIndex, long lastIndex, Consumer<@Nullable List<Message.Entry>> callback) {
     if (entries.getCachedCommand(firstIndex) != null) {
       callback.accept(
-          indexes.mapToObj(i -> new Message.Entry(getPosition(i).term(), readCommand(i))).toList());
+          LongStream.rangeClosed(firstIndex, lastIndex)
+              .mapToObj(i -> new Message.Entry(getPosition(i).term(), readCommand(i)))
+              .toList());
     } else {
-      long[] positions = indexes.map(entries::getDiskPosition).toArray();
-      runRead(() -> Arrays.stream(positions).mapToObj(this::readEntry).toList(), callback);
+      readStoredEntries(firstIndex, lastIndex, callback);
     }
+  }
+
+  /** Like {@link #readEntries}, but bypasses the cache. */
+  void readStoredEntries(
+      long firstIndex, long lastIndex, Consumer<@Nullable List<Message.Entry>> callback) {
+    long[] positions =
+        LongStream.rangeClosed(firstIndex, lastIndex).map(entries::getDiskPosition).toArray();
+    runRead(() -> Arrays.stream(positions).mapToObj(this::readEntry).toList(), callback);
   }
 
   private Message.Entry readEntry(long position) {
@@ -150,13 +185,37 @@ final class LogStore {
     return new Message.Entry(entry.term(), entry.command());
   }
 
-  void readChunks(SnapshotFile file, long offset, int byteLimit, Consumer<List<Bytes>> callback) {
-    runRead(() -> file.readChunks(disk, offset, byteLimit), callback);
+  /** Yields null if the file is damaged. A read from offset 0 first verifies all of it. */
+  void readChunks(
+      SnapshotFile file, long offset, int byteLimit, Consumer<@Nullable List<Bytes>> callback) {
+    runRead(
+        () -> {
+          if (offset == 0) {
+            file.verify(disk);
+          }
+          return file.readChunks(disk, offset, byteLimit);
+        },
+        callback);
   }
 
-  /** Gives {@code machine} the current snapshot. Blocks on the disk. */
+  /**
+   * Gives {@code machine} the current snapshot. Blocks on the disk.
+   *
+   * @throws CorruptDataException if the file is damaged, or the restored state has another digest
+   */
   void restoreSnapshot(ReplicatedLog.StateMachine machine) {
-    Objects.requireNonNull(snapshot).readAll(disk, machine::restoreSnapshot);
+    SnapshotFile file = Objects.requireNonNull(snapshot);
+    file.readAll(disk, machine::restoreSnapshot);
+    Hash expected = file.getStateDigest();
+    if (expected != null && !expected.equals(machine.computeDigest())) {
+      throw new CorruptDataException(
+          "the state in "
+              + file.name()
+              + " has the digest "
+              + machine.computeDigest()
+              + ", expected "
+              + expected);
+    }
   }
 
   /** Appends to {@code file} in the background, and passes on the longer, durable file. */
@@ -207,8 +266,10 @@ final class LogStore {
     long lastIndex = getLastIndex();
     long initialTruncationCount = truncationCount;
     long startNanos = loop.nanoTime();
+    flushStartNanos.add(startNanos);
     records.flush(
         () -> {
+          flushStartNanos.remove();
           if (truncationCount == initialTruncationCount && lastIndex > durableIndex) {
             durableIndex = lastIndex;
             syncTimer.accept(loop.nanoTime() - startNanos);
@@ -220,18 +281,41 @@ final class LogStore {
   }
 
   /** Cancels all callbacks, and closes the files once the work in flight has finished. */
-  void close() {
+  void close(Runnable onClosed) {
     closed = true;
-    runAfterReads(() -> records.flush(records::close));
+    runAfterReads(
+        () ->
+            records.flush(
+                () -> {
+                  records.close();
+                  onClosed.run();
+                }));
+  }
+
+  /** Makes the next start set every file aside. */
+  void markDiscarded(String reason) {
+    appendRecord(new StoredRecord.Discard(reason));
   }
 
   private long appendRecord(StoredRecord record) {
     return records.append(StoredRecord.CODEC.encode(record));
   }
 
-  private <T> void runRead(Supplier<T> read, Consumer<T> callback) {
+  private <T> void runRead(Supplier<T> read, Consumer<@Nullable T> callback) {
     activeReadCount++;
-    runBlocking(read, this::finishRead, callback);
+    Supplier<Runnable> work =
+        () -> {
+          try {
+            T result = read.get();
+            return () -> callback.accept(result);
+          } catch (CorruptDataException e) {
+            return () -> {
+              onDamage.accept(String.valueOf(e.getMessage()));
+              callback.accept(null);
+            };
+          }
+        };
+    runBlocking(work, this::finishRead, Runnable::run);
   }
 
   private void finishRead() {

@@ -2,6 +2,7 @@ package io.nereid.replication;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Hash;
 import java.util.List;
 
 /** What the replicas of a zone send each other. */
@@ -12,7 +13,13 @@ sealed interface Message {
 
   /** The sender's durable state, and the {@code token} that the prober's messages must carry. */
   @Variant(2)
-  record ProbeReply(long incarnation, long token, int term, LogPosition last, int supportedVersion)
+  record ProbeReply(
+      long incarnation,
+      long token,
+      int term,
+      LogPosition last,
+      int supportedVersion,
+      long timeMillis)
       implements Message {}
 
   /** Answers a message with an invalid token. The receiver probes again. */
@@ -45,7 +52,11 @@ sealed interface Message {
 
   /** Replaces the heartbeat for a follower that needs entries which the leader has deleted. */
   @Variant(10)
-  record SnapshotOffer(int term, LogPosition last, long byteCount) implements Message {}
+  record SnapshotOffer(int term, SnapshotFile file) implements Message {
+    LogPosition last() {
+      return file.last();
+    }
+  }
 
   @Variant(11)
   record ChunkRequest(SnapshotOffer offer, long offset) implements Message {}
@@ -56,6 +67,21 @@ sealed interface Message {
   /** The sender reaches everything that a leader needs besides this group. */
   @Variant(13)
   record ReadyToLead() implements Message {}
+
+  /**
+   * Sent to both peers every second.
+   *
+   * @param timeMillis the sender's wall clock
+   * @param samples its latest state digests, newest first
+   * @param agreesWithOtherPeer whether its state equals that of the third replica
+   */
+  @Variant(14)
+  record Status(
+      long timeMillis, long appliedIndex, List<Sample> samples, boolean agreesWithOtherPeer)
+      implements Message {}
+
+  /** The digest of the state after the entry at {@code index}. */
+  record Sample(long index, Hash digest) {}
 
   /** A log entry. An empty {@code command} is the first entry of a leader's term. */
   record Entry(int term, Bytes command) {}

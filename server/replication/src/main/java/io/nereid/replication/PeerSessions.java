@@ -1,6 +1,7 @@
 package io.nereid.replication;
 
 import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
@@ -20,7 +21,7 @@ final class PeerSessions {
   static final Topic<Packet> TOPIC = Topic.of(10, Packet.class);
 
   /** The wire format. Probes, their replies and {@code SessionExpired} need no valid token. */
-  record Packet(int generation, long token, Message message) {}
+  record Packet(Hash logHash, long token, Message message) {}
 
   /** Receives what the peers send. */
   interface Listener {
@@ -39,7 +40,7 @@ final class PeerSessions {
   }
 
   private final Environment env;
-  private final int generation;
+  private final Hash logHash;
   private final int supportedVersion;
   private final LogStore store;
   private final Listener listener;
@@ -51,12 +52,12 @@ final class PeerSessions {
   PeerSessions(
       Environment env,
       List<NodeId> peers,
-      int generation,
+      LogId logId,
       int supportedVersion,
       LogStore store,
       Listener listener) {
     this.env = env;
-    this.generation = generation;
+    this.logHash = logId.computeHash();
     this.supportedVersion = supportedVersion;
     this.store = store;
     this.listener = listener;
@@ -75,7 +76,7 @@ final class PeerSessions {
 
   void send(NodeId peer, Message message) {
     long token = Objects.requireNonNull(sessions.get(peer)).outboundToken;
-    TOPIC.codec().write(encoder.reset(), new Packet(generation, token, message));
+    TOPIC.codec().write(encoder.reset(), new Packet(logHash, token, message));
     env.network().sendBytes(peer, TOPIC.id(), encoder.toByteArray());
   }
 
@@ -85,7 +86,7 @@ final class PeerSessions {
 
   private void receive(NodeId peer, Packet packet) {
     Session session = sessions.get(peer);
-    if (stopped || session == null || packet.generation() != generation) {
+    if (stopped || session == null || !packet.logHash().equals(logHash)) {
       return;
     }
     switch (packet.message()) {
@@ -110,14 +111,20 @@ final class PeerSessions {
       listener.onPeerRestarted(peer);
       sendProbe(peer); // The new incarnation has chosen a new token too.
     }
-    Message reply =
-        new Message.ProbeReply(
-            probe.incarnation(),
-            session.inboundToken,
-            store.getTerm(),
-            store.getLastPosition(),
-            supportedVersion);
-    store.flush(() -> send(peer, reply));
+    long token = session.inboundToken;
+    int term = store.getTerm();
+    LogPosition last = store.getLastPosition();
+    store.flush(
+        () ->
+            send(
+                peer,
+                new Message.ProbeReply(
+                    probe.incarnation(),
+                    token,
+                    term,
+                    last,
+                    supportedVersion,
+                    env.loop().currentTimeMillis())));
   }
 
   private long generateNonce() {

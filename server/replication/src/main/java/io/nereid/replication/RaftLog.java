@@ -3,6 +3,7 @@ package io.nereid.replication;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ public final class RaftLog implements ReplicatedLog {
   private static final int MAX_COMMAND_BYTES = 4 << 20;
   private static final int PROBE_INTERVAL_TICKS = 4;
   private static final int TRANSFER_TIMEOUT_TICKS = 20;
+  private static final int STATUS_INTERVAL_TICKS = 20;
+  private static final long MAX_LAG_MILLIS = 10_000;
 
   private final EventLoop loop;
   private final NodeId localNode;
@@ -38,6 +41,10 @@ public final class RaftLog implements ReplicatedLog {
   private final Snapshotter snapshotter;
   private final SnapshotDownload download;
   private final Applier applier;
+  private final Scrubber scrubber;
+  private final StateMachine machine;
+  private final GroupClock clock;
+  private final StateComparison comparison = new StateComparison();
   private final Cancellable ticker;
   private final List<Runnable> transferCallbacks = new ArrayList<>();
 
@@ -54,38 +61,40 @@ public final class RaftLog implements ReplicatedLog {
   private boolean stopped;
 
   /**
-   * Joins {@code generation} of the group of {@code zone}, with its data in {@code env.disk()}.
-   * Blocks to verify that data. {@code machine} is first called in a later task.
+   * Joins the log {@code logId} among the replicas of {@code zone}, with its data in {@code
+   * env.disk()}. Blocks to verify that data. {@code machine} first gets a state in a later task.
+   *
+   * @throws ForeignDataException if a file belongs to another network
    */
   public static ReplicatedLog start(
-      Environment env, int zone, int generation, StateMachine machine) {
-    return start(env, zone, generation, machine, SnapshotPolicy.DEFAULT);
-  }
-
-  public static ReplicatedLog start(
-      Environment env, int zone, int generation, StateMachine machine, SnapshotPolicy policy) {
+      Environment env, int zone, LogId logId, StateMachine machine, SnapshotPolicy policy) {
     NodeId localNode = env.network().getLocalNode();
     if (!localNode.isReplicaOf(zone)) {
       throw new IllegalArgumentException(localNode + " is not a replica of zone " + zone);
     }
-    return new RaftLog(env, generation, machine, policy);
+    return new RaftLog(env, logId, machine, policy);
   }
 
-  private RaftLog(Environment env, int generation, StateMachine machine, SnapshotPolicy policy) {
+  private RaftLog(Environment env, LogId logId, StateMachine machine, SnapshotPolicy policy) {
+    this.machine = machine;
     loop = env.loop();
+    clock = new GroupClock(loop);
     localNode = env.network().getLocalNode();
     peers =
         NodeId.listReplicas(localNode.zone()).stream().filter(n -> !n.equals(localNode)).toList();
     LongConsumer syncTimer =
         env.metrics()
             .registerTimer("nereid_raft_sync_seconds", "Time from a log append to its sync.");
-    store = new LogStore(loop, env.disk(), policy.getSegmentBytes(), syncTimer);
+    store =
+        new LogStore(
+            loop, env.disk(), logId, policy.getSegmentBytes(), syncTimer, this::repairDamage);
     supportedVersion = machine.getSupportedVersion();
     guard = new StartupGuard(peers);
-    sessions = new PeerSessions(env, peers, generation, supportedVersion, store, events);
+    sessions = new PeerSessions(env, peers, logId, supportedVersion, store, events);
     snapshotter = new Snapshotter(loop.getRandom(), policy, store, machine, this::getReplicators);
     download = new SnapshotDownload(loop.getRandom(), store, sessions, this::installSnapshot);
-    applier = new Applier(loop, store, machine, snapshotter);
+    applier = new Applier(loop, store, machine, snapshotter, comparison, this::discard);
+    scrubber = new Scrubber(store);
     lastTickNanos = loop.nanoTime();
     ticker = loop.scheduleRepeating(MicroRaftCore.TICK, this::tick);
     registerMetrics(env.metrics());
@@ -113,6 +122,21 @@ public final class RaftLog implements ReplicatedLog {
         "nereid_raft_installed_snapshots_total",
         "Snapshots received from a leader.",
         () -> installCount);
+    metrics.registerGauge(
+        "nereid_raft_lag_milliseconds",
+        "How long this replica has lacked an entry that a peer has applied.",
+        this::getLagMillis);
+    metrics.registerHealthCheck(
+        HealthCheck.LAGGING,
+        () ->
+            getLagMillis() < MAX_LAG_MILLIS
+                ? null
+                : "the applied index "
+                    + applier.getAppliedIndex()
+                    + " has been behind a peer's for "
+                    + getLagMillis()
+                    + " ms");
+    metrics.registerHealthCheck(HealthCheck.DATA_DAMAGED, snapshotter::getDamage);
   }
 
   @Override
@@ -137,8 +161,26 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long getTimeMillis() {
+    return clock.getTimeMillis();
+  }
+
+  @Override
+  public long getLagMillis() {
+    return comparison.getLagMillis();
+  }
+
+  @Override
+  public boolean isDivergent() {
+    return comparison.isDivergent();
+  }
+
+  @Override
   public boolean isCaughtUp() {
-    return (guard.isCaughtUp() || applier.isLeading()) && !stopped;
+    return (guard.isCaughtUp() || applier.isLeading())
+        && !stopped
+        && !store.isSyncStalled()
+        && getLagMillis() < MAX_LAG_MILLIS;
   }
 
   @Override
@@ -182,9 +224,27 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void stop() {
-    if (stopped) {
-      return;
+    if (!stopped) {
+      close(() -> {});
     }
+  }
+
+  private void repairDamage(String description) {
+    if (snapshotter.getDamage() == null) {
+      LOG.warn("{} replaces a damaged file with a new snapshot: {}", localNode, description);
+    }
+    snapshotter.reportDamage(description);
+  }
+
+  /** The replica comes back like one with an empty disk, which the start-up guard makes safe. */
+  private void discard(String reason) {
+    LOG.error("{} discards its state and copies that of its peers: {}", localNode, reason);
+    store.markDiscarded(reason);
+    endLeadership();
+    close(machine::onDiscarded);
+  }
+
+  private void close(Runnable onClosed) {
     stopped = true;
     ticker.cancel();
     sessions.stop();
@@ -194,7 +254,7 @@ public final class RaftLog implements ReplicatedLog {
     if (core != null) {
       core.stop();
     }
-    store.close();
+    store.close(onClosed);
   }
 
   private void tick() {
@@ -208,6 +268,7 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     core.tick(leaderTimeout.getTicks());
+    checkState();
     download.tick();
     if (leadership != null && leadership.isCurrent()) {
       leadership.tick();
@@ -220,6 +281,35 @@ public final class RaftLog implements ReplicatedLog {
       }
     }
     advance();
+  }
+
+  private void checkState() {
+    long appliedIndex = applier.getAppliedIndex();
+    comparison.tick(appliedIndex);
+    scrubber.tick(appliedIndex);
+    if (snapshotter.getDamage() != null) {
+      snapshotter.takeSnapshotIfDue(appliedIndex);
+    }
+    if (tickCount % STATUS_INTERVAL_TICKS == 0) {
+      List<Message.Sample> samples = comparison.listRecentSamples();
+      for (NodeId peer : peers) {
+        sessions.send(
+            peer,
+            new Message.Status(
+                loop.currentTimeMillis(),
+                appliedIndex,
+                samples,
+                comparison.agreesWithOtherPeer(peer)));
+      }
+    }
+  }
+
+  private void receiveStatus(NodeId peer, Message.Status status) {
+    clock.recordReport(peer, status.timeMillis());
+    comparison.recordReport(peer, status);
+    if (comparison.isOutvoted()) {
+      discard(comparison.describeDivergence());
+    }
   }
 
   private void receive(MicroRaftCore raft, NodeId peer, Message message) {
@@ -350,6 +440,7 @@ public final class RaftLog implements ReplicatedLog {
   private final class Events implements PeerSessions.Listener, MicroRaftCore.Listener {
     @Override
     public void onPeerRestarted(NodeId peer) {
+      comparison.forgetPeer(peer);
       if (leadership != null) {
         leadership.discardAcknowledgements(peer);
       }
@@ -358,6 +449,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void onProbeReply(NodeId peer, Message.ProbeReply reply) {
       guard.recordReply(peer, reply);
+      clock.recordReport(peer, reply.timeMillis());
       if (core == null && guard.hasAllReplies()) {
         // A vote for itself excludes any other vote in this term.
         store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
@@ -367,7 +459,9 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void onMessage(NodeId peer, Message message) {
-      if (core != null) {
+      if (message instanceof Message.Status status) {
+        receiveStatus(peer, status);
+      } else if (core != null) {
         receive(core, peer, message);
         advance();
       }

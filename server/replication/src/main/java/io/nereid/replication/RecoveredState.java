@@ -3,6 +3,7 @@ package io.nereid.replication;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.RecordLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,9 +26,9 @@ final class RecoveredState {
   }
 
   /** Reads {@code disk}. Corrupt data is set aside, and the result is that of an empty disk. */
-  static RecoveredState load(EventLoop loop, Disk disk, int segmentBytes) {
+  static RecoveredState load(EventLoop loop, Disk disk, LogId logId, int segmentBytes) {
     try {
-      return read(loop, disk, segmentBytes);
+      return read(loop, disk, logId, segmentBytes);
     } catch (CorruptDataException e) {
       LOG.warn(
           "Renaming the files in {} to {}* and recovering from the other replicas: {}",
@@ -35,12 +36,13 @@ final class RecoveredState {
           CORRUPT_PREFIX,
           e.getMessage());
       setFilesAside(disk);
-      return read(loop, disk, segmentBytes);
+      return read(loop, disk, logId, segmentBytes);
     }
   }
 
-  private static RecoveredState read(EventLoop loop, Disk disk, int segmentBytes) {
-    RecoveredState state = new RecoveredState(RecordLog.open(loop, disk, segmentBytes));
+  private static RecoveredState read(EventLoop loop, Disk disk, LogId logId, int segmentBytes) {
+    FileIdentity identity = new FileIdentity(logId.networkId(), logId.name());
+    RecoveredState state = new RecoveredState(RecordLog.open(loop, disk, identity, segmentBytes));
     try {
       state.records.replay(state.records.getStartPosition(), state::replayRecord);
       state.attachSnapshot(disk);
@@ -68,12 +70,16 @@ final class RecoveredState {
         entries.put(entry.index(), entry.term(), position);
         commitIndex = Math.max(commitIndex, entry.commitIndex());
       }
-      case StoredRecord.Checkpoint checkpoint -> {
-        snapshot = checkpoint.snapshot();
-        if (checkpoint.replacesLog()) {
-          entries.reset(snapshot.last());
-        }
-      }
+      case StoredRecord.CheckpointV1 checkpoint -> replayCheckpoint(checkpoint.toCheckpoint());
+      case StoredRecord.Checkpoint checkpoint -> replayCheckpoint(checkpoint);
+      case StoredRecord.Discard(String reason) -> throw new CorruptDataException(reason);
+    }
+  }
+
+  private void replayCheckpoint(StoredRecord.Checkpoint checkpoint) {
+    snapshot = checkpoint.snapshot();
+    if (checkpoint.replacesLog()) {
+      entries.reset(snapshot.last());
     }
   }
 
@@ -90,7 +96,7 @@ final class RecoveredState {
     commitIndex = Math.max(commitIndex, last.index());
     if (snapshot != null) {
       // The state machine must not see the first chunks of a snapshot that turns out corrupt.
-      snapshot.readAll(disk, chunks -> chunks.forEachRemaining(_ -> {}));
+      snapshot.verify(disk);
     }
   }
 

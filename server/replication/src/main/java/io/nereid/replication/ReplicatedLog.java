@@ -1,5 +1,6 @@
 package io.nereid.replication;
 
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.net.NodeId;
 import java.util.Iterator;
 import java.util.function.Consumer;
@@ -15,6 +16,9 @@ public interface ReplicatedLog {
     /** Applies the next command, which two replicas have synced. Commands come in log order. */
     void apply(byte[] command);
 
+    /** Returns a digest of the whole state, equal on all replicas. Called every few commands. */
+    Hash computeDigest();
+
     /** Captures the state after the last applied command. Must not block the event loop. */
     Snapshot takeSnapshot();
 
@@ -26,6 +30,13 @@ public interface ReplicatedLog {
 
     /** Follows {@link #onLeadershipGained}. Proposals not yet applied may or may not commit. */
     void onLeadershipLost();
+
+    /**
+     * The state differed from that of both peers, or its files were unreadable, so the log has
+     * stopped. The owner must start it again with a new state machine, which copies the peers'
+     * state.
+     */
+    void onDiscarded();
   }
 
   /** An immutable view of a state, which is read on another thread while commands are applied. */
@@ -49,7 +60,18 @@ public interface ReplicatedLog {
    */
   int getCommonVersion();
 
-  /** Returns true once the start-up guard has passed and this replica has caught up. */
+  /** Returns the median of the replicas' wall clocks, in Unix milliseconds. */
+  long getTimeMillis();
+
+  /** Returns for how long this replica has lacked a command that a peer has applied. */
+  long getLagMillis();
+
+  /** Returns whether this replica's state differs from a peer's, and equals that of none. */
+  boolean isDivergent();
+
+  /**
+   * Returns true once the start-up guard has passed, unless this replica lags or its sync hangs.
+   */
   boolean isCaughtUp();
 
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */

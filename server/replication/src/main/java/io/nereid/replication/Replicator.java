@@ -149,9 +149,9 @@ final class Replicator {
         && store.countBytes(Math.max(windowStartIndex, baseIndex), sentIndex) < WINDOW_BYTES;
   }
 
-  private void sendBatch(LogPosition previous, List<Message.Entry> entries) {
+  private void sendBatch(LogPosition previous, @Nullable List<Message.Entry> entries) {
     reading = false;
-    if (!stopped && streaming && sentIndex == previous.index()) {
+    if (entries != null && !stopped && streaming && sentIndex == previous.index()) {
       sentIndex += entries.size();
       sentSinceTick = true;
       sessions.send(follower, new Message.Append(term, previous, store.getCommitIndex(), entries));
@@ -204,7 +204,11 @@ final class Replicator {
         CHUNK_REPLY_BYTES,
         chunks -> {
           reading = false;
-          sessions.send(follower, new Message.ChunkReply(request, chunks));
+          if (chunks == null) {
+            offeredSnapshot = null;
+          } else {
+            sessions.send(follower, new Message.ChunkReply(request, chunks));
+          }
         });
   }
 
@@ -226,6 +230,6 @@ final class Replicator {
   }
 
   private Message.SnapshotOffer toOffer(SnapshotFile file) {
-    return new Message.SnapshotOffer(term, file.last(), file.byteCount());
+    return new Message.SnapshotOffer(term, file);
   }
 }

@@ -1,6 +1,7 @@
 package io.nereid.replication;
 
 import io.nereid.runtime.net.NodeId;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +40,16 @@ final class SnapshotDownload {
     if (writing
         || (progress != null
             && progress.offer().term() == offer.term()
-            && !progress.offer().last().isBehind(offer.last()))) {
+            && (progress.offer().equals(offer)
+                || offer.last().isBehind(progress.offer().last())))) {
       return;
     }
     cancel();
-    requestChunks(new Progress(leader, offer, SnapshotFile.allocate(offer.last(), random)));
+    requestChunks(
+        new Progress(
+            leader,
+            offer,
+            SnapshotFile.allocate(offer.last(), offer.file().getStateDigest(), random)));
   }
 
   void tick() {
@@ -69,8 +75,13 @@ final class SnapshotDownload {
         sink -> reply.chunks().forEach(chunk -> sink.accept(chunk.array())),
         file -> {
           writing = false;
-          if (file.byteCount() < current.offer().byteCount()) {
+          SnapshotFile offered = current.offer().file();
+          if (file.byteCount() > current.file().byteCount()
+              && file.byteCount() < offered.byteCount()) {
             requestChunks(new Progress(current.leader(), current.offer(), file));
+          } else if (file.byteCount() != offered.byteCount()
+              || !Objects.equals(file.digests(), offered.digests())) {
+            cancel(); // One of the two files was damaged meanwhile. The next offer starts over.
           } else {
             progress = null;
             onComplete.accept(file);

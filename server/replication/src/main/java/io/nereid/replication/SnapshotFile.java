@@ -1,6 +1,8 @@
 package io.nereid.replication;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
@@ -14,12 +16,22 @@ import java.util.NoSuchElementException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reference to a file that holds the state after the entry {@code last}. The file is a sequence
  * of frames: length, CRC32C of (offset, chunk), chunk. Its methods block on the disk.
+ *
+ * @param digests null for a snapshot of the first release
  */
-record SnapshotFile(String name, LogPosition last, long byteCount) {
+record SnapshotFile(String name, LogPosition last, long byteCount, @Nullable Digests digests) {
+  /**
+   * @param content a hash chain over {@code last} and every chunk, so no part of another file
+   *     passes
+   * @param state what {@link ReplicatedLog.StateMachine#computeDigest} must return after a restore
+   */
+  record Digests(Hash content, Hash state) {}
+
   static final String NAME_PREFIX = "snapshot-";
 
   private static final int MAX_CHUNK_BYTES = Network.MAX_MESSAGE_BYTES - (4 << 20);
@@ -29,20 +41,35 @@ record SnapshotFile(String name, LogPosition last, long byteCount) {
   private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
   /** Returns a reference to a new, empty file. */
-  static SnapshotFile allocate(LogPosition last, RandomGenerator random) {
+  static SnapshotFile allocate(
+      LogPosition last, @Nullable Hash stateDigest, RandomGenerator random) {
     String suffix = HexFormat.of().toHexDigits(random.nextLong());
-    return new SnapshotFile(NAME_PREFIX + last.index() + "-" + suffix, last, 0);
+    return new SnapshotFile(
+        NAME_PREFIX + last.index() + "-" + suffix,
+        last,
+        0,
+        stateDigest == null ? null : new Digests(hashPosition(last), stateDigest));
+  }
+
+  @Nullable Hash getStateDigest() {
+    return digests == null ? null : digests.state;
   }
 
   /** Durably appends the chunks of {@code source}, and returns a reference to the longer file. */
   SnapshotFile append(Disk disk, ReplicatedLog.Snapshot source) {
     try (DiskFile file = disk.open(name)) {
-      source.writeChunks(chunk -> appendFrame(file, chunk));
+      Hash[] content = {digests == null ? Hash.ZERO : digests.content};
+      source.writeChunks(
+          chunk -> {
+            appendFrame(file, chunk);
+            content[0] = hashChunk(content[0], chunk);
+          });
       file.sync();
       if (byteCount == 0) {
         disk.syncDirectory();
       }
-      return new SnapshotFile(name, last, file.size());
+      return new SnapshotFile(
+          name, last, file.size(), digests == null ? null : new Digests(content[0], digests.state));
     }
   }
 
@@ -63,7 +90,7 @@ record SnapshotFile(String name, LogPosition last, long byteCount) {
   /** Returns the chunks from {@code offset} on, until they exceed {@code byteLimit} or end. */
   List<Bytes> readChunks(Disk disk, long offset, int byteLimit) {
     List<Bytes> chunks = new ArrayList<>();
-    try (DiskFile file = disk.open(name)) {
+    try (DiskFile file = disk.openForReading(name)) {
       for (long next = offset; next < Math.min(byteCount, offset + byteLimit); ) {
         byte[] chunk = readFrame(file, next);
         chunks.add(new Bytes(chunk));
@@ -73,12 +100,17 @@ record SnapshotFile(String name, LogPosition last, long byteCount) {
     return chunks;
   }
 
-  /** Gives {@code reader} all chunks, which are read and verified on demand. */
+  void verify(Disk disk) {
+    readAll(disk, chunks -> chunks.forEachRemaining(_ -> {}));
+  }
+
+  /** Gives {@code reader} all chunks, on demand. Reading the last one verifies the whole file. */
   void readAll(Disk disk, Consumer<Iterator<byte[]>> reader) {
-    try (DiskFile file = disk.open(name)) {
+    try (DiskFile file = disk.openForReading(name)) {
       reader.accept(
           new Iterator<>() {
             private long offset;
+            private Hash content = hashPosition(last);
 
             @Override
             public boolean hasNext() {
@@ -92,6 +124,11 @@ record SnapshotFile(String name, LogPosition last, long byteCount) {
               }
               byte[] chunk = readFrame(file, offset);
               offset = getNextOffset(offset, chunk);
+              content = hashChunk(content, chunk);
+              if (!hasNext() && digests != null && !content.equals(digests.content)) {
+                throw new CorruptDataException(
+                    name + " has the digest " + content + ", expected " + digests.content);
+              }
               return chunk;
             }
           });
@@ -113,6 +150,14 @@ record SnapshotFile(String name, LogPosition last, long byteCount) {
       }
     }
     throw new CorruptDataException(name + " has no valid chunk at offset " + offset);
+  }
+
+  private static Hash hashPosition(LogPosition position) {
+    return Domain.hashUntagged(out -> out.writeInt(position.term()).writeLong(position.index()));
+  }
+
+  private static Hash hashChunk(Hash priorHash, byte[] chunk) {
+    return Domain.hashUntagged(out -> priorHash.writeTo(out).writeRaw(chunk));
   }
 
   private static long getNextOffset(long offset, byte[] chunk) {

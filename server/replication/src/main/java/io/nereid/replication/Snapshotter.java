@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Takes snapshots in the background, and then deletes the log that nobody needs any more. */
 final class Snapshotter {
@@ -21,6 +22,9 @@ final class Snapshotter {
   private double trigger;
   private boolean writing;
   private long snapshotCount;
+
+  /** Describes a damaged file, until a new snapshot has made it obsolete. */
+  private @Nullable String damage;
 
   Snapshotter(
       RandomGenerator random,
@@ -40,26 +44,43 @@ final class Snapshotter {
     return snapshotCount;
   }
 
+  @Nullable String getDamage() {
+    return damage;
+  }
+
+  /** The state in memory is intact, so the next snapshot replaces the last one and the log. */
+  void reportDamage(String description) {
+    damage = description;
+  }
+
   void takeSnapshotIfDue(long appliedIndex) {
-    if (writing || measureLog(getSnapshotIndex(), appliedIndex) < trigger) {
+    boolean isRepair = damage != null;
+    if (writing
+        || appliedIndex < store.getBaseIndex()
+        || (!isRepair && measureLog(getSnapshotIndex(), appliedIndex) < trigger)) {
       return;
     }
     writing = true;
-    SnapshotFile file = SnapshotFile.allocate(store.getPosition(appliedIndex), random);
-    store.writeChunks(file, machine.takeSnapshot(), this::compactLog);
+    SnapshotFile file =
+        SnapshotFile.allocate(store.getPosition(appliedIndex), machine.computeDigest(), random);
+    store.writeChunks(file, machine.takeSnapshot(), written -> compactLog(written, isRepair));
   }
 
-  private void compactLog(SnapshotFile file) {
+  private void compactLog(SnapshotFile file, boolean isRepair) {
     writing = false;
     drawTrigger();
     long index = file.last().index();
-    if (index <= getSnapshotIndex()) {
+    if (index < getSnapshotIndex()) {
       store.deleteSnapshot(file); // A newer one has arrived from the leader.
       return;
     }
     long requiredIndex =
         replicators.get().stream().mapToLong(Replicator::getRequiredIndex).min().orElse(index);
     long baseIndex = store.getBaseIndex();
+    if (isRepair) {
+      baseIndex = index;
+      damage = null;
+    }
     while (measureLog(baseIndex, index)
         > (baseIndex < requiredIndex ? MIN_RETENTION : MAX_RETENTION)) {
       baseIndex++;

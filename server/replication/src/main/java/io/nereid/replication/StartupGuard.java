@@ -38,7 +38,10 @@ final class StartupGuard {
 
   /** Returns the lowest version that a peer reported. A peer is probed again when it restarts. */
   int getLowestVersion() {
-    return replies.values().stream().mapToInt(Message.ProbeReply::supportedVersion).min().orElse(0);
+    return replies.values().stream()
+        .mapToInt(Message.ProbeReply::supportedVersion)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   /** Returns whether the replica may help to elect a log that ends at {@code last}, or its own. */

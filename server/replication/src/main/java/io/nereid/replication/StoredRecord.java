@@ -20,7 +20,20 @@ sealed interface StoredRecord {
   @Variant(2)
   record Term(int term, @Nullable NodeId votedFor) implements StoredRecord {}
 
-  /** Makes a durable snapshot the current one. One from the leader replaces the whole log. */
+  /** The frozen layout of a {@link Checkpoint} of the first release, which has no digests. */
   @Variant(3)
+  record CheckpointV1(String name, LogPosition last, long byteCount, boolean replacesLog)
+      implements StoredRecord {
+    Checkpoint toCheckpoint() {
+      return new Checkpoint(new SnapshotFile(name, last, byteCount, null), replacesLog);
+    }
+  }
+
+  /** Makes a durable snapshot the current one. One from the leader replaces the whole log. */
+  @Variant(4)
   record Checkpoint(SnapshotFile snapshot, boolean replacesLog) implements StoredRecord {}
+
+  /** Marks all the replica's files as unusable, so that the next start sets them aside. */
+  @Variant(5)
+  record Discard(String reason) implements StoredRecord {}
 }

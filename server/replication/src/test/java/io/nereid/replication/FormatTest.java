@@ -3,6 +3,7 @@ package io.nereid.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.net.NodeId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,10 +16,16 @@ class FormatTest {
   void encodesAnAppend() {
     var append =
         new Message.Append(3, new LogPosition(2, 9), 8, List.of(new Message.Entry(3, COMMAND)));
-    assertThat(new Bytes(PeerSessions.TOPIC.codec().encode(new PeerSessions.Packet(1, 5, append))))
+    assertThat(
+            new Bytes(
+                PeerSessions.TOPIC
+                    .codec()
+                    .encode(new PeerSessions.Packet(new Hash(0, 0, 0, 1), 5, append))))
         .isEqualTo(
             parse(
-                "01 00000001 0000000000000005 07 00000003 00000002 0000000000000009"
+                "01"
+                    + "00".repeat(31)
+                    + "01 0000000000000005 07 00000003 00000002 0000000000000009"
                     + " 0000000000000008 00000001 00000003 00000002 abcd"));
   }
 
@@ -29,8 +36,7 @@ class FormatTest {
     assertThat(decode("01 02 00000002 01 01 00000004 00000001"))
         .isEqualTo(new StoredRecord.Term(2, NodeId.ofReplica(4, 1)));
     assertThat(decode("01 03 00000001 73 00000002 0000000000000009 0000000000000010 01"))
-        .isEqualTo(
-            new StoredRecord.Checkpoint(new SnapshotFile("s", new LogPosition(2, 9), 16), true));
+        .isEqualTo(new StoredRecord.CheckpointV1("s", new LogPosition(2, 9), 16, true));
   }
 
   private static StoredRecord decode(String hex) {

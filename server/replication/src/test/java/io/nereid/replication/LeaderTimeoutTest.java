@@ -9,14 +9,14 @@ class LeaderTimeoutTest {
   private final LeaderTimeout timeout = new LeaderTimeout();
 
   @ParameterizedTest
-  @CsvSource({"0,8", "1,8", "2,16", "3,24", "30,30", "31,8"})
+  @CsvSource({"0,8", "1,8", "2,10", "3,11", "7,15", "30,30", "31,8"})
   void risesWithALocalStallButNotWithAnOutage(int lateTicks, int expectedTicks) {
     timeout.tick(lateTicks);
     assertThat(timeout.getTicks()).isEqualTo(expectedTicks);
   }
 
   @ParameterizedTest
-  @CsvSource({"3,1,8", "4,1,16", "7,1,30", "33,1,8", "7,2,8"})
+  @CsvSource({"3,1,8", "4,1,10", "7,1,13", "33,1,8", "7,2,8"})
   void risesWhenTheSameLeaderEndsItsSilence(int silenceTicks, int nextTerm, int expectedTicks) {
     timeout.onLeaderMessage(1);
     runTicks(silenceTicks);
@@ -29,6 +29,15 @@ class LeaderTimeoutTest {
   void decaysToTheMinimum(int tickCount, int expectedTicks) {
     timeout.tick(LeaderTimeout.MAX_TICKS);
     runTicks(tickCount);
+    assertThat(timeout.getTicks()).isEqualTo(expectedTicks);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,24", "198,24", "200,11"})
+  void risesToAMultipleOfARepeatedStall(int ticksBetweenStalls, int expectedTicks) {
+    timeout.tick(2);
+    runTicks(ticksBetweenStalls);
+    timeout.tick(3);
     assertThat(timeout.getTicks()).isEqualTo(expectedTicks);
   }
 

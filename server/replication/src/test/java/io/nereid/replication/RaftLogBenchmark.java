@@ -157,7 +157,7 @@ public final class RaftLogBenchmark {
     }
 
     void startLog() {
-      log = loop.call(() -> RaftLog.start(env, 0, 0, this, policy));
+      log = loop.call(() -> RaftLog.start(env, 0, new LogId(Hash.ZERO, "benchmark"), this, policy));
     }
 
     @Override
@@ -170,6 +170,16 @@ public final class RaftLogBenchmark {
       if (leading) {
         latencies.add(System.nanoTime() - ByteBuffer.wrap(command).getLong());
       }
+    }
+
+    @Override
+    public Hash computeDigest() {
+      return Hash.ZERO;
+    }
+
+    @Override
+    public void onDiscarded() {
+      throw new AssertionError("a replica discarded its state");
     }
 
     @Override

@@ -46,6 +46,7 @@ class RaftLogTest extends RunningGroupFixture {
   void sendsOneMessageAndOneAckForEachEntryAndFollower() {
     List<Message> messages = recordMessages(Message.class);
     group.waitForCommands(100);
+    messages.removeIf(Message.Status.class::isInstance);
     assertThat(messages.size()).isBetween(396, 404);
   }
 
@@ -154,6 +155,34 @@ class RaftLogTest extends RunningGroupFixture {
     leader.crash();
     runMillis(maxFailoverMillis);
     assertThat(group.isLeading(follower) || group.isLeading(otherFollower)).isTrue();
+  }
+
+  @Test
+  void replacesACrashedLeaderSoonAfterOneShortPause() {
+    stallLeader(250);
+    leader.crash();
+    runMillis(750);
+    assertThat(group.isLeading(follower) || group.isLeading(otherFollower)).isTrue();
+  }
+
+  @Test
+  void aLeaderWhoseSyncHangsHandsOverAndIsNotReady() {
+    leader.getDrive().setLatency(STALLED);
+    runMillis(6_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+    assertThat(group.hosts.stream().filter(group::isCaughtUp))
+        .containsExactlyInAnyOrder(follower, otherFollower);
+  }
+
+  @Test
+  void theTimeIgnoresOneWrongClock() {
+    leader.setClockSkew(Duration.ofDays(1));
+    follower.setClockSkew(Duration.ofDays(-1));
+    runMillis(2_000);
+    long expected = otherFollower.getLoop().currentTimeMillis();
+    for (Host host : group.hosts) {
+      assertThat(group.getReplica(host).log.getTimeMillis()).isBetween(expected - 10, expected + 1);
+    }
   }
 
   private void stallLeader(int millis) {
@@ -291,7 +320,7 @@ class RaftLogTest extends RunningGroupFixture {
   @Test
   void ignoresAReplicaOfAnotherZone() {
     List<Message.ProbeReply> replies = recordMessages(Message.ProbeReply.class);
-    var probe = new PeerSessions.Packet(0, 0, new Message.Probe(1));
+    var probe = new PeerSessions.Packet(ReplicaGroup.LOG_HASH, 0, new Message.Probe(1));
     simulation.addNode(
         Topologies.createNode(NodeId.ofReplica(1, 0)),
         env -> env.network().send(leader.getNodeId(), PeerSessions.TOPIC, probe));

@@ -72,8 +72,13 @@ class RandomFaultTest {
             if (packet.message() instanceof Message.ProbeReply reply) {
               var empty =
                   new Message.ProbeReply(
-                      reply.incarnation(), reply.token(), 0, LogPosition.START, 1);
-              packet = new PeerSessions.Packet(packet.generation(), packet.token(), empty);
+                      reply.incarnation(),
+                      reply.token(),
+                      0,
+                      LogPosition.START,
+                      1,
+                      reply.timeMillis());
+              packet = new PeerSessions.Packet(packet.logHash(), packet.token(), empty);
             }
             env.network().send(destination, PeerSessions.TOPIC, packet);
           }

@@ -2,6 +2,7 @@ package io.nereid.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
@@ -21,6 +22,7 @@ import java.util.function.UnaryOperator;
 
 /** Three simulated replicas whose state is a hash chain, and the safety checks on what they do. */
 final class ReplicaGroup {
+  static final Hash LOG_HASH = new LogId(Hash.ZERO, "generation-0").computeHash();
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   final Simulation simulation;
@@ -37,6 +39,8 @@ final class ReplicaGroup {
   Duration proposalInterval = Duration.ofMillis(10);
   boolean loadEnabled = true;
   boolean readyToLead;
+  int discardCount;
+  Hash networkId = Hash.ZERO;
 
   /** The version that a replica supports if it starts now. */
   int supportedVersion = 1;
@@ -121,12 +125,18 @@ final class ReplicaGroup {
     int restoreCount;
     boolean leading;
     Runnable onApply = () -> {};
+    private final Runnable restart;
     private long hash;
 
+    /** A part of the state that the history does not check. */
+    long extraState;
+
     Replica(Environment env, int generation) {
+      restart = () -> startReplica(env, generation);
       Disk disk = env.disk().openDirectory("generation-" + generation);
       var logEnv = new Environment(env.loop(), env.network(), disk, env.router(), env.metrics());
-      log = RaftLog.start(logEnv, 0, generation, this, policy);
+      log =
+          RaftLog.start(logEnv, 0, new LogId(networkId, "generation-" + generation), this, policy);
       scheduleProposal(env.loop());
       env.loop()
           .scheduleRepeating(
@@ -172,6 +182,17 @@ final class ReplicaGroup {
       if (count > 0 && history.get(count - 1) != hash) {
         throw new AssertionError("replicas diverged at command " + count);
       }
+    }
+
+    @Override
+    public Hash computeDigest() {
+      return new Hash(count, hash, extraState, 0);
+    }
+
+    @Override
+    public void onDiscarded() {
+      discardCount++;
+      restart.run();
     }
 
     @Override

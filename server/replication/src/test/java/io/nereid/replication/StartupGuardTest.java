@@ -105,7 +105,7 @@ class StartupGuardTest extends RunningGroupFixture {
     var request =
         new Message.RequestVote(Message.VoteKind.TRANSFER, term, new LogPosition(term, 1000));
     for (Message.ProbeReply reply : replies) {
-      var packet = new PeerSessions.Packet(0, reply.token(), request);
+      var packet = new PeerSessions.Packet(ReplicaGroup.LOG_HASH, reply.token(), request);
       otherFollower
           .getEnvironment()
           .network()

@@ -12,7 +12,10 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.api.KeyApi;
 import io.nereid.zone.api.ZoneApi;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.LinkUpdate;
@@ -42,7 +45,11 @@ public final class ZoneNode {
   private ZoneNode(ZoneContext context, IntFunction<@Nullable SigningKey> keyOfGeneration) {
     this.context = context;
     this.keyOfGeneration = keyOfGeneration;
-    generationFile = new AtomicFile(context.env().disk(), "generation");
+    generationFile =
+        new AtomicFile(
+            context.env().disk(),
+            "generation",
+            new FileIdentity(context.genesis().computeNetworkId(), "zone-" + context.getZone()));
   }
 
   /**
@@ -69,8 +76,13 @@ public final class ZoneNode {
             new HashMap<>());
     ZoneNode node = new ZoneNode(context, keyOfGeneration);
     new ZoneApi(context, () -> node.replica).addRoutes();
+    KeyApi.addRoute(env.router(), keyOfGeneration);
     ReadinessProbe.start(context, () -> node.replica);
     RecoveryProbe.start(context, () -> node.replica);
+    env.metrics()
+        .registerHealthCheck(
+            HealthCheck.DIVERGED,
+            () -> node.replica == null ? null : node.replica.findDivergence());
     env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     int generation = node.readGeneration();
     node.startGeneration(
@@ -129,7 +141,21 @@ public final class ZoneNode {
       LOG.warn("This replica does not hold the registered key of generation {}", generation);
       return false;
     }
-    replica = new Replica(context, generation, key);
+    startReplica(generation, key);
     return true;
+  }
+
+  private void startReplica(int generation, SigningKey key) {
+    replica =
+        new Replica(
+            context,
+            generation,
+            key,
+            discarded -> {
+              // A later generation may have started while the files were closed.
+              if (discarded.equals(replica)) {
+                startReplica(generation, key);
+              }
+            });
   }
 }

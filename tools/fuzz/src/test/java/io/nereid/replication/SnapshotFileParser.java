@@ -11,12 +11,11 @@ public final class SnapshotFileParser {
   private SnapshotFileParser() {}
 
   public static void writeFile(Disk disk) {
-    new SnapshotFile(NAME, LAST, 0)
+    new SnapshotFile(NAME, LAST, 0, null)
         .append(disk, sink -> List.of(new byte[] {1, 2, 3}, new byte[0]).forEach(sink));
   }
 
   public static void readFile(Disk disk) {
-    new SnapshotFile(NAME, LAST, disk.open(NAME).size())
-        .readAll(disk, chunks -> chunks.forEachRemaining(_ -> {}));
+    new SnapshotFile(NAME, LAST, disk.open(NAME).size(), null).verify(disk);
   }
 }

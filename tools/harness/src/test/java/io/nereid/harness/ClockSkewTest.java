@@ -11,13 +11,27 @@ import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** A leader whose clock is ahead, and which fails before any block records that time. */
+/** A leader whose clock is ahead. */
 class ClockSkewTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(1));
   private final Account alice = new Account(cluster, 0, 10_000);
   private final Account bob = new Account(cluster, 0, 0);
+
+  @Test
+  void aClockThatIsADayAheadDoesNotMoveTheZonesTime() {
+    Host leader = simulation.getHost(cluster.waitForLeader(0));
+    Submission payment = alice.sign(bob, 1);
+    leader.setClockSkew(Duration.ofDays(1));
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(alice.submit(payment)).isInstanceOf(Outcome.Final.class);
+    leader.setClockSkew(Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(alice.readView().zoneTime()).isBetween(alice.getTime() - 1_000, alice.getTime());
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+  }
 
   @Test
   void theNextLeaderAcceptsATransferThatIsDatedByItsView() {

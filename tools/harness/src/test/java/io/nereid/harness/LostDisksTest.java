@@ -3,9 +3,6 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import java.time.Duration;
@@ -76,30 +73,5 @@ class LostDisksTest extends ZoneFixture {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(sentBlocks).isEmpty();
-  }
-
-  private void rebuildZone() {
-    submitOrder(new OperatorOrder.RetireKey(0));
-    ledger.runForBlocks(4);
-    long cutHeight =
-        watchtowers.stream()
-            .mapToLong(
-                host -> host.getMetrics().getValue("nereid_watchtower_synced_height", "zone", "0"))
-            .max()
-            .orElseThrow();
-    Hash cutHash = sentBlocks.get(cutHeight).header().computeHash();
-    SigningKey key = SigningKey.generate(simulation.getRandom());
-    cluster.installZoneKey(0, 1, key);
-    replicas.forEach(Host::crash);
-    sentBlocks.tailMap(cutHeight, false).clear();
-    submitOrder(new OperatorOrder.RegisterKey(1, key.getPublicKey(), cutHeight, cutHash));
-    replicas.forEach(Host::start);
-    ledger.runForBlocks(8);
-  }
-
-  private void submitOrder(OperatorOrder.Action action) {
-    cluster.submitClaim(
-        new OperatorOrder(cluster.getGenesis().computeNetworkId(), 0, action)
-            .sign(cluster.getOperatorKey()));
   }
 }

@@ -6,9 +6,14 @@ import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
+import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.zone.leader.ZoneOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -35,6 +40,11 @@ abstract class ZoneFixture {
   final Account bob = new Account(cluster, 0, 0);
   final Account carol = new Account(cluster, 1, 0);
 
+  /** Called during construction, so an override must not read fields. */
+  ZoneOptions getZoneOptions() {
+    return ZoneOptions.DEFAULT;
+  }
+
   void pay(Account sender, Account recipient, long amount) {
     assertThat(sender.submit(sender.sign(recipient, amount))).isInstanceOf(Outcome.Final.class);
   }
@@ -60,7 +70,9 @@ abstract class ZoneFixture {
         SimulatedCluster.Options.ofZones(2)
             .withWatchtowers(6)
             .withBlockIntervalMillis(250)
-            .withChallengeWindow(WINDOW));
+            .withChallengeWindow(WINDOW),
+        getZoneOptions(),
+        StoreOptions.DEFAULT);
   }
 
   private void recordBlock(SignedBlock block) {
@@ -69,5 +81,31 @@ abstract class ZoneFixture {
     if (first.generation() == header.generation() && !first.equals(header)) {
       conflictingHeaders.add(header);
     }
+  }
+
+  /** Replaces the key of zone 0, whose replicas then load their state from the watchtowers. */
+  void rebuildZone() {
+    submitOrder(new OperatorOrder.RetireKey(0));
+    ledger.runForBlocks(4);
+    long cutHeight =
+        watchtowers.stream()
+            .mapToLong(
+                host -> host.getMetrics().getValue("nereid_watchtower_synced_height", "zone", "0"))
+            .max()
+            .orElseThrow();
+    Hash cutHash = sentBlocks.get(cutHeight).header().computeHash();
+    SigningKey key = SigningKey.generate(simulation.getRandom());
+    cluster.installZoneKey(0, 1, key);
+    replicas.forEach(Host::crash);
+    sentBlocks.tailMap(cutHeight, false).clear();
+    submitOrder(new OperatorOrder.RegisterKey(1, key.getPublicKey(), cutHeight, cutHash));
+    replicas.forEach(Host::start);
+    ledger.runForBlocks(8);
+  }
+
+  private void submitOrder(OperatorOrder.Action action) {
+    cluster.submitClaim(
+        new OperatorOrder(cluster.getGenesis().computeNetworkId(), 0, action)
+            .sign(cluster.getOperatorKey()));
   }
 }

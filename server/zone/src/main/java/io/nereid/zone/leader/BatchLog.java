@@ -6,6 +6,9 @@ import io.nereid.zone.state.Batch;
 public interface BatchLog {
   void propose(Batch batch);
 
+  /** Returns the median of the replicas' wall clocks, in Unix milliseconds. */
+  long getTimeMillis();
+
   /** Returns the newest version of the execution rules that every replica supports. */
   int getRulesVersion();
 }

@@ -46,6 +46,7 @@ public final class Leader {
   private final Sequencer sequencer;
   private final ZoneReads reads;
   private boolean uploading;
+  private boolean isUploadDue;
 
   /** Awaits its block's release. An upload that has started outlives the term. */
   private @Nullable ZoneSnapshot unreleasedSnapshot;
@@ -59,7 +60,7 @@ public final class Leader {
     this.machine = machine;
     ZoneState state = machine.getState();
     loop = new ScopedLoop(context.env().loop());
-    ZoneClock clock = new ZoneClock(loop, state.getHead().time());
+    ZoneClock clock = new ZoneClock(loop, log::getTimeMillis, state.getHead().time());
     ledger = new LedgerFollower(context, loop, machine, this::wakeSequencer);
     books = new BooksPublisher(context, state);
     releases =
@@ -163,6 +164,11 @@ public final class Leader {
     Sequencer.Proposal proposal = sequencer.takeCommitted();
     long entriesPerUpload = context.options().entriesPerUpload();
     long uploadCount = machine.getState().getEntryCount() / entriesPerUpload;
+    // A rebuild accepts a snapshot only if a signed digest follows it, as one does a checkpoint.
+    ZoneSnapshot snapshot =
+        isUploadDue && !uploading && machine.startsEpoch(proposal.batch())
+            ? machine.takeSnapshot()
+            : null;
     ZoneStateMachine.Result result = machine.execute(proposal.batch());
     ProvenBlock lastBlock = null;
     for (Block block : result.blocks()) {
@@ -176,8 +182,9 @@ public final class Leader {
     releases.runWhenReleased(() -> admission.onReleased(proposal.requests()));
     proposal.barriers().forEach(Runnable::run);
 
-    if (machine.getState().getEntryCount() / entriesPerUpload > uploadCount) {
-      uploadSnapshot();
+    isUploadDue |= machine.getState().getEntryCount() / entriesPerUpload > uploadCount;
+    if (snapshot != null) {
+      uploadSnapshot(snapshot);
     }
     sequencer.wake();
   }
@@ -200,12 +207,9 @@ public final class Leader {
     sequencer.wake();
   }
 
-  private void uploadSnapshot() {
-    if (uploading) {
-      return;
-    }
+  private void uploadSnapshot(ZoneSnapshot snapshot) {
+    isUploadDue = false;
     uploading = true;
-    ZoneSnapshot snapshot = machine.takeSnapshot();
     unreleasedSnapshot = snapshot;
     releases.runWhenReleased(
         () -> {

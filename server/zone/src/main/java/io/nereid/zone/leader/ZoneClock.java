@@ -1,26 +1,29 @@
 package io.nereid.zone.leader;
 
 import io.nereid.runtime.EventLoop;
+import java.util.function.LongSupplier;
 
 /**
- * The time that a leader puts in batches. Block time never falls, so after a leader whose clock was
- * ahead, it keeps advancing at 7/8 speed until the wall clock catches up, and transfers still
- * expire.
+ * The time that a leader puts in batches: the median of the replicas' clocks. Block time never
+ * falls, so after a median that was ahead, it keeps advancing at 7/8 speed until the wall clock
+ * catches up, and transfers still expire.
  */
 final class ZoneClock {
   private final EventLoop loop;
+  private final LongSupplier wallClock;
   private long anchorMillis;
   private long anchorNanos;
 
-  ZoneClock(EventLoop loop, long lastBlockTime) {
+  ZoneClock(EventLoop loop, LongSupplier wallClock, long lastBlockTime) {
     this.loop = loop;
+    this.wallClock = wallClock;
     anchorMillis = lastBlockTime;
     anchorNanos = loop.nanoTime();
   }
 
   long getTime() {
     long nanos = loop.nanoTime();
-    long wallTime = loop.currentTimeMillis();
+    long wallTime = wallClock.getAsLong();
     long slewedTime = anchorMillis + (nanos - anchorNanos) / 8 * 7 / 1_000_000;
     if (wallTime < slewedTime) {
       return slewedTime;

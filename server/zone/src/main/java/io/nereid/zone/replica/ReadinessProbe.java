@@ -64,7 +64,9 @@ public final class ReadinessProbe {
       lastQuorumNanos = now;
     }
     long ledgerOverdueNanos = now - lastHeadNanos - ledgerTimeoutNanos;
-    if (hasQuorum && ledgerOverdueNanos < 0) {
+    if (replica.hasChainConflict() || context.env().metrics().getHealthChecks().isDisqualified()) {
+      replica.getLog().reportUnableToLead();
+    } else if (hasQuorum && ledgerOverdueNanos < 0) {
       replica.getLog().reportReadyToLead();
     } else if (Math.max(now - lastQuorumNanos, ledgerOverdueNanos) >= RESIGN_TIMEOUT_NANOS) {
       replica.getLog().reportUnableToLead();

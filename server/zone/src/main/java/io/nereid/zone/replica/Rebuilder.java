@@ -1,8 +1,9 @@
 package io.nereid.zone.replica;
 
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
-import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.protocol.ledger.ZoneKey;
+import io.nereid.protocol.codec.NewerVersionException;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.ChainHead;
@@ -10,13 +11,18 @@ import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reconstructs a zone's state at a cut from its watchtowers: their snapshot, then the blocks after
- * it.
+ * Reconstructs a zone's state at a block from its watchtowers: their snapshot, then the blocks
+ * after it. The hash chain, which ends in the target's hash, authenticates the blocks. A snapshot
+ * counts only if the replay reproduces a state digest in one of them. Otherwise the next older
+ * snapshot is tried, and finally a replay from block 1.
  */
 final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
@@ -25,94 +31,132 @@ final class Rebuilder {
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final int generation;
-  private final ZoneKey cut;
-  private final Consumer<ZoneSnapshot> onRebuilt;
+  private final BlockId target;
+  private final Consumer<ZoneStateMachine> onRebuilt;
+  private final Consumer<String> onFailure;
 
+  /** {@code onFailure} receives why even the blocks from 1 on do not lead to {@code target}. */
   Rebuilder(
       ZoneContext context,
       ScopedLoop loop,
       int generation,
-      LedgerHead head,
-      Consumer<ZoneSnapshot> onRebuilt) {
+      BlockId target,
+      Consumer<ZoneStateMachine> onRebuilt,
+      Consumer<String> onFailure) {
     this.context = context;
     this.loop = loop;
     this.generation = generation;
-    this.cut = head.getZone(context.getZone()).keys().get(generation);
+    this.target = target;
     this.onRebuilt = onRebuilt;
+    this.onFailure = onFailure;
   }
 
   void start() {
-    LOG.info("Rebuilding generation {} up to height {}", generation, cut.cutHeight());
+    LOG.info("Replaying the watchtowers' blocks up to height {}", target.height());
+    downloadSnapshot(target.height());
+  }
+
+  private void downloadSnapshot(long maxHeight) {
     context
         .watchtowers()
         .downloadSnapshot(
             context.getZone(),
-            cut.cutHeight(),
+            maxHeight,
             loop.bind(
                 download -> {
                   if (download == null) {
-                    loop.schedule(RETRY_DELAY, this::start);
+                    loop.schedule(RETRY_DELAY, () -> downloadSnapshot(maxHeight));
                   } else {
-                    onSnapshot(download.chunks());
+                    new Attempt(download.height()).start(download.chunks());
                   }
                 }));
   }
 
-  private void onSnapshot(List<byte[]> chunks) {
-    ZoneSnapshot snapshot =
-        chunks.isEmpty()
-            ? ZoneSnapshot.createInitial(context.genesis(), context.getZone())
-            : ZoneSnapshot.fromChunks(chunks.iterator());
-    ZoneStateMachine machine =
-        new ZoneStateMachine(
-            context.genesis(),
-            context.getZone(),
-            generation,
-            snapshot,
-            loop.getRandom().nextLong());
-    machine.markReleased(snapshot.getHeight());
-    fetchBlocks(machine);
+  /** A replay from one snapshot. Each step runs on a worker, while the loop sends heartbeats. */
+  private final class Attempt {
+    private final long snapshotHeight;
+    private @Nullable ZoneStateMachine machine;
+    private boolean isVerified;
+
+    Attempt(long snapshotHeight) {
+      this.snapshotHeight = snapshotHeight;
+      isVerified = snapshotHeight == 0;
+    }
+
+    void start(List<byte[]> chunks) {
+      long slotSeed = loop.getRandom().nextLong();
+      runStep(
+          () -> {
+            ZoneSnapshot snapshot =
+                snapshotHeight == 0
+                    ? ZoneSnapshot.createInitial(context.genesis(), context.getZone())
+                    : ZoneSnapshot.fromChunks(chunks.iterator());
+            machine =
+                new ZoneStateMachine(
+                    context.genesis(), context.getZone(), generation, snapshot, slotSeed);
+            machine.markReleased(Long.MAX_VALUE);
+          });
+    }
+
+    private void runStep(Runnable step) {
+      loop.compute(
+          () -> findFailure(step), failure -> failure.ifPresentOrElse(this::fail, this::advance));
+    }
+
+    private void advance() {
+      ZoneStateMachine current = Objects.requireNonNull(machine);
+      ChainHead head = current.getState().getHead();
+      if (head.height() < target.height()) {
+        context
+            .watchtowers()
+            .queryBlocks(
+                context.getZone(),
+                head.height() + 1,
+                loop.bind(
+                    blocks -> {
+                      if (blocks == null || blocks.isEmpty()) {
+                        loop.schedule(RETRY_DELAY, this::advance);
+                      } else {
+                        runStep(() -> replayBlocks(current, blocks));
+                      }
+                    }));
+      } else if (!head.hash().equals(target.hash())) {
+        fail("block " + head.height() + " has the hash " + head.hash() + ", expected " + target);
+      } else if (isVerified) {
+        onRebuilt.accept(current);
+      } else {
+        fail("no signed state digest follows it");
+      }
+    }
+
+    private void replayBlocks(ZoneStateMachine current, List<SignedBlock> blocks) {
+      for (SignedBlock block : blocks) {
+        if (block.header().height() <= target.height()) {
+          current.replay(block);
+          isVerified |= block.entries().getFirst() instanceof Entry.StateDigest;
+        }
+      }
+    }
+
+    private void fail(String reason) {
+      if (snapshotHeight == 0) {
+        onFailure.accept("the replay of the watchtowers' blocks failed: " + reason);
+      } else {
+        LOG.warn("Rejected the watchtowers' snapshot at height {}: {}", snapshotHeight, reason);
+        downloadSnapshot(snapshotHeight - 1);
+      }
+    }
   }
 
-  private void fetchBlocks(ZoneStateMachine machine) {
-    ChainHead head = machine.getState().getHead();
-    if (head.height() == cut.cutHeight()) {
-      if (!head.hash().equals(cut.cutHash())) {
-        throw new IllegalStateException(
-            "block "
-                + head.height()
-                + " has hash "
-                + head.hash()
-                + ", but the ledger's cut is "
-                + cut.cutHash());
-      }
-      onRebuilt.accept(machine.takeSnapshot());
-      return;
+  /** A wrong snapshot can break any invariant of the state machine, or any decoder. */
+  private static Optional<String> findFailure(Runnable step) {
+    try {
+      step.run();
+      return Optional.empty();
+    } catch (NewerVersionException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      return Optional.of(e.toString());
     }
-    context
-        .watchtowers()
-        .queryBlocks(
-            context.getZone(),
-            head.height() + 1,
-            loop.bind(
-                blocks -> {
-                  if (blocks == null || blocks.isEmpty()) {
-                    loop.schedule(RETRY_DELAY, () -> fetchBlocks(machine));
-                  } else {
-                    // The machine is not shared yet, so a worker may own it while the loop sends
-                    // heartbeats.
-                    loop.compute(() -> replayBlocks(machine, blocks), this::fetchBlocks);
-                  }
-                }));
-  }
-
-  /** The hash chain, which ends in the cut's hash, authenticates the headers. */
-  private ZoneStateMachine replayBlocks(ZoneStateMachine machine, List<SignedBlock> blocks) {
-    for (SignedBlock block : blocks) {
-      if (block.header().height() <= cut.cutHeight()) {
-        machine.replay(block);
-      }
-    }
-    return machine;
   }
 }

@@ -1,15 +1,22 @@
 package io.nereid.zone.replica;
 
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.protocol.ledger.ZoneKey;
+import io.nereid.replication.LogId;
 import io.nereid.replication.RaftLog;
 import io.nereid.replication.ReplicatedLog;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.BatchLog;
 import io.nereid.zone.leader.Leader;
@@ -19,13 +26,13 @@ import io.nereid.zone.state.BatchV1;
 import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +56,7 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
   private final ZoneContext context;
   private final int generation;
   private final SigningKey key;
+  private final Consumer<Replica> onDiscarded;
   private final ReplicatedLog log;
   private final List<byte[]> loadedChunks = new ArrayList<>();
   private final Deque<Command> chunksToPropose = new ArrayDeque<>();
@@ -61,7 +69,13 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
 
   private @Nullable Leader leader;
 
-  public Replica(ZoneContext context, int generation, SigningKey key) {
+  /** Why this replica did not sign when it last led, until another leader makes progress. */
+  private @Nullable String chainConflict;
+
+  /** {@code onDiscarded} must replace this replica, which has stopped, with a new one. */
+  public Replica(
+      ZoneContext context, int generation, SigningKey key, Consumer<Replica> onDiscarded) {
+    this.onDiscarded = onDiscarded;
     this.context = context;
     this.generation = generation;
     this.key = key;
@@ -74,7 +88,9 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
         RaftLog.start(
             new Environment(env.loop(), env.network(), directory, env.router(), env.metrics()),
             context.getZone(),
-            generation,
+            new LogId(
+                context.genesis().computeNetworkId(),
+                "zone-" + context.getZone() + "/generation-" + generation),
             this,
             context.options().snapshots());
     NodeId preferredLeader = context.topology().findPreferredLeader(env.network().getLocalNode());
@@ -115,6 +131,18 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
         null);
   }
 
+  /** Returns why this replica's state is not to be trusted, or null. */
+  public @Nullable String findDivergence() {
+    return chainConflict == null && log.isDivergent()
+        ? "the state's digest differs from a peer's, and equals that of none"
+        : chainConflict;
+  }
+
+  /** Returns whether the watchtowers' chain kept this replica from signing. */
+  boolean hasChainConflict() {
+    return chainConflict != null;
+  }
+
   public void stop() {
     log.stop();
     onLeadershipLost();
@@ -123,6 +151,11 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
   @Override
   public void propose(Batch batch) {
     log.propose(COMMAND.encode(new Command.Execute(batch)));
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return log.getTimeMillis();
   }
 
   @Override
@@ -150,11 +183,37 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
       return;
     }
     switch (COMMAND.decode(command)) {
-      case Command.Execute(Batch batch) -> Objects.requireNonNull(machine).execute(batch);
-      case Command.ExecuteV1(BatchV1 batch) ->
-          Objects.requireNonNull(machine).execute(batch.toBatch());
+      case Command.Execute(Batch batch) -> executeBatch(batch);
+      case Command.ExecuteV1(BatchV1 batch) -> executeBatch(batch.toBatch());
       case Command.LoadChunk chunk -> loadChunk(chunk);
     }
+  }
+
+  private void executeBatch(Batch batch) {
+    requireOwnNetwork(batch.epochHeader());
+    chainConflict = null;
+    Objects.requireNonNull(machine).execute(batch);
+  }
+
+  /** The files of the first release name no network, but the ledger headers in them do. */
+  private void requireOwnNetwork(@Nullable SignedLedgerHeader stored) {
+    Hash expected = Objects.requireNonNull(machine).getState().getNetworkId();
+    if (stored != null && !stored.header().networkId().equals(expected)) {
+      throw new ForeignDataException(
+          context.env().disk() + "/generation-" + generation,
+          stored.header().networkId(),
+          expected);
+    }
+  }
+
+  @Override
+  public Hash computeDigest() {
+    return machine == null ? new Hash(0, 0, 0, loadedChunks.size()) : machine.computeDigest();
+  }
+
+  @Override
+  public void onDiscarded() {
+    onDiscarded.accept(this);
   }
 
   @Override
@@ -174,7 +233,7 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
     machine = null;
     loadedChunks.clear();
     if (STAGE.decode(chunks.next()) == Stage.RUNNING) {
-      loadState(ZoneSnapshot.fromChunks(chunks));
+      requireOwnNetwork(loadState(ZoneSnapshot.fromChunks(chunks)).getEpochHeader());
     } else {
       chunks.forEachRemaining(loadedChunks::add);
     }
@@ -185,12 +244,7 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
     ScopedLoop scope = new ScopedLoop(context.env().loop());
     term = scope;
     if (machine == null) {
-      context
-          .ledger()
-          .fetchFreshHead(
-              scope.bind(
-                  head ->
-                      new Rebuilder(context, scope, generation, head, this::proposeState).start()));
+      context.ledger().fetchFreshHead(scope.bind(head -> rebuildState(scope, head)));
     } else {
       checkWatchtowers(scope, machine);
     }
@@ -210,36 +264,33 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
     }
   }
 
-  /**
-   * If all three disks were lost or rolled back, Raft elects a leader that would sign heights a
-   * second time. The watchtowers reveal that, and the zone then waits for a rebuild. Every term
-   * checks, because a follower of such a leader, or one that has loaded a cut, knows no more.
-   */
-  private void checkWatchtowers(ScopedLoop scope, ZoneStateMachine current) {
-    long height = current.getState().getHead().height();
-    context
-        .watchtowers()
-        .queryRecoveredHeads(
-            context.getZone(),
+  private void rebuildState(ScopedLoop scope, LedgerHead head) {
+    ZoneKey cut = head.getZone(context.getZone()).keys().get(generation);
+    new Rebuilder(
+            context,
+            scope,
             generation,
-            scope.bind(
-                heads -> {
-                  if (heads == null) {
-                    scope.schedule(Duration.ofMillis(50), () -> checkWatchtowers(scope, current));
-                  } else if (heads.stream().allMatch(head -> head.height() <= height)) {
-                    startLeading(current);
-                  } else {
-                    LOG.error(
-                        "The log ends at block {}, but the watchtowers hold {}; the zone needs a rebuild",
-                        height,
-                        heads);
-                  }
-                }));
+            new BlockId(cut.cutHeight(), cut.cutHash()),
+            rebuilt -> proposeState(rebuilt.takeSnapshot()),
+            this::reportConflict)
+        .start();
+  }
+
+  private void checkWatchtowers(ScopedLoop scope, ZoneStateMachine current) {
+    new SigningGuard(
+            context, scope, generation, current, () -> startLeading(current), this::reportConflict)
+        .start();
+  }
+
+  private void reportConflict(String description) {
+    chainConflict = description + "; unless another replica can lead, the zone needs a rebuild";
+    LOG.error("This replica does not sign: {}", chainConflict);
   }
 
   private void startLeading(ZoneStateMachine current) {
     LOG.info(
         "Leading generation {} from block {}", generation, current.getState().getHead().height());
+    chainConflict = null;
     leader = new Leader(context, generation, key, current, this);
   }
 

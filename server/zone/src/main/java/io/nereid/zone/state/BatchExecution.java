@@ -96,7 +96,10 @@ final class BatchExecution {
             append(new Entry.LedgerNotice(event));
           }
         }
-        case LedgerEvent.ExitPaid _, LedgerEvent.BooksSettled _ ->
+        case LedgerEvent.ExitPaid _,
+            LedgerEvent.BooksSettled _,
+            LedgerEvent.LinkClosed _,
+            LedgerEvent.Delivered _ ->
             append(new Entry.LedgerNotice(event));
         default -> {}
       }
@@ -118,6 +121,7 @@ final class BatchExecution {
   private void consumeArrival(DebitSegment segment) {
     long linkSequence = segment.firstLinkSequence();
     if (linkSequence != state.getLink(segment.getSourceZone()).receivedCount() + 1
+        || state.isLinkClosed(segment.getSourceZone())
         || segment.block().header().epoch() > state.getHead().epoch()) {
       return;
     }

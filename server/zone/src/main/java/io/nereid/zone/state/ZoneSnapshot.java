@@ -40,24 +40,6 @@ public final class ZoneSnapshot implements AutoCloseable {
       @Nullable SignedLedgerHeader epochHeader,
       int unreleasedBlockCount) {}
 
-  /** The frozen layout of the first release. */
-  record ManifestV1(
-      ZoneState.Summary summary,
-      Hash titleSeed,
-      Int128 netDebitCap,
-      @Nullable SignedLedgerHeader epochHeader,
-      int unreleasedBlockCount) {
-    Manifest toManifest() {
-      return new Manifest(
-          ExecutionRules.V1.getVersion(),
-          summary,
-          titleSeed,
-          netDebitCap,
-          epochHeader,
-          unreleasedBlockCount);
-    }
-  }
-
   private record StoredBlock(BlockHeader header, List<Entry> entries, Books books) {}
 
   final Manifest manifest;

@@ -26,8 +26,33 @@ import org.jspecify.annotations.Nullable;
  * channel count, not on the payment count.
  */
 public final class ZoneState {
-  /** The sent transfers of one link that are no longer pending. */
-  record LinkProgress(long confirmedCount, long reclaimedCount) {}
+  /**
+   * The sent transfers of one link that are no longer pending.
+   *
+   * @param deliveredSequence the ledger has finished every transfer up to here, since the peer is
+   *     sealed
+   * @param closed whether the ledger delivers the sealed peer's further debits, in place of the
+   *     link
+   */
+  record LinkProgress(
+      long confirmedCount, long reclaimedCount, long deliveredSequence, boolean closed) {
+    LinkProgress withConfirmedCount(long count) {
+      return new LinkProgress(count, reclaimedCount, deliveredSequence, closed);
+    }
+
+    LinkProgress addReclaim() {
+      return new LinkProgress(confirmedCount, reclaimedCount + 1, deliveredSequence, closed);
+    }
+
+    LinkProgress withDeliveredSequence(long sequence) {
+      return new LinkProgress(
+          confirmedCount, reclaimedCount, Math.max(deliveredSequence, sequence), closed);
+    }
+
+    LinkProgress close() {
+      return new LinkProgress(confirmedCount, reclaimedCount, deliveredSequence, true);
+    }
+  }
 
   /** All of the state but the channels and refusals. */
   record Summary(
@@ -87,7 +112,7 @@ public final class ZoneState {
         0,
         0,
         Books.createEmpty(zoneCount),
-        Collections.nCopies(zoneCount, new LinkProgress(0, 0)),
+        Collections.nCopies(zoneCount, new LinkProgress(0, 0, 0, false)),
         List.of(new OutflowWindow.Minimum(0, Int128.ZERO)));
   }
 
@@ -171,9 +196,14 @@ public final class ZoneState {
   }
 
   public long getPendingCount(int peer) {
+    LinkProgress link = links[peer];
     return books.getLink(peer).sentCount()
-        - links[peer].confirmedCount
-        - links[peer].reclaimedCount;
+        - Math.max(link.confirmedCount + link.reclaimedCount, link.deliveredSequence);
+  }
+
+  /** Returns whether this zone credits no further debit of the sealed zone {@code peer}. */
+  public boolean isLinkClosed(int peer) {
+    return links[peer].closed;
   }
 
   /** Returns the part of the net debit cap that is in use. */
@@ -217,7 +247,7 @@ public final class ZoneState {
       case Entry.Refusal refusal -> refusals.add(refusal);
       case Entry.Confirmation(CreditSegment segment) -> {
         int peer = segment.getRecipientZone();
-        links[peer] = new LinkProgress(segment.getLastLinkSequence(), links[peer].reclaimedCount);
+        links[peer] = links[peer].withConfirmedCount(segment.getLastLinkSequence());
       }
       case Entry.LedgerNotice(LedgerEvent event) -> applyLedgerEvent(event);
       case Entry.StateDigest digest -> applyDigest(digest);
@@ -279,9 +309,7 @@ public final class ZoneState {
     applyCredit(credit.toCreditState());
     LedgerEvent.LinkPosition reclaimed = credit.event().reclaimed();
     if (reclaimed != null) {
-      LinkProgress link = links[reclaimed.recipientZone()];
-      links[reclaimed.recipientZone()] =
-          new LinkProgress(link.confirmedCount, link.reclaimedCount + 1);
+      links[reclaimed.recipientZone()] = links[reclaimed.recipientZone()].addReclaim();
     }
   }
 
@@ -292,6 +320,11 @@ public final class ZoneState {
       case LedgerEvent.ExitPaid paid ->
           storeChannel(getChannel(paid.channel()).withExit(paid.amount()));
       case LedgerEvent.BooksSettled settled -> outflowWindow.recordSettlement(settled.height());
+      case LedgerEvent.LinkClosed closed ->
+          links[closed.senderZone()] = links[closed.senderZone()].close();
+      case LedgerEvent.Delivered delivered ->
+          links[delivered.recipientZone()] =
+              links[delivered.recipientZone()].withDeliveredSequence(delivered.linkSequence());
       default -> requireInvariant(false, "event is not a notice", event);
     }
   }

@@ -5,6 +5,7 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
@@ -30,6 +31,15 @@ public final class ZoneStateMachine {
    * A block if the rules changed, a checkpoint if the epoch did, then the batch's entries, if any.
    */
   public record Result(List<Block> blocks, List<Decision> decisions) {}
+
+  /** Stored snapshots and replicas of other releases compare its hash, so its layout is frozen. */
+  private record DigestInput(
+      Hash state,
+      long ledgerHeight,
+      Hash titleSeed,
+      Int128 netDebitCap,
+      @Nullable SignedLedgerHeader epochHeader,
+      int unreleasedBlockCount) {}
 
   private static final int MIN_SLICE_LEAVES = 128;
 
@@ -85,6 +95,28 @@ public final class ZoneStateMachine {
     return state.getHead().height() - unreleasedBlocks.size();
   }
 
+  /** Returns the hash of block {@code height}, if it is the last released one or a later one. */
+  public @Nullable Hash findBlockHash(long height) {
+    for (Block block : unreleasedBlocks) {
+      if (block.header().height() == height + 1) {
+        return block.header().priorHash();
+      }
+    }
+    return height == state.getHead().height() ? state.getHead().hash() : null;
+  }
+
+  /** Extends {@link ZoneState#computeDigest} by what the log determines and the blocks do not. */
+  public Hash computeDigest() {
+    return Domain.REPLICA_STATE.hash(
+        new DigestInput(
+            state.computeDigest(),
+            state.getHead().ledgerHeight(),
+            titleSeed,
+            netDebitCap,
+            epochHeader,
+            unreleasedBlocks.size()));
+  }
+
   /** Returns the cap of the last batch, for a leader that cannot reach the ledger. */
   public Int128 getNetDebitCap() {
     return netDebitCap;
@@ -128,16 +160,18 @@ public final class ZoneStateMachine {
 
   /** Applies a block that the watchtowers hold, to rebuild a lost zone. */
   public void replay(SignedBlock block) {
-    Hash[] leaves = block.entries().stream().map(state::apply).toArray(Hash[]::new);
+    replay(block.header(), block.entries());
+  }
+
+  public void replay(BlockHeader header, List<Entry> entries) {
+    Hash[] leaves = entries.stream().map(state::apply).toArray(Hash[]::new);
     ZoneState.requireInvariant(
-        MerkleTree.fromLeaves(leaves).getRoot().equals(block.header().entriesRoot()),
+        MerkleTree.fromLeaves(leaves).getRoot().equals(header.entriesRoot()),
         "replayed entries differ",
-        block.header());
-    state.closeBlock(block.header(), block.entries());
+        header);
+    state.closeBlock(header, entries);
     ZoneState.requireInvariant(
-        state.getBooks().computeHash().equals(block.header().booksHash()),
-        "replayed books differ",
-        block.header());
+        state.getBooks().computeHash().equals(header.booksHash()), "replayed books differ", header);
   }
 
   /** Forgets the blocks up to {@code height}, which two watchtowers hold. */

@@ -233,6 +233,19 @@ class ZoneStateMachineTest {
     assertThat(home.blocks.getLast().getHeader()).isEqualTo(incrementalCheckpoint);
   }
 
+  @Test
+  void aClosedLinkCreditsNothingAndDeliveredTransfersAreNotPending() {
+    DebitSegment segment = payAway(5);
+    payAway(6);
+    away.consumeLedgerBlock(new LedgerEvent.LinkClosed(1, 0));
+    away.consumeLedgerBlock();
+    away.deliver(segment);
+    assertThat(away.getTitle(carol)).isEqualTo(10_000);
+
+    home.consumeLedgerBlock(new LedgerEvent.Delivered(0, 1, 1));
+    assertThat(home.machine.getState().getPendingCount(1)).isEqualTo(1);
+  }
+
   private DebitSegment payAway(long amount) {
     assertThat(home.submit(alice.sign(carol.address, amount))).isEqualTo("debited");
     return home.blocks.getLast().extractDebitSegments().get(1);

@@ -33,7 +33,7 @@ enum Defect {
           List.of(
               new CodePatch(
                   REPLICATION + "Applier",
-                  "applyCommitted",
+                  "applySlice",
                   "getCommitIndex",
                   redirectTo("getLastIndex")));
       case RELEASING_BEFORE_QUORUM ->
