@@ -1,6 +1,7 @@
 package io.nereid.zone;
 
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.ReleaseJournal;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Genesis;
@@ -71,7 +72,8 @@ public final class ZoneNode {
             topology,
             options,
             new LedgerClient(env, genesis),
-            new WatchtowerClient(env, topology),
+            new WatchtowerClient(
+                env, topology, new ReleaseJournal(env, genesis.computeNetworkId(), topology)),
             new ZoneMetrics(env.metrics()),
             new HashMap<>());
     ZoneNode node = new ZoneNode(context, keyOfGeneration);

@@ -33,6 +33,7 @@ final class DirectoryHandle implements Disk {
       file = new FileState(new byte[0]);
       getState().changeEntry(file, null, name);
     }
+    drive.countHandle(generation, 1);
     return new FileHandle(name, file);
   }
 
@@ -160,6 +161,7 @@ final class DirectoryHandle implements Disk {
 
     @Override
     public void close() {
+      drive.countHandle(generation, closed ? 0 : -1);
       closed = true;
     }
 

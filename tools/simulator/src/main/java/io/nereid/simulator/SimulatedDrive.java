@@ -27,6 +27,7 @@ public final class SimulatedDrive {
   private Consumer<Bytes> syncObserver = _ -> {};
   private boolean full;
   private int generation;
+  private int openFileCount;
   private int operationsBeforeInterrupt;
   private @Nullable Runnable interrupt;
 
@@ -119,6 +120,28 @@ public final class SimulatedDrive {
     getParent(path).sync();
   }
 
+  /** Applies {@code fault} to the file {@code path}, whether or not the host is running. */
+  public void injectFault(FileFault fault, String path, DiskImage earlier, DiskImage otherNode) {
+    Bytes content =
+        fault.computeContent(path, copyImage(), earlier, otherNode, random).orElse(null);
+    if (content == null) {
+      deleteFile(path);
+    } else if (fault != FileFault.UNREADABLE) {
+      writeFile(path, content);
+    } else if (content.size() > 0) {
+      makeUnreadable(path, FileFault.drawOffset(content.array(), random));
+    }
+  }
+
+  /** Returns how many handles the running process holds. */
+  public int getOpenFileCount() {
+    return openFileCount;
+  }
+
+  void countHandle(int handleGeneration, int difference) {
+    openFileCount += handleGeneration == generation ? difference : 0;
+  }
+
   private DirectoryState getParent(String path) {
     return getDirectory(path.substring(0, path.lastIndexOf('/')));
   }
@@ -138,12 +161,8 @@ public final class SimulatedDrive {
     Collections.shuffle(paths, random);
     for (String path : paths) {
       byte[] content = Objects.requireNonNull(files.get(path)).copyContent();
-      int length = content.length;
-      while (length > 0 && content[length - 1] == 0) {
-        length--;
-      }
-      if (length > 0) {
-        corruptByte(path, random.nextInt(length));
+      if (content.length > 0) {
+        corruptByte(path, FileFault.drawOffset(content, random));
         return Optional.of(path);
       }
     }
@@ -177,6 +196,7 @@ public final class SimulatedDrive {
 
   void invalidateHandles() {
     generation++;
+    openFileCount = 0;
     interrupt = null;
   }
 

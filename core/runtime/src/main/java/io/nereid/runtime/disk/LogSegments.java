@@ -1,5 +1,6 @@
 package io.nereid.runtime.disk;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class LogSegments {
 
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
   private final WriteBuffer writeBuffer = new WriteBuffer();
+  private final List<Long> damagedSegments = new ArrayList<>();
   private final Disk directory;
   private final Envelope envelope;
   private final int segmentBytes;
@@ -68,6 +70,9 @@ final class LogSegments {
       segment.joinLog(logId);
       recoverSegment(segment, segments.higherKey(segment.getStartPosition()));
     }
+    if (segments.firstKey() > getStartPosition()) {
+      damagedSegments.add(0L);
+    }
     if (getTail().findLogId().isEmpty()) {
       addSegment(getEndPosition()); // Stores the id of a log of format version 1.
     }
@@ -86,6 +91,7 @@ final class LogSegments {
         throw e;
       }
       LOG.warn("Opened a damaged segment: {}", e.getMessage());
+      damagedSegments.add(segment.getStartPosition());
       segment.forceEnd(nextStartPosition == null ? segment.getUpperBound() : nextStartPosition);
       if (nextStartPosition == null) {
         addSegment(segment.getEndPosition());
@@ -114,6 +120,11 @@ final class LogSegments {
     LogSegment tail = getTail();
     addSegment(position);
     tail.forceEnd(position);
+    damagedSegments.add(tail.getStartPosition());
+  }
+
+  List<Long> listDamagedSegments() {
+    return List.copyOf(damagedSegments);
   }
 
   long getEndPosition() {

@@ -126,6 +126,13 @@ public final class RecordLog implements AutoCloseable {
     return segments.findNextRecord(position);
   }
 
+  /**
+   * Returns the start positions of the segments that were invalid or too short when the log opened.
+   */
+  public List<Long> listDamagedSegments() {
+    return segments.listDamagedSegments();
+  }
+
   /** Returns the first position of the segment that holds, or precedes, {@code position}. */
   public long getSegmentStart(long position) {
     return segments.getSegmentStart(position);

@@ -42,6 +42,7 @@ public final class BlockReleaser {
   private static final int MAX_RETRANSMIT_TICKS = 20;
   private static final int RECOVERY_RETRY_TICKS = 10;
   private static final long WINDOW_BYTES = 8 << 20;
+  private static final int MAX_UNJOURNALED_BLOCKS = 256;
 
   /** {@code startOffset} counts the bytes of the blocks appended before this one. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
@@ -76,6 +77,7 @@ public final class BlockReleaser {
   private final EventLoop loop;
   private final Network network;
   private final int generation;
+  private final @Nullable ReleaseJournal journal;
   private final LongConsumer onReleased;
   private final Consumer<Runnable> leadershipBarrier;
   private final List<Target> targets = new ArrayList<>();
@@ -90,6 +92,8 @@ public final class BlockReleaser {
   private @Nullable Released pendingNotice;
 
   private long releasedHeight;
+  private long journaledHeight;
+  private boolean flushingJournal;
   private long appendedHeight;
   private long appendedBytes;
   private long startedRound;
@@ -100,6 +104,7 @@ public final class BlockReleaser {
   BlockReleaser(
       Environment environment,
       List<NodeId> watchtowers,
+      @Nullable ReleaseJournal journal,
       int generation,
       long releasedHeight,
       LongConsumer onReleased,
@@ -107,6 +112,8 @@ public final class BlockReleaser {
     this.loop = environment.loop();
     this.network = environment.network();
     this.generation = generation;
+    this.journal = journal;
+    this.journaledHeight = releasedHeight;
     this.releasedHeight = releasedHeight;
     this.appendedHeight = releasedHeight;
     this.onReleased = onReleased;
@@ -155,6 +162,15 @@ public final class BlockReleaser {
       confirmations.add(new Confirmation(startedRound + 1, appendedHeight, callback));
       startRoundIfNeeded();
     }
+  }
+
+  /**
+   * Returns the height up to which the replicas may forget their blocks. It trails the release by a
+   * sync of the journal, so that a leader's crash leaves no gap between its journal and its
+   * successor's.
+   */
+  public long getDiscardableHeight() {
+    return Math.max(journaledHeight, releasedHeight - MAX_UNJOURNALED_BLOCKS);
   }
 
   /** Drops the unreleased blocks. No callback runs afterwards. */
@@ -251,7 +267,11 @@ public final class BlockReleaser {
     }
     pendingNotice = new Released(getBlock(quorumHeight).id);
     while (releasedHeight < quorumHeight) {
-      unreleased.remove(++releasedHeight);
+      byte[] payload = getBlock(++releasedHeight).payload;
+      unreleased.remove(releasedHeight);
+      if (journal != null) {
+        journal.append(payload);
+      }
     }
     targets.forEach(this::sendBlocks);
     onReleased.accept(releasedHeight);
@@ -281,8 +301,23 @@ public final class BlockReleaser {
     }
   }
 
+  private void flushJournal() {
+    long height = releasedHeight;
+    if (journal == null) {
+      journaledHeight = height;
+    } else if (!flushingJournal && journaledHeight < height) {
+      flushingJournal = true;
+      journal.flush(
+          () -> {
+            flushingJournal = false;
+            journaledHeight = height;
+          });
+    }
+  }
+
   private void tick() {
     tickCount++;
+    flushJournal();
     sendProbe();
     for (Target target : targets) {
       if (Math.max(target.syncedHeight, releasedHeight) >= appendedHeight) {
@@ -306,7 +341,7 @@ public final class BlockReleaser {
 
   private void sendProbe() {
     sendPendingNotice();
-    broadcastNotice(new Probe(nonceBase + startedRound, appendedHeight));
+    broadcastNotice(new Probe(nonceBase + startedRound, appendedHeight, releasedHeight));
   }
 
   private void broadcastNotice(Notice notice) {

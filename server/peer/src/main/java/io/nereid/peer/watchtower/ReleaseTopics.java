@@ -22,7 +22,7 @@ public final class ReleaseTopics {
 
   /** Asks for an acknowledgement of at most {@code appendedHeight} that echoes {@code nonce}. */
   @Variant(2)
-  public record Probe(long nonce, long appendedHeight) implements Notice {}
+  public record Probe(long nonce, long appendedHeight, long releasedHeight) implements Notice {}
 
   /** No block above {@code height} was signed before the process {@code incarnation} started. */
   @Variant(3)

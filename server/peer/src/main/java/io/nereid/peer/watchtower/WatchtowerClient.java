@@ -35,10 +35,18 @@ public final class WatchtowerClient {
 
   private final Environment environment;
   private final Topology topology;
+  private final @Nullable ReleaseJournal journal;
   private final QueryDispatcher dispatcher;
   private final Map<Integer, BlockReleaser> releasers = new HashMap<>();
 
   public WatchtowerClient(Environment environment, Topology topology) {
+    this(environment, topology, null);
+  }
+
+  /** {@code journal} receives the blocks that this client releases. */
+  public WatchtowerClient(
+      Environment environment, Topology topology, @Nullable ReleaseJournal journal) {
+    this.journal = journal;
     this.environment = environment;
     this.topology = topology;
     this.dispatcher = new QueryDispatcher(environment.loop(), environment.network());
@@ -72,6 +80,7 @@ public final class WatchtowerClient {
         new BlockReleaser(
             environment,
             topology.getWatchtowers(zone),
+            journal,
             generation,
             releasedHeight,
             onReleased,

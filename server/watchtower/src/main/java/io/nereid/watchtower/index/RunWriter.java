@@ -1,5 +1,6 @@
 package io.nereid.watchtower.index;
 
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
@@ -37,6 +38,9 @@ final class RunWriter {
       }
       writer.writeBuffer();
       file.sync();
+    } catch (CorruptDataException e) {
+      storage.deleteRun(descriptor);
+      throw e;
     }
     directory.syncDirectory();
     return new SortedRun(directory, descriptor);

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.index;
 
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
@@ -9,20 +10,27 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An immutable file of index records, sorted by key and sequence. A page of 4 KiB holds 127 records
  * and ends with a CRC32C of the run's id, the page's index and the records.
  */
 final class SortedRun implements EntrySource {
+  private static final Logger LOG = LoggerFactory.getLogger(SortedRun.class);
   static final int PAGE_BYTES = 4 << 10;
   static final int PAGE_RECORDS = PAGE_BYTES / RecordArray.RECORD_BYTES - 1;
   static final int CHECKSUM_OFFSET = PAGE_BYTES - Integer.BYTES;
 
   private static final int MAX_CACHED_PROBES = 4_096;
 
-  /** {@code level} counts the merges behind the run. */
-  record Descriptor(long id, int level, long recordCount, boolean isArchived) {
+  /**
+   * @param id random, so that no page of an earlier or foreign run passes its checksum
+   * @param level counts the merges behind the run
+   * @param boundary the owner's, from the last flush that the run contains
+   */
+  record Descriptor(long id, int level, long recordCount, boolean isArchived, Bytes boundary) {
     String getFileName() {
       return HexFormat.of().toHexDigits(id) + ".run";
     }
@@ -33,7 +41,8 @@ final class SortedRun implements EntrySource {
   }
 
   private final Descriptor descriptor;
-  private final DiskFile file;
+  private final String path;
+  private final @Nullable DiskFile file;
   private final long pageCount;
 
   /** The first record of the pages at the top of the binary search, in heap order. */
@@ -42,16 +51,71 @@ final class SortedRun implements EntrySource {
   /** Owned by the event loop: the index itself, and each open view. */
   private int referenceCount = 1;
 
+  private volatile boolean damaged;
+
+  /** Owned by the running verification. */
+  private long verifiedPageCount;
+
+  /**
+   * A run whose file is missing or has another size opens as damaged, and reads of lost pages fail.
+   */
   SortedRun(Disk directory, Descriptor descriptor) {
     this.descriptor = descriptor;
-    this.file = directory.open(descriptor.getFileName());
+    this.path = directory + "/" + descriptor.getFileName();
     this.pageCount = Math.ceilDiv(descriptor.recordCount(), PAGE_RECORDS);
+    this.verifiedPageCount = pageCount;
     this.probes = new AtomicReferenceArray<>((int) Math.min(MAX_CACHED_PROBES, 2 * pageCount));
-    long size = file.size();
-    if (size != pageCount * PAGE_BYTES) {
-      file.close();
-      throw new CorruptDataException(
-          descriptor.getFileName() + " has " + size + " bytes, expected " + pageCount * PAGE_BYTES);
+    this.file = openFile(directory);
+  }
+
+  private @Nullable DiskFile openFile(Disk directory) {
+    try {
+      DiskFile opened = directory.openForReading(descriptor.getFileName());
+      if (opened.size() != pageCount * PAGE_BYTES) {
+        markDamaged(path + " has " + opened.size() + " bytes, expected " + pageCount * PAGE_BYTES);
+      }
+      return opened;
+    } catch (CorruptDataException e) {
+      markDamaged(e.getMessage());
+      return null;
+    }
+  }
+
+  static long countRecords(List<SortedRun> runs) {
+    return runs.stream().mapToLong(run -> run.descriptor.recordCount()).sum();
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  private void markDamaged(@Nullable String reason) {
+    if (!damaged) {
+      damaged = true;
+      LOG.error("An index file will be rebuilt from the log: {}", reason);
+    }
+  }
+
+  boolean isVerified() {
+    return damaged || verifiedPageCount == pageCount;
+  }
+
+  void resetVerification() {
+    verifiedPageCount = 0;
+  }
+
+  /** Reads up to {@code maxPageCount} unverified pages. */
+  void verifyPages(int maxPageCount) {
+    try {
+      for (int i = 0; i < maxPageCount && !isVerified(); i++) {
+        readPage(verifiedPageCount++);
+      }
+    } catch (CorruptDataException e) {
+      // The read has marked the run as damaged.
     }
   }
 
@@ -72,7 +136,7 @@ final class SortedRun implements EntrySource {
   }
 
   void release() {
-    if (--referenceCount == 0) {
+    if (--referenceCount == 0 && file != null) {
       file.close();
     }
   }
@@ -144,10 +208,17 @@ final class SortedRun implements EntrySource {
 
   RecordArray readPage(long pageIndex) {
     ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
-    file.read(pageIndex * PAGE_BYTES, page);
-    if (page.getInt(CHECKSUM_OFFSET) != computeChecksum(descriptor.id(), pageIndex, page, 0)) {
-      throw new CorruptDataException(
-          "page " + pageIndex + " of " + descriptor.getFileName() + " fails its checksum");
+    try {
+      if (file == null) {
+        throw new CorruptDataException(path + " is missing");
+      }
+      file.read(pageIndex * PAGE_BYTES, page);
+      if (page.getInt(CHECKSUM_OFFSET) != computeChecksum(descriptor.id(), pageIndex, page, 0)) {
+        throw new CorruptDataException("page " + pageIndex + " of " + path + " fails its checksum");
+      }
+    } catch (CorruptDataException e) {
+      markDamaged(e.getMessage());
+      throw e;
     }
     long remaining = descriptor.recordCount() - pageIndex * PAGE_RECORDS;
     return RecordArray.readFrom(page.clear(), (int) Math.min(PAGE_RECORDS, remaining));

@@ -13,7 +13,6 @@ import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.index.IndexEntry;
-import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.IndexKeys.Kind;
 import java.util.ArrayList;
@@ -140,19 +139,54 @@ final class BlockReader implements ProvenEntries.PeerBlocks {
   List<Bytes> readPayloads(long fromHeight, long toHeight) {
     List<Bytes> payloads = new ArrayList<>();
     long byteCount = 0;
-    IndexKey key = keys.getZoneKey(Kind.BLOCKS, zone);
-    for (IndexEntry entry : index.listEntries(key, fromHeight, MAX_BATCH_BLOCKS)) {
+    for (IndexEntry entry : listBlockEntries(fromHeight, MAX_BATCH_BLOCKS)) {
       if (entry.sequence() > toHeight) {
         break;
       }
-      byte[] payload = readPayload(entry);
-      if (!fitsBatch(payloads.size(), byteCount, payload.length)) {
+      // A corrupt block ends the batch, and fails the next request.
+      byte[] payload = payloads.isEmpty() ? readPayload(entry) : tryReadPayload(entry);
+      if (payload == null || !fitsBatch(payloads.size(), byteCount, payload.length)) {
         break;
       }
       payloads.add(new Bytes(payload));
       byteCount += payload.length;
     }
     return payloads;
+  }
+
+  /** Returns the log positions of up to {@code limit} blocks, which ascend with their heights. */
+  List<IndexEntry> listBlockEntries(long fromHeight, int limit) {
+    return index.listEntries(keys.getZoneKey(Kind.BLOCKS, zone), fromHeight, limit);
+  }
+
+  /**
+   * Returns the height of the first block at or after {@code position}, or that of the next block.
+   */
+  long findFirstHeightAt(long position) {
+    IndexEntry last = index.findLast(keys.getZoneKey(Kind.BLOCKS, zone));
+    long low = 1;
+    long high = last == null ? 1 : last.sequence() + 1;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (Objects.requireNonNull(findBlockEntry(middle)).location() < position) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  boolean isReadable(IndexEntry entry) {
+    return tryReadPayload(entry) != null;
+  }
+
+  private byte @Nullable [] tryReadPayload(IndexEntry entry) {
+    try {
+      return readPayload(entry);
+    } catch (CorruptBlockException e) {
+      return null;
+    }
   }
 
   static boolean fitsBatch(int blockCount, long batchBytes, int blockBytes) {

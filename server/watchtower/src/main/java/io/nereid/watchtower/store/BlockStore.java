@@ -3,6 +3,7 @@ package io.nereid.watchtower.store;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Genesis;
@@ -11,14 +12,15 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.disk.ForeignDataException;
+import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.index.HistoryIndex;
-import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexStorage;
-import io.nereid.watchtower.index.RecordArray;
-import io.nereid.watchtower.store.IndexKeys.Kind;
 import io.nereid.watchtower.store.ZoneChain.StoredBlock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,13 +43,13 @@ final class BlockStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC =
-      Codec.of(Checkpoint.class).withVersion(1);
-  private static final String QUARANTINE_SUFFIX = ".corrupt";
+      Codec.of(Checkpoint.class).withVersion(2);
+
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int MAX_FLUSH_BACKLOG = 4;
 
   /** The state after the log's records below {@code position}. */
-  private record Checkpoint(Hash networkId, long position, List<ChainState> chains) {}
+  private record Checkpoint(long position, List<ChainState> chains) {}
 
   private record ChainState(int zone, @Nullable ZoneHead released, List<Long> unreleased) {}
 
@@ -55,7 +57,7 @@ final class BlockStore {
   private final int zoneCount;
   private final StoreOptions options;
   private final RecordLog log;
-  private final IndexStorage indexStorage;
+  private final Disk logDirectory;
   private final HistoryIndex index;
   private final IndexKeys keys;
   private final Map<Integer, ZoneChain> chains = new TreeMap<>();
@@ -65,134 +67,169 @@ final class BlockStore {
 
   private long checkpointPosition;
 
-  private BlockStore(
+  // Only for the replay at a start.
+  private final Map<Integer, DetachedBlocks> detachedBlocks = new HashMap<>();
+  private boolean hasUnindexedGap;
+
+  /** Opens the store and replays the end of the log. Damaged files stay where they are. Blocks. */
+  BlockStore(
       EventLoop loop,
+      Disk logDirectory,
+      Disk indexDirectory,
+      Disk indexArchive,
       Genesis genesis,
-      StoreOptions options,
-      RecordLog log,
-      IndexStorage indexStorage) {
+      StoreOptions options) {
     this.networkId = genesis.computeNetworkId();
     this.zoneCount = genesis.zones().size();
     this.options = options;
-    this.log = log;
-    this.indexStorage = indexStorage;
-    this.index = new HistoryIndex(loop, indexStorage);
+    this.logDirectory = logDirectory;
+    FileIdentity identity = WatchtowerStore.getLogIdentity(networkId);
+    this.log = RecordLog.openTolerant(loop, logDirectory, identity, options.segmentBytes());
+    this.index =
+        new HistoryIndex(
+            loop,
+            new IndexStorage(
+                indexDirectory,
+                indexArchive,
+                options.localIndexBytes(),
+                identity.resolve("index-of-" + Long.toHexString(log.getId()))));
     this.keys = new IndexKeys(index.getSalt());
+    if (index.getCheckpoint().size() > 0) {
+      restoreCheckpoint(CHECKPOINT_CODEC.decode(index.getCheckpoint().array()));
+    }
+    replayLog();
+    index.startMerges();
   }
 
-  /** Opens the store. A corrupt log is renamed, and the store starts empty. Blocks. */
-  static BlockStore open(
-      EventLoop loop,
-      Disk logDirectory,
-      IndexStorage indexStorage,
-      Genesis genesis,
-      StoreOptions options) {
-    try {
-      return recover(loop, logDirectory, indexStorage, genesis, options);
-    } catch (CorruptDataException e) {
-      LOG.error("The block log is corrupt; copying all blocks from peers: {}", e.getMessage());
-      HistoryIndex.invalidate(indexStorage);
-      // Renamed, not deleted: if the peers fail too, these files hold the last copy.
-      String suffix = "." + loop.currentTimeMillis() + QUARANTINE_SUFFIX;
-      for (String name : logDirectory.listFiles()) {
-        if (!name.endsWith(QUARANTINE_SUFFIX)) {
-          logDirectory.rename(name, name + suffix);
-        }
-      }
-      return recover(loop, logDirectory, indexStorage, genesis, options);
-    }
-  }
-
-  private static BlockStore recover(
-      EventLoop loop,
-      Disk logDirectory,
-      IndexStorage indexStorage,
-      Genesis genesis,
-      StoreOptions options) {
-    RecordLog log = RecordLog.open(loop, logDirectory, options.segmentBytes());
-    BlockStore store = new BlockStore(loop, genesis, options, log, indexStorage);
-    if (!store.restoreCheckpoint()) {
-      LOG.warn("Rebuilding the history index: it is ahead of the block log");
-      store.index.close();
-      HistoryIndex.invalidate(indexStorage);
-      store = new BlockStore(loop, genesis, options, log, indexStorage);
-    }
-    try {
-      store.replayLog();
-    } catch (CorruptDataException e) {
-      store.index.close();
-      log.close();
-      throw e;
-    }
-    store.index.startMerges();
-    return store;
-  }
-
-  /** Returns false if the index belongs to a longer log, or names a corrupt record. */
-  private boolean restoreCheckpoint() {
-    if (index.getCheckpoint().size() == 0) {
-      return true;
-    }
-    Checkpoint checkpoint = CHECKPOINT_CODEC.decode(index.getCheckpoint().array());
-    requireNetwork(checkpoint.networkId);
-    if (checkpoint.position > log.getEndPosition() || log.getStartPosition() > 0) {
-      return false;
+  private void restoreCheckpoint(Checkpoint checkpoint) {
+    if (checkpoint.position > log.getEndPosition()) {
+      LOG.error(
+          "{} ends at position {}, but its index at {}",
+          logDirectory,
+          log.getEndPosition(),
+          checkpoint.position);
+      log.skipTo(checkpoint.position);
     }
     checkpointPosition = checkpoint.position;
-    try {
-      for (ChainState state : checkpoint.chains) {
-        chains.put(state.zone, new ZoneChain(state.zone, zoneCount, state.released));
-        state.unreleased.forEach(position -> replayBlock(position, log.read(position)));
-      }
-      return true;
-    } catch (CorruptDataException e) {
-      return false;
+    for (ChainState state : checkpoint.chains) {
+      chains.put(state.zone, new ZoneChain(state.zone, zoneCount, state.released));
+      state.unreleased.forEach(this::replayBlockAt);
     }
   }
 
   private void replayLog() {
-    if (log.getStartPosition() > 0) {
-      throw new CorruptDataException(
-          "the block log starts at position " + log.getStartPosition() + ", expected 0");
+    LogCursor cursor = new LogCursor(log, checkpointPosition);
+    for (long position; (position = cursor.getPosition()) < log.getEndPosition(); ) {
+      byte[] record = cursor.readNext();
+      if (record == null) {
+        LOG.error(
+            "{} has no valid record from position {} to {}",
+            logDirectory,
+            position,
+            cursor.getPosition());
+      } else if (LogNote.isNote(record)) {
+        replayNote(position, LogNote.decode(record));
+      } else {
+        replayBlock(position, record);
+      }
+      if (isFlushDue(cursor.getPosition())
+          || (hasUnindexedGap && cursor.getPosition() == log.getEndPosition())) {
+        index.flushBlocking(
+            takeCheckpoint(cursor.getPosition()),
+            createBoundary(cursor.getPosition()),
+            !hasUnindexedGap);
+        hasUnindexedGap = false;
+      }
     }
-    log.replay(
-        checkpointPosition,
-        (position, record) -> {
-          if (LogNote.isNote(record)) {
-            applyNote(position, LogNote.decode(record));
-          } else {
-            replayBlock(position, record);
-          }
-          long nextPosition = RecordLog.getNextPosition(position, record);
-          if (isFlushDue(nextPosition)) {
-            index.flushBlocking(takeCheckpoint(nextPosition));
-          }
-        });
+    detachedBlocks.clear();
+  }
+
+  private void replayBlockAt(long position) {
+    byte[] record = readBlockRecord(position);
+    if (record != null) {
+      replayBlock(position, record);
+    }
+  }
+
+  private byte @Nullable [] readBlockRecord(long position) {
+    try {
+      byte[] record = log.read(position);
+      return LogNote.isNote(record) ? null : record;
+    } catch (CorruptDataException e) {
+      return null;
+    }
   }
 
   private void replayBlock(long position, byte[] record) {
-    DecodedBlock block = DecodedBlock.decode(record, keys);
-    BlockHeader header = block.proven().getHeader();
-    requireNetwork(header.networkId());
-    ZoneChain chain = getChain(header.zone());
-    chain.truncateAbove(header.height() - 1);
-    if (!chain.isExtendedBy(header)) {
-      throw new CorruptDataException(
-          "block " + header.height() + " at position " + position + " does not extend its chain");
+    BlockHeader header = DecodedBlock.decodeHeader(record).header();
+    if (!header.networkId().equals(networkId)) {
+      throw new ForeignDataException(
+          "the block at position " + position + " of " + logDirectory,
+          header.networkId(),
+          networkId);
     }
-    chain.append(new StoredBlock(block, chain.computeBooks(block.proven().getBlock()), position));
-    chain.markSynced(block.id());
+    ZoneChain chain = getChain(header.zone());
+    if (header.height() <= chain.getReleasedHeight()) {
+      return;
+    }
+    chain.truncateAbove(header.height() - 1);
+    if (chain.isExtendedBy(header)) {
+      detachedBlocks.remove(header.zone());
+      DecodedBlock block = DecodedBlock.decode(record, keys);
+      chain.append(new StoredBlock(block, chain.computeBooks(block.proven().getBlock()), position));
+      chain.markSynced(block.id());
+    } else {
+      detachedBlocks
+          .computeIfAbsent(header.zone(), _ -> new DetachedBlocks(position))
+          .addBlock(header.height(), position);
+    }
   }
 
-  private void requireNetwork(Hash storedId) {
-    if (!storedId.equals(networkId)) {
-      throw new IllegalStateException(
-          "the data directory belongs to network " + storedId + ", expected " + networkId);
+  private void replayNote(long position, LogNote note) {
+    index.addAll(note.indexAt(keys, position));
+    if (note instanceof LogNote.Released(int zone, BlockId block)) {
+      ZoneChain chain = getChain(zone);
+      while (chain.containsRecent(block) && chain.getReleasedHeight() < block.height()) {
+        indexNext(chain);
+      }
+    } else if (note instanceof LogNote.BooksAt books) {
+      resumeChain(books, position);
+    }
+  }
+
+  /**
+   * A chain ends at a lost block, and the later ones are copied from the peers again. Once those
+   * would exceed a segment, it resumes at {@code books} instead, and the index repair fetches only
+   * what was lost.
+   */
+  private void resumeChain(LogNote.BooksAt books, long position) {
+    DetachedBlocks detached = detachedBlocks.get(books.zone());
+    if (detached == null) {
+      return;
+    }
+    Long blockPosition = detached.positions.get(books.height());
+    detached.positions.headMap(books.height(), true).clear();
+    if (blockPosition == null || position - detached.firstPosition < options.segmentBytes()) {
+      return;
+    }
+    byte[] record = readBlockRecord(blockPosition);
+    SignedHeader signed = record == null ? null : DecodedBlock.decodeHeader(record);
+    if (signed != null && signed.header().booksHash().equals(books.books().computeHash())) {
+      chains.put(
+          books.zone(),
+          new ZoneChain(books.zone(), zoneCount, new ZoneHead(signed, books.books())));
+      hasUnindexedGap = true;
+      detachedBlocks.remove(books.zone());
+      detached.positions.values().forEach(this::replayBlockAt);
     }
   }
 
   ZoneChain getChain(int zone) {
     return chains.computeIfAbsent(zone, _ -> new ZoneChain(zone, zoneCount, null));
+  }
+
+  Hash getNetworkId() {
+    return networkId;
   }
 
   IndexKeys getKeys() {
@@ -205,11 +242,6 @@ final class BlockStore {
 
   HistoryIndex getIndex() {
     return index;
-  }
-
-  /** Makes the next start rebuild the index. Blocks; any thread may call. */
-  void invalidateIndex() {
-    HistoryIndex.invalidate(indexStorage);
   }
 
   /** Returns false while the disk is too far behind to take another block. */
@@ -242,8 +274,13 @@ final class BlockStore {
     return stored.block().proven();
   }
 
-  void replaceBlock(int zone, DecodedBlock block) {
-    appendNote(new LogNote.Replacement(zone, block.id().height(), block.payload()));
+  /** Stores copies of released blocks whose records are unreadable. */
+  void replaceBlocks(List<DecodedBlock> blocks) {
+    for (DecodedBlock block : blocks) {
+      appendNote(
+          new LogNote.Replacement(
+              block.proven().getHeader().zone(), block.id().height(), block.payload()));
+    }
     log.flush(() -> {});
   }
 
@@ -264,48 +301,20 @@ final class BlockStore {
   }
 
   private void appendNote(LogNote note) {
-    applyNote(log.append(note.encode()), note);
-  }
-
-  private void applyNote(long position, LogNote note) {
-    switch (note) {
-      case LogNote.Released(int zone, BlockId block) -> {
-        ZoneChain chain = getChain(zone);
-        while (chain.containsRecent(block) && chain.getReleasedHeight() < block.height()) {
-          indexNext(chain);
-        }
-      }
-      case LogNote.BooksAt(int zone, long height, _) ->
-          indexNote(keys.getZoneKey(Kind.BOOKS, zone, height), position);
-      case LogNote.Replacement(int zone, long height, _) ->
-          indexNote(keys.getZoneKey(Kind.REPLACEMENTS, zone, height), position);
-      case LogNote.Outline _ -> {}
-    }
-  }
-
-  private void indexNote(IndexKey key, long position) {
-    RecordArray records = new RecordArray(1);
-    records.add(key, position, position, 0);
-    index.addAll(records);
+    index.addAll(note.indexAt(keys, log.append(note.encode())));
   }
 
   private StoredBlock indexNext(ZoneChain chain) {
     StoredBlock stored = chain.releaseNext();
-    RecordArray records = stored.block().records();
-    IndexKey key = keys.getZoneKey(Kind.BLOCKS, chain.getZone());
-    long outlineOffset =
-        stored.block().outlineNote() == null
-            ? 0
-            : RecordLog.getNextPosition(0, stored.block().payload().array());
-    records.add(key, chain.getReleasedHeight(), stored.position(), (int) outlineOffset);
-    index.addAll(records);
+    index.addAll(stored.block().indexAt(keys, stored.position()));
     return stored;
   }
 
   private void flushIndexIfDue() {
     if (!index.isFlushing() && isFlushDue(log.getEndPosition())) {
       logReleasedHeights(); // A rebuild of the index reads the log alone.
-      index.startFlush(takeCheckpoint(log.getEndPosition()), log::flush);
+      long position = log.getEndPosition();
+      index.startFlush(takeCheckpoint(position), createBoundary(position), log::flush);
     }
   }
 
@@ -322,6 +331,21 @@ final class BlockStore {
       List<Long> positions = chain.listUnreleased(0).stream().map(StoredBlock::position).toList();
       states.add(new ChainState(chain.getZone(), chain.getReleasedHead(), positions));
     }
-    return new Bytes(CHECKPOINT_CODEC.encode(new Checkpoint(networkId, position, states)));
+    return new Bytes(CHECKPOINT_CODEC.encode(new Checkpoint(position, states)));
+  }
+
+  private Bytes createBoundary(long position) {
+    long unindexedPosition = position;
+    List<LogNote.Released> heads = new ArrayList<>();
+    for (ZoneChain chain : chains.values()) {
+      heads.add(new LogNote.Released(chain.getZone(), chain.getReleasedId()));
+      for (StoredBlock stored : chain.listUnreleased(0)) {
+        unindexedPosition = Math.min(unindexedPosition, stored.position());
+      }
+    }
+    for (DetachedBlocks detached : detachedBlocks.values()) {
+      unindexedPosition = Math.min(unindexedPosition, detached.firstPosition);
+    }
+    return new IndexBoundary(position, unindexedPosition, heads).encode();
   }
 }

@@ -11,6 +11,8 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.merkle.MerkleTree;
+import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.RecordArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,5 +76,13 @@ record DecodedBlock(
 
   SignedHeader getSignedHeader() {
     return proven.getBlock().signedHeader();
+  }
+
+  /** Returns all index records of this block, whose record is at {@code position}. Call it once. */
+  RecordArray indexAt(IndexKeys keys, long position) {
+    long outlineOffset = outlineNote == null ? 0 : RecordLog.getNextPosition(0, payload.array());
+    IndexKey key = keys.getZoneKey(IndexKeys.Kind.BLOCKS, proven.getHeader().zone());
+    records.add(key, id.height(), position, (int) outlineOffset);
+    return records;
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 final class LeaderEndpoint {
   private final StoreContext context;
   private final ZoneStore zoneStore;
+  private final ZoneRepair repair;
   private final StandingTracker tracker;
   private final ZoneChain chain;
 
@@ -23,8 +24,9 @@ final class LeaderEndpoint {
 
   private final long[] acknowledgedHeights = new long[NodeId.REPLICAS_PER_ZONE];
 
-  LeaderEndpoint(StoreContext context, ZoneStore zoneStore) {
+  LeaderEndpoint(StoreContext context, ZoneStore zoneStore, ZoneRepair repair) {
     this.context = context;
+    this.repair = repair;
     this.zoneStore = zoneStore;
     this.tracker = zoneStore.getTracker();
     this.chain = zoneStore.getChain();
@@ -44,7 +46,8 @@ final class LeaderEndpoint {
   void receiveNotice(NodeId replica, Notice notice) {
     switch (notice) {
       case Released(BlockId block) -> zoneStore.markReleased(block);
-      case Probe(long nonce, long appendedHeight) -> {
+      case Probe(long nonce, long appendedHeight, long releasedHeight) -> {
+        repair.receiveReleasedHeight(releasedHeight);
         sentHeights[replica.index()] = appendedHeight;
         acknowledge(replica, nonce);
       }

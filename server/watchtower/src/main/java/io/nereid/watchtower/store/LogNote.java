@@ -5,6 +5,7 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.watchtower.index.RecordArray;
 
 /**
  * A record of the block log that is not a block. A block is stored as it arrived, starting with its
@@ -39,5 +40,19 @@ sealed interface LogNote {
 
   default byte[] encode() {
     return Codec.of(LogNote.class).withVersion(FORMAT_VERSION).encode(this);
+  }
+
+  /** Returns the index records of this note, which is at {@code position}. */
+  default RecordArray indexAt(IndexKeys keys, long position) {
+    RecordArray records = new RecordArray(1);
+    switch (this) {
+      case BooksAt(int zone, long height, _) ->
+          records.add(keys.getZoneKey(IndexKeys.Kind.BOOKS, zone, height), position, position, 0);
+      case Replacement(int zone, long height, _) ->
+          records.add(
+              keys.getZoneKey(IndexKeys.Kind.REPLACEMENTS, zone, height), position, position, 0);
+      case Released _, Outline _ -> {}
+    }
+    return records;
   }
 }

@@ -17,6 +17,7 @@ import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -45,7 +46,8 @@ final class QueryEndpoint {
     this.snapshots =
         new SnapshotStore(
             environment.loop(),
-            environment.disk().openDirectory("snapshots").openDirectory("zone-" + zone));
+            environment.disk().openDirectory("snapshots").openDirectory("zone-" + zone),
+            new FileIdentity(context.store().getNetworkId(), "watchtower/snapshots/zone-" + zone));
   }
 
   /** Passes the encoded answer to {@code responder}, or null if there is none now. */

@@ -176,8 +176,7 @@ final class ReadPool {
         // Only a stolen key signs such a block. It must not stop the other zones' watchtower.
         LOG.error("A stored block of zone {} holds invalid evidence: {}", zone, e.getMessage());
       } catch (CorruptDataException e) {
-        store.invalidateIndex();
-        throw e;
+        // The index run has marked itself as damaged, which starts its rebuild.
       }
     }
 

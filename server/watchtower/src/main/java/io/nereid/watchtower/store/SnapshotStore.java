@@ -5,15 +5,22 @@ import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.SnapshotId;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.codec.NewerVersionException;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.disk.ForeignDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,30 +30,41 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One zone's newest complete snapshot and one upload in progress: a checksummed file per chunk, and
- * a manifest that names the complete one. One operation runs at a time. Owned by the event loop.
+ * a manifest that names the chunks of the complete one by their digests. One operation runs at a
+ * time. Owned by the event loop.
  */
 final class SnapshotStore {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
   private static final String MANIFEST_NAME = "manifest";
-  private static final Codec<SnapshotId> MANIFEST_CODEC = Codec.of(SnapshotId.class).withVersion(1);
+  private static final Codec<Manifest> MANIFEST_CODEC =
+      Codec.of(Manifest.class)
+          .withVersion(
+              2, Map.of(1, in -> new Manifest(Codec.of(SnapshotId.class).read(in), List.of())));
   private static final int MAX_QUEUED_OPERATIONS = 8;
+
+  /** Version 1 has no {@code chunkDigests}. */
+  private record Manifest(SnapshotId snapshot, List<Hash> chunkDigests) {}
 
   private final EventLoop loop;
   private final Disk directory;
+  private final FileIdentity identity;
   private final Deque<Runnable> operations = new ArrayDeque<>();
 
   // Owned by the running operation.
   private @Nullable SnapshotId complete;
   private @Nullable SnapshotId uploading;
-  private int nextIndex;
+  private List<Hash> completeDigests = List.of();
+  private final List<Hash> uploadedDigests = new ArrayList<>();
 
-  SnapshotStore(EventLoop loop, Disk directory) {
+  SnapshotStore(EventLoop loop, Disk directory, FileIdentity identity) {
+    this.identity = identity;
     this.loop = loop;
     this.directory = directory;
     try {
-      complete =
-          new AtomicFile(directory, MANIFEST_NAME).read().map(MANIFEST_CODEC::decode).orElse(null);
-    } catch (CorruptDataException e) {
+      openFile(MANIFEST_NAME).read().map(MANIFEST_CODEC::decode).ifPresent(this::setComplete);
+    } catch (NewerVersionException e) {
+      throw e.withField(directory + "/" + MANIFEST_NAME);
+    } catch (CorruptDataException | MalformedException e) {
       dropSnapshot(e.getMessage());
     }
   }
@@ -78,8 +96,14 @@ final class SnapshotStore {
           openChunk(id, index)
               .read()
               .orElseThrow(() -> new CorruptDataException("chunk " + index + " is missing"));
+      if (!completeDigests.isEmpty()
+          && !completeDigests.get(index).equals(Domain.hashEncoded(chunk))) {
+        throw new CorruptDataException("chunk " + index + " does not have the manifest's digest");
+      }
       return new Bytes(Bytes.CUSTOM_CODEC.encode(new Bytes(chunk)));
-    } catch (CorruptDataException e) {
+    } catch (CorruptDataException | ForeignDataException | NewerVersionException e) {
+      // The manifest is this node's own, so any other content is damage.
+
       dropSnapshot(e.getMessage());
       return null;
     }
@@ -97,18 +121,29 @@ final class SnapshotStore {
       }
       deleteUnusedChunks();
       uploading = id;
-      nextIndex = 0;
+      uploadedDigests.clear();
     }
-    if (put.index() == nextIndex) {
-      openChunk(id, nextIndex++).write(put.chunk().array());
+    if (put.index() == uploadedDigests.size()) {
+      openChunk(id, put.index()).write(put.chunk().array());
+      uploadedDigests.add(Domain.hashEncoded(put.chunk().array()));
     }
-    if (nextIndex == id.chunkCount()) {
-      new AtomicFile(directory, MANIFEST_NAME).write(MANIFEST_CODEC.encode(id));
-      complete = id;
+    if (uploadedDigests.size() == id.chunkCount()) {
+      Manifest manifest = new Manifest(id, List.copyOf(uploadedDigests));
+      openFile(MANIFEST_NAME).write(MANIFEST_CODEC.encode(manifest));
+      setComplete(manifest);
       uploading = null;
       deleteUnusedChunks();
     }
-    return nextIndex;
+    return uploadedDigests.size();
+  }
+
+  private void setComplete(Manifest manifest) {
+    complete = manifest.snapshot;
+    completeDigests = manifest.chunkDigests;
+  }
+
+  private AtomicFile openFile(String name) {
+    return new AtomicFile(directory, name, identity);
   }
 
   private void dropSnapshot(@Nullable String reason) {
@@ -127,7 +162,7 @@ final class SnapshotStore {
   }
 
   private AtomicFile openChunk(SnapshotId id, int index) {
-    return new AtomicFile(directory, formatPrefix(id) + index);
+    return openFile(formatPrefix(id) + index);
   }
 
   private static String formatPrefix(SnapshotId id) {

@@ -57,6 +57,12 @@ final class StandingTracker {
     contradictsLedger = true;
   }
 
+  @Nullable String describeContradiction() {
+    return contradictsLedger
+        ? "a released block of zone " + chain.getZone() + " is void under the cut on the ledger"
+        : null;
+  }
+
   void receiveRecoveryPoint(int generation, long height) {
     if (fence != null && generation == fence.getGeneration()) {
       recovery.addLeaderHeight(height);

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store;
 
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.BlockTopics;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.Request;
 import io.nereid.peer.watchtower.QueryTopics.Response;
@@ -9,16 +10,18 @@ import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.index.IndexStorage;
 import io.nereid.watchtower.store.PeerTopics.ChainReport;
 import io.nereid.watchtower.store.PeerTopics.Heartbeat;
 import java.time.Duration;
@@ -26,7 +29,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -50,6 +52,7 @@ public final class WatchtowerStore {
   private final int challengeWindow;
   private final Network network;
   private final WatchtowerClient watchtowers;
+  private final StoreRepair storeRepair;
   private final Map<Integer, AssignedZone> zones = new TreeMap<>();
   private final Map<NodeId, List<StandingTracker>> sharedZones = new LinkedHashMap<>();
 
@@ -66,10 +69,14 @@ public final class WatchtowerStore {
     Disk disk = environment.disk();
     Disk archive = disk.openDirectory("archive");
     TieredDirectory logDirectory = new TieredDirectory(disk.openDirectory("blocks"), archive);
-    IndexStorage indexStorage =
-        new IndexStorage(
-            disk.openDirectory("index"), archive.openDirectory("index"), options.localIndexBytes());
-    BlockStore store = BlockStore.open(loop, logDirectory, indexStorage, genesis, options);
+    BlockStore store =
+        new BlockStore(
+            loop,
+            logDirectory,
+            disk.openDirectory("index"),
+            archive.openDirectory("index"),
+            genesis,
+            options);
     scheduleArchiving(loop, logDirectory, options.localSegments());
     this.challengeWindow = genesis.challengeWindow();
     this.context =
@@ -81,14 +88,21 @@ public final class WatchtowerStore {
             new ReadPool(loop, store, options.cacheBytes(), this::repairCorruptBlock),
             new Incarnations(loop.getRandom(), network.getLocalNode()),
             new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
+    BlockFetcher fetcher = new BlockFetcher(context, this::findFence);
+    this.storeRepair = new StoreRepair(context, fetcher, options);
     BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
     for (int zone : topology.listAssignedZones(network.getLocalNode())) {
-      addZone(zone, inboxBudget, ledger);
+      addZone(zone, fetcher, inboxBudget, ledger);
     }
     subscribeTopics();
     registerStoreMetrics(environment.metrics());
     loop.scheduleRepeating(TICK_PERIOD, this::tick);
     tick();
+  }
+
+  /** The identity names no node, so that any watchtower's backup can be restored on another. */
+  public static FileIdentity getLogIdentity(Hash networkId) {
+    return new FileIdentity(networkId, "watchtower/blocks");
   }
 
   /** Returns the archives of the assigned zones, in zone order. */
@@ -115,14 +129,16 @@ public final class WatchtowerStore {
                 () -> scheduleArchiving(loop, directory, localSegments)));
   }
 
-  private void addZone(int zone, BlockInbox.Budget inboxBudget, LedgerClient ledger) {
+  private void addZone(
+      int zone, BlockFetcher fetcher, BlockInbox.Budget inboxBudget, LedgerClient ledger) {
     ZoneStore store = new ZoneStore(context, zone, inboxBudget);
+    ZoneRepair repair = new ZoneRepair(context, fetcher, store);
     ReadBarrier barrier = new ReadBarrier(context, watchtowers, store);
     AssignedZone assigned =
         new AssignedZone(
             store,
-            new LeaderEndpoint(context, store),
-            new ZoneRepair(context, store),
+            new LeaderEndpoint(context, store, repair),
+            repair,
             new QueryEndpoint(context, store, barrier),
             new PublicReader(context, store, barrier),
             new LastBlockExchange(context.environment().loop(), ledger, store));
@@ -147,10 +163,20 @@ public final class WatchtowerStore {
             findSharedZone(sender, request.zone())
                 .ifPresent(zone -> zone.repair.serveRequest(sender, request)));
     network.subscribe(
+        BlockTopics.REQUESTS,
+        (sender, request) ->
+            findSharedZone(sender, request.zone())
+                .ifPresent(zone -> zone.repair.serveFetch(sender, request)));
+    network.subscribe(
         PeerTopics.REPAIR_RESPONSES,
         (sender, response) ->
             findSharedZone(sender, response.request().zone())
                 .ifPresent(zone -> zone.repair.receiveResponse(response)));
+  }
+
+  private @Nullable ZoneFence findFence(int zone) {
+    AssignedZone assigned = zones.get(zone);
+    return assigned == null ? null : assigned.store.getTracker().getFence();
   }
 
   private Optional<AssignedZone> findOwnZone(NodeId sender) {
@@ -208,12 +234,13 @@ public final class WatchtowerStore {
   }
 
   private void repairCorruptBlock(int zone, long height) {
-    Objects.requireNonNull(zones.get(zone)).repair.addCorruptBlock(height);
+    storeRepair.addCorruptBlock(zone, height);
   }
 
   private void tick() {
     context.lease().tick();
     context.store().tick();
+    storeRepair.tick();
     for (AssignedZone zone : zones.values()) {
       zone.store.appendBlocks();
       zone.repair.tick();
@@ -277,8 +304,11 @@ public final class WatchtowerStore {
         labels);
     metrics.registerCounter(
         "nereid_watchtower_repaired_blocks_total",
-        "Blocks received from peer watchtowers.",
+        "Blocks received from peer watchtowers or from the zone's journals.",
         zone.repair::getRepairedCount,
         labels);
+    metrics.registerHealthCheck(HealthCheck.LAGGING, zone.repair::describeLostBlocks, labels);
+    metrics.registerHealthCheck(
+        HealthCheck.DIVERGED, store.getTracker()::describeContradiction, labels);
   }
 }

@@ -1,8 +1,8 @@
 package io.nereid.watchtower.store;
 
+import io.nereid.peer.watchtower.BlockTopics;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.BlockInbox.Source;
 import io.nereid.watchtower.store.PeerTopics.ChainReport;
@@ -15,22 +15,23 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Copies one zone's missing and corrupt blocks from peers, one batch at a time, and serves theirs.
+ * Copies the blocks that follow one zone's chain from peers, one batch at a time, and serves
+ * theirs. Released blocks that no peer offers come from the zone's replicas.
  */
 final class ZoneRepair {
-  private static final Logger LOG = LoggerFactory.getLogger(ZoneRepair.class);
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
   private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofSeconds(8);
-  private static final int MAX_CORRUPT_BLOCKS = 1_024;
+  private static final Duration BACKFILL_DELAY = Duration.ofMillis(500);
+  private static final Duration ALERT_DELAY = Duration.ofSeconds(10);
 
   /** A block that a peer reported fewer ticks ago is probably still in flight from the leader. */
   private static final int GRACE_TICKS = 2;
 
   private final StoreContext context;
+  private final BlockFetcher fetcher;
   private final ZoneStore zoneStore;
   private final StandingTracker tracker;
   private final ZoneChain chain;
@@ -43,15 +44,24 @@ final class ZoneRepair {
   /** The highest offer at each of the last ticks, oldest first. */
   private final Deque<Long> offerHistory = new ArrayDeque<>(List.of(0L));
 
-  private final Deque<Long> corruptHeights = new ArrayDeque<>();
   private @Nullable RepairRequest request;
   private long requestNanos;
   private long timeoutNanos = REQUEST_TIMEOUT.toNanos();
   private int peerIndex;
   private long repairedCount;
+  private long leaderReleasedHeight;
+  private boolean backfilling;
 
-  ZoneRepair(StoreContext context, ZoneStore zoneStore) {
+  /** When the chain last held, or a peer offered, every block that is known to be released. */
+  private long lastSuppliedNanos;
+
+  private long nextBackfillNanos;
+
+  ZoneRepair(StoreContext context, BlockFetcher fetcher, ZoneStore zoneStore) {
     this.context = context;
+    this.fetcher = fetcher;
+    this.lastSuppliedNanos = getNanos();
+    this.nextBackfillNanos = lastSuppliedNanos;
     this.zoneStore = zoneStore;
     this.tracker = zoneStore.getTracker();
     this.chain = zoneStore.getChain();
@@ -75,11 +85,16 @@ final class ZoneRepair {
         Math.max(report.released().height(), sameGeneration ? report.synced().height() : 0);
   }
 
-  void addCorruptBlock(long height) {
-    if (corruptHeights.size() < MAX_CORRUPT_BLOCKS && !corruptHeights.contains(height)) {
-      LOG.error("Block {} of zone {} is corrupt; copying it from a peer", height, chain.getZone());
-      corruptHeights.add(height);
-    }
+  void receiveReleasedHeight(long height) {
+    leaderReleasedHeight = height;
+  }
+
+  /** Describes the released blocks that no node has supplied for a while, if there are any. */
+  @Nullable String describeLostBlocks() {
+    return getNanos() - lastSuppliedNanos < ALERT_DELAY.toNanos()
+        ? null
+        : "zone %d has released block %d, but no watchtower or replica supplies block %d"
+            .formatted(chain.getZone(), getKnownReleasedHeight(), inbox.getFirstMissingHeight());
   }
 
   void tick() {
@@ -98,11 +113,47 @@ final class ZoneRepair {
       selectNextPeer();
       sendRequest(chain.getReleasedHeight() + 1, chain.getLastHeight());
     }
-    if (request == null && !corruptHeights.isEmpty()) {
-      // A later read reports the block again if this attempt fails.
-      sendRequest(corruptHeights.getFirst(), corruptHeights.getFirst());
-    }
     requestMissingBlocks();
+    backfillFromReplicas();
+  }
+
+  /** A retired key's leader does not count, since the operator may be choosing the cut. */
+  private long getKnownReleasedHeight() {
+    ZoneFence fence = tracker.getFence();
+    return fence == null
+        ? 0
+        : Math.max(fence.account().booksHeight(), fence.isOpen() ? leaderReleasedHeight : 0);
+  }
+
+  private void backfillFromReplicas() {
+    long fromHeight = inbox.getFirstMissingHeight();
+    if (fromHeight > getKnownReleasedHeight() || fromHeight <= offerHistory.getLast()) {
+      lastSuppliedNanos = getNanos();
+      nextBackfillNanos = lastSuppliedNanos + BACKFILL_DELAY.toNanos();
+    } else if (!backfilling && getNanos() - nextBackfillNanos >= 0 && inbox.hasRoomForRepair()) {
+      backfilling = true;
+      fetcher.fetchBlocks(
+          chain.getZone(),
+          fromHeight,
+          Math.min(getKnownReleasedHeight(), inbox.getLastMissingHeight()),
+          this::receiveBackfill);
+    }
+  }
+
+  private void receiveBackfill(List<DecodedBlock> blocks) {
+    backfilling = false;
+    if (blocks.isEmpty()) {
+      nextBackfillNanos = getNanos() + BACKFILL_DELAY.toNanos();
+      return;
+    }
+    lastSuppliedNanos = getNanos();
+    repairedCount += blocks.size();
+    for (DecodedBlock block : blocks) {
+      if (block.id().height() <= getKnownReleasedHeight()) {
+        zoneStore.receiveBlock(
+            block.getSignedHeader(), block.payload().array(), Source.PEER_RELEASED);
+      }
+    }
   }
 
   private void requestMissingBlocks() {
@@ -141,18 +192,15 @@ final class ZoneRepair {
     if (fence == null || fence.getGeneration() != response.request().generation()) {
       return;
     }
-    boolean corrupt = corruptHeights.remove(response.request().fromHeight());
+
     long priorMissingHeight = inbox.getFirstMissingHeight();
     for (Bytes payload : response.blocks()) {
       SignedHeader signed = DecodedBlock.findZoneHeader(payload.array(), chain.getZone());
       if (signed == null) {
         break;
-      } else if (corrupt && response.released()) {
-        replaceBlock(fence.findKey(signed.header()), payload);
-      } else {
-        Source source = response.released() ? Source.PEER_RELEASED : Source.PEER;
-        zoneStore.receiveBlock(signed, payload.array(), source);
       }
+      Source source = response.released() ? Source.PEER_RELEASED : Source.PEER;
+      zoneStore.receiveBlock(signed, payload.array(), source);
       repairedCount++;
     }
     if (inbox.getFirstMissingHeight() > priorMissingHeight) {
@@ -162,38 +210,40 @@ final class ZoneRepair {
     }
   }
 
-  private void replaceBlock(@Nullable PublicKey key, Bytes payload) {
-    if (key != null) {
-      context
-          .verifier()
-          .verify(
-              payload.array(),
-              key,
-              block -> {
-                if (block != null) {
-                  context.store().replaceBlock(chain.getZone(), block);
-                }
-              });
-    }
+  void serveFetch(NodeId peer, BlockTopics.Request received) {
+    readReleased(
+        received.fromHeight(),
+        received.toHeight(),
+        blocks ->
+            context
+                .getNetwork()
+                .send(
+                    peer,
+                    BlockTopics.RESPONSES,
+                    new BlockTopics.Response(received.requestId(), blocks)));
+  }
+
+  private void readReleased(long fromHeight, long toHeight, Consumer<List<Bytes>> callback) {
+    context
+        .reads()
+        .<List<Bytes>>read(
+            chain.getZone(),
+            blocks -> blocks.readPayloads(fromHeight, toHeight),
+            blocks -> callback.accept(blocks == null ? List.of() : blocks));
   }
 
   void serveRequest(NodeId peer, RepairRequest received) {
     boolean released = received.fromHeight() <= chain.getReleasedHeight();
-    Consumer<@Nullable List<Bytes>> responder =
+    Consumer<List<Bytes>> responder =
         blocks ->
             context
                 .getNetwork()
                 .send(
                     peer,
                     PeerTopics.REPAIR_RESPONSES,
-                    new RepairResponse(received, released, blocks == null ? List.of() : blocks));
+                    new RepairResponse(received, released, blocks));
     if (released) {
-      context
-          .reads()
-          .read(
-              chain.getZone(),
-              blocks -> blocks.readPayloads(received.fromHeight(), received.toHeight()),
-              responder);
+      readReleased(received.fromHeight(), received.toHeight(), responder);
     } else {
       responder.accept(listUnreleased(received));
     }

@@ -6,6 +6,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
@@ -52,7 +53,8 @@ class HistoryIndexTest {
       }
       index.addAll(batch);
       if (!index.isFlushing() && random.nextInt(4) > 0) {
-        index.startFlush(new Bytes(CHECKPOINT_CODEC.encode(insertions.size())), Runnable::run);
+        index.startFlush(
+            new Bytes(CHECKPOINT_CODEC.encode(insertions.size())), Bytes.EMPTY, Runnable::run);
       }
       simulation.runFor(host.getDrive().getLatency().multipliedBy(random.nextInt(5)));
       if (random.nextInt(20) == 0) {
@@ -76,7 +78,7 @@ class HistoryIndexTest {
     HistoryIndex index = opened.getLast();
     Disk archive = host.getDisk().openDirectory("archive");
     assertThat(host.getDisk().listFiles().size() + archive.listFiles().size())
-        .isEqualTo(index.getRunCount() + 1);
+        .isEqualTo(index.getRunCount() + 2);
     assertThat(index.getLocalBytes()).isEqualTo(measureRuns(host.getDisk()));
     assertThat(index.countArchivedBytes()).isEqualTo(measureRuns(archive));
     assertThat(index.countArchivedBytes() > 0).isEqualTo(maxLocalBytes < 1_000_000_000);
@@ -95,7 +97,7 @@ class HistoryIndexTest {
       batch.add(key, sequence, sequence, 0);
       index.addAll(batch);
       if (sequence % 100 == 0) {
-        index.flushBlocking(Bytes.EMPTY);
+        index.flushBlocking(Bytes.EMPTY, Bytes.EMPTY, true);
       }
     }
     assertThat(measureRuns(host.getDisk())).isEqualTo(maxLocalBytes);
@@ -114,7 +116,8 @@ class HistoryIndexTest {
   private static HistoryIndex openIndex(Host host, long maxLocalBytes) {
     Disk disk = host.getDisk();
     return new HistoryIndex(
-        host.getLoop(), new IndexStorage(disk, disk.openDirectory("archive"), maxLocalBytes));
+        host.getLoop(),
+        new IndexStorage(disk, disk.openDirectory("archive"), maxLocalBytes, FileIdentity.NONE));
   }
 
   private static long measureRuns(Disk directory) {

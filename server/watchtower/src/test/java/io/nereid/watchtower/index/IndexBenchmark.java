@@ -1,6 +1,7 @@
 package io.nereid.watchtower.index;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.watchtower.store.StoreOptions;
@@ -28,7 +29,10 @@ final class IndexBenchmark {
       LocalDisk disk = new LocalDisk(Path.of(arguments[0]));
       IndexStorage storage =
           new IndexStorage(
-              disk, disk.openDirectory("archive"), StoreOptions.DEFAULT.localIndexBytes());
+              disk,
+              disk.openDirectory("archive"),
+              StoreOptions.DEFAULT.localIndexBytes(),
+              FileIdentity.NONE);
       HistoryIndex index = loop.call(() -> new HistoryIndex(loop, storage));
       Duration startCpu = measureCpu();
       for (int first = 0; first < RECORD_COUNT; first += 100 * BATCH_RECORDS) {
@@ -59,7 +63,7 @@ final class IndexBenchmark {
       if (index.isFlushing()) {
         return false;
       }
-      index.startFlush(Bytes.EMPTY, Runnable::run);
+      index.startFlush(Bytes.EMPTY, Bytes.EMPTY, Runnable::run);
     }
     for (int sequence = firstSequence; sequence < firstSequence + 100 * BATCH_RECORDS; ) {
       RecordArray batch = new RecordArray(BATCH_RECORDS);

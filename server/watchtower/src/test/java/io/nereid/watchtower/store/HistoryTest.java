@@ -22,7 +22,6 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
@@ -255,12 +254,8 @@ class HistoryTest {
     host.start();
     Address channel = ScriptedZone.getChannel(0, 0);
 
-    // A corrupt page is found by a read, which stops the process.
-    if (queryStates(channel, 1, 1_000, null).isEmpty()) {
-      assertThat(host.listIoFailures()).hasSize(1);
-      host.start();
-    }
-
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(host.listIoFailures()).isEmpty();
     assertThat(queryStates(channel, 1, 1_000, null).orElseThrow().states())
         .isEqualTo(listStates(channel));
   }
@@ -305,8 +300,9 @@ class HistoryTest {
   void backupOfTheBlocksAloneRestoresTheHistory() {
     Host host = fixture.watchtowers.getFirst();
     fixture.watchtowers.subList(1, 3).forEach(Host::crash);
-    Disk indexDirectory = host.getDisk().openDirectory("index");
-    indexDirectory.listFiles().forEach(indexDirectory::delete);
+    host.getDrive().listPaths().stream()
+        .filter(path -> path.contains("/index/"))
+        .forEach(host.getDrive()::deleteFile);
     host.restart();
 
     Address channel = ScriptedZone.getChannel(0, 1);

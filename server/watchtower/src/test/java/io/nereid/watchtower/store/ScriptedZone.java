@@ -21,6 +21,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.protocol.merkle.SumNode;
@@ -75,6 +76,20 @@ final class ScriptedZone {
 
   SignedBlock getBlock(long height) {
     return blocks.get((int) height - 1).getBlock();
+  }
+
+  /** Returns the states of {@code channel} in the blocks up to {@code height}. */
+  List<StateRecord> listStates(Address channel, long height) {
+    List<StateRecord> states = new ArrayList<>();
+    for (ProvenBlock block : blocks.subList(0, (int) height)) {
+      for (int index = 0; index < block.getHeader().entryCount(); index++) {
+        if (block.getEntry(index) instanceof Entry.Debit debit
+            && debit.transfer().terms().sender().equals(channel)) {
+          states.add(block.getStateRecord(index));
+        }
+      }
+    }
+    return states;
   }
 
   BlockId getId(long height) {

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.api.StatePage;
-import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.simulator.DiskImage;
+import io.nereid.simulator.FileFault;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.SimulatedNetwork;
@@ -127,10 +126,17 @@ class StoreFaultTest {
       Host host = fixture.watchtowers.get(index);
       host.losePower();
       DiskImage image = host.getDrive().copyImage();
-      switch (random.nextInt(3)) {
+      List<String> paths = host.getDrive().listPaths();
+      switch (random.nextInt(6)) {
         case 0 -> host.getDrive().wipe();
         case 1 -> host.getDrive().restoreImage(oldImages.get(index));
-        default -> host.getDrive().corruptRandomFile();
+        default ->
+            host.getDrive()
+                .injectFault(
+                    FileFault.values()[random.nextInt(FileFault.values().length)],
+                    paths.get(random.nextInt(paths.size())),
+                    oldImages.get(index),
+                    fixture.watchtowers.get((index + 1) % 3).getDrive().copyImage());
       }
       oldImages.set(index, image);
       host.start();
@@ -167,19 +173,10 @@ class StoreFaultTest {
     }
 
     private void assertHistory(int watchtower, ScriptedZone zone) {
-      List<StateRecord> expected = new ArrayList<>();
-      for (ProvenBlock block : zone.blocks) {
-        IntStream.range(0, block.getHeader().entryCount())
-            .filter(index -> block.getEntry(index) instanceof Entry.Debit)
-            .forEach(index -> expected.add(block.getStateRecord(index)));
-      }
       for (int index = 0; index < StoreFixture.CHANNEL_COUNT; index++) {
         Address channel = ScriptedZone.getChannel(zone.zone, index);
         assertThat(readStates(watchtower, zone, channel))
-            .isEqualTo(
-                expected.stream()
-                    .filter(record -> record.terms().sender().equals(channel))
-                    .toList());
+            .isEqualTo(zone.listStates(channel, zone.getHeight()));
       }
     }
 

@@ -57,6 +57,11 @@ final class ReleaseQueue {
     return releasedHeight;
   }
 
+  /** See {@link BlockReleaser#getDiscardableHeight}. */
+  long getDiscardableHeight() {
+    return releaser.getDiscardableHeight();
+  }
+
   /** Returns how long the oldest unreleased block has waited. */
   Duration getOldestAge() {
     return unreleased.isEmpty()

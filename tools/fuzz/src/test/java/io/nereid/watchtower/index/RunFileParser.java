@@ -1,6 +1,8 @@
 package io.nereid.watchtower.index;
 
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.FileIdentity;
 import java.util.ArrayList;
 
 /** Gives the fuzz targets access to {@link SortedRun}. */
@@ -13,13 +15,13 @@ public final class RunFileParser {
     RecordArray records = new RecordArray(1);
     records.add(KEY, 3, 4, 5);
     RunWriter.writeRun(
-        new IndexStorage(disk, disk, 0),
-        new SortedRun.Descriptor(1, 0, 1, false),
+        new IndexStorage(disk, disk, 0, FileIdentity.NONE),
+        new SortedRun.Descriptor(1, 0, 1, false, Bytes.EMPTY),
         writer -> writer.addRecord(records, 0));
   }
 
   public static void readFile(Disk disk) {
-    new SortedRun(disk, new SortedRun.Descriptor(1, 0, 1, false))
+    new SortedRun(disk, new SortedRun.Descriptor(1, 0, 1, false, Bytes.EMPTY))
         .collectEntries(KEY, 1, 10, new ArrayList<>());
   }
 }

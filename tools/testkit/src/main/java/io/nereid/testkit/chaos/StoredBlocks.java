@@ -3,10 +3,12 @@ package io.nereid.testkit.chaos;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.LocalDisk;
+import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.WatchtowerStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -38,20 +40,23 @@ final class StoredBlocks {
   }
 
   private static long recordLog(ChaosRun run, EventLoop loop, Path directory) {
-    long[] blockCount = {0};
-    try (RecordLog log = RecordLog.open(loop, new LocalDisk(directory))) {
-      log.replay(
-          log.getStartPosition(),
-          (_, record) -> {
-            // The log's other records have format versions above 127.
-            if (record[0] > 0) {
-              run.getChecker().recordSignedBlock(ReleaseTopics.BLOCKS.codec().decode(record));
-              blockCount[0]++;
-            }
-          });
-    } catch (CorruptDataException e) {
-      run.printProgress("Skipped the rest of " + directory + ": " + e.getMessage());
+    long blockCount = 0;
+    FileIdentity identity =
+        WatchtowerStore.getLogIdentity(
+            run.getCluster().getClientConfig().genesis().computeNetworkId());
+    try (RecordLog log =
+        RecordLog.openTolerant(
+            loop, new LocalDisk(directory), identity, RecordLog.DEFAULT_SEGMENT_BYTES)) {
+      LogCursor cursor = new LogCursor(log, 0);
+      while (cursor.getPosition() < log.getEndPosition()) {
+        byte[] record = cursor.readNext();
+        // The log's other records have format versions above 127.
+        if (record != null && record[0] > 0) {
+          run.getChecker().recordSignedBlock(ReleaseTopics.BLOCKS.codec().decode(record));
+          blockCount++;
+        }
+      }
     }
-    return blockCount[0];
+    return blockCount;
   }
 }

@@ -1,0 +1,115 @@
+package io.nereid.watchtower.store;
+
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.LogCursor;
+import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.index.HistoryIndex;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the log and the index in the background, so that damage is repaired while the peers still
+ * have their copies. A pass reads the newest segment first. Owned by the event loop.
+ */
+final class Scrubber {
+  static final Duration PASS_INTERVAL = Duration.ofHours(24);
+
+  /** One step a tick reads 20 MiB/s of the log at most, and a quarter of that of the index. */
+  private static final int STEP_BYTES = 1 << 20;
+
+  private static final int STEP_PAGES = 64;
+
+  /** Learns of a range of the log, whose end is excluded, that holds no valid record. */
+  interface DamageListener {
+    void onDamagedRange(long fromPosition, long toPosition);
+  }
+
+  private record DamagedRange(long fromPosition, long toPosition) {}
+
+  private final EventLoop loop;
+  private final RecordLog log;
+  private final HistoryIndex index;
+  private final DamageListener listener;
+
+  /** The start positions of the segments that are known to be damaged, which are read first. */
+  private final NavigableSet<Long> damagedSegments = new TreeSet<>();
+
+  private @Nullable LogCursor cursor;
+  private long segmentStart;
+  private long segmentLimit;
+  private long passEndPosition;
+  private long nextPassNanos;
+  private boolean isReading;
+
+  Scrubber(EventLoop loop, BlockStore store, DamageListener listener) {
+    this.loop = loop;
+    this.log = store.getLog();
+    this.index = store.getIndex();
+    this.listener = listener;
+    this.nextPassNanos = loop.nanoTime();
+    damagedSegments.addAll(log.listDamagedSegments());
+  }
+
+  /** Reads the segment that holds {@code position} next. */
+  void addDamagedPosition(long position) {
+    damagedSegments.add(log.getSegmentStart(position));
+  }
+
+  void tick() {
+    if (isReading) {
+      return;
+    }
+    if (passEndPosition == 0 && loop.nanoTime() - nextPassNanos >= 0) {
+      nextPassNanos = loop.nanoTime() + PASS_INTERVAL.toNanos();
+      passEndPosition = log.getDurablePosition();
+      index.resetVerification();
+    }
+    isReading = true;
+    index.verifyPages(STEP_PAGES, this::readLog);
+  }
+
+  private void readLog() {
+    LogCursor current = cursor == null ? openNextSegment() : cursor;
+    if (current == null) {
+      isReading = false;
+      return;
+    }
+    List<DamagedRange> ranges = new ArrayList<>();
+    long stopPosition = current.getPosition() + STEP_BYTES;
+    loop.runBlocking(
+        () -> {
+          for (long position;
+              (position = current.getPosition()) < stopPosition && isInSegment(position); ) {
+            if (current.readNext() == null) {
+              ranges.add(new DamagedRange(position, current.getPosition()));
+            }
+          }
+        },
+        () -> {
+          isReading = false;
+          cursor = isInSegment(current.getPosition()) ? current : null;
+          ranges.forEach(range -> listener.onDamagedRange(range.fromPosition, range.toPosition));
+        });
+  }
+
+  private @Nullable LogCursor openNextSegment() {
+    if (!damagedSegments.isEmpty()) {
+      segmentStart = damagedSegments.removeFirst();
+    } else if (passEndPosition > 0) {
+      segmentStart = log.getSegmentStart(passEndPosition - 1);
+      passEndPosition = segmentStart;
+    } else {
+      return null;
+    }
+    segmentLimit = log.getDurablePosition();
+    return new LogCursor(log, segmentStart);
+  }
+
+  private boolean isInSegment(long position) {
+    return position < segmentLimit && log.getSegmentStart(position) == segmentStart;
+  }
+}

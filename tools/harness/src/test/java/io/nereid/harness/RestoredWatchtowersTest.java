@@ -1,0 +1,93 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.simulator.DiskImage;
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** All of a zone's watchtowers return from old backups, while its replicas are intact. */
+class RestoredWatchtowersTest extends ZoneFixture {
+  private final Claim staleExit = ledger.signExit(alice);
+  private final List<DiskImage> backups =
+      watchtowers.stream().map(host -> host.getDrive().copyImage()).toList();
+
+  @Test
+  void replicasSupplyTheLostBlocks() {
+    pay(alice, bob, 700);
+    ledger.runForBlocks(8);
+
+    restoreBackups();
+
+    assertZoneIsWhole(700);
+  }
+
+  @Test
+  void journalsOfCrashedLeadersLeaveNoGap() {
+    for (int round = 0; round < 4; round++) {
+      pay(alice, bob, 100);
+      pay(alice, bob, 100);
+      Host leader = waitForLeader(0);
+      leader.losePower();
+      simulation.runFor(Duration.ofSeconds(2));
+      leader.start();
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+    replicas.forEach(Host::losePower);
+
+    restoreBackups();
+    replicas.forEach(Host::start);
+
+    assertZoneIsWhole(800);
+  }
+
+  @Test
+  void blocksThatNoNodeHoldsFailTheHealthCheck() {
+    pay(alice, bob, 700);
+    ledger.runForBlocks(8);
+    for (Host replica : replicas) {
+      replica.crash();
+      replica.getDrive().listPaths().stream()
+          .filter(path -> path.startsWith("/released/"))
+          .forEach(replica.getDrive()::deleteFile);
+    }
+
+    restoreBackups();
+    replicas.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(watchtowers)
+        .allSatisfy(
+            host ->
+                assertThat(
+                        host.getMetrics()
+                            .getValue(
+                                "nereid_health_check_failed", "check", "lagging", "zone", "0"))
+                    .isEqualTo(1));
+  }
+
+  private void restoreBackups() {
+    watchtowers.forEach(Host::losePower);
+    for (int index = 0; index < watchtowers.size(); index++) {
+      watchtowers.get(index).getDrive().restoreImage(backups.get(index));
+    }
+    watchtowers.forEach(Host::start);
+  }
+
+  /** The zone pays again, and its watchtowers alone then correct a stale exit. */
+  private void assertZoneIsWhole(long paidAmount) {
+    simulation.runFor(Duration.ofSeconds(3));
+    pay(alice, bob, 1);
+    assertThat(ledger.readZone(0).isSealed()).isFalse();
+
+    replicas.forEach(ZoneFixture::wipeDisk);
+    cluster.submitClaim(staleExit);
+    ledger.runForBlocks(4L * WINDOW);
+
+    assertThat(ledger.readBalance(alice)).isEqualTo(10_000 - paidAmount - 1);
+    assertThat(conflictingHeaders).isEmpty();
+  }
+}
