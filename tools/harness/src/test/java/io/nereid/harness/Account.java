@@ -1,6 +1,7 @@
 package io.nereid.harness;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.api.Outcome;
@@ -11,6 +12,7 @@ import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -21,6 +23,9 @@ import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -117,6 +122,47 @@ final class Account {
   Outcome submit(Submission submission) {
     return decodeOutcome(
         submission, cluster.await(send(cluster.waitForLeader(address.zone()), submission)));
+  }
+
+  /** Submits one batch to the leader, and returns the unverified outcomes in the same order. */
+  CompletableFuture<List<Outcome>> sendBatch(NodeId leader, List<Submission> batch) {
+    HttpRequest request =
+        new HttpRequest(
+            "POST",
+            "/v1/transfers/batch",
+            Map.of(),
+            Map.of("content-type", BatchFormat.CONTENT_TYPE),
+            new Bytes(BatchFormat.SUBMISSIONS.encode(batch)));
+    return cluster
+        .send(leader, request, Duration.ofSeconds(20))
+        .thenApply(
+            response -> {
+              if (response.status() != 200) {
+                return Collections.nCopies(
+                    batch.size(),
+                    new Outcome.Failed(Json.decode(response.body().array(), ApiError.class)));
+              }
+              Outcome[] outcomes = new Outcome[batch.size()];
+              for (Decoder frames = new Decoder(response.body().array());
+                  frames.remaining() > 0; ) {
+                BatchFormat.IndexedOutcome next =
+                    BatchFormat.OUTCOME.decode(frames.readRaw(frames.readLength()));
+                outcomes[next.index()] = next.outcome();
+              }
+              return List.of(outcomes);
+            });
+  }
+
+  /** Signs one pipelined payment of {@code amount} to each of {@code recipients}. */
+  List<Submission> signPipeline(List<Account> recipients, long amount) {
+    List<Submission> pipeline = new ArrayList<>();
+    for (Account recipient : recipients) {
+      pipeline.add(
+          pipeline.isEmpty()
+              ? sign(recipient, amount)
+              : signAfter(pipeline.getLast(), recipient, amount));
+    }
+    return pipeline;
   }
 
   Outcome decodeOutcome(Submission submission, HttpResponse response) {

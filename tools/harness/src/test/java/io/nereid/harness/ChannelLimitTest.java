@@ -134,7 +134,7 @@ class ChannelLimitTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void signsNoMoreTransfersToASilentZoneThanItsAllowance(int gapMillis) {
-    int allowance = MAX_CHANNELS / 2;
+    int allowance = MAX_CHANNELS / 4;
     openChannels(MAX_CHANNELS - 1);
     List<Submission> pipeline = new ArrayList<>(List.of(remotePayer.sign(createRecipient(), 1)));
     while (pipeline.size() < 3 * allowance) {
@@ -152,7 +152,7 @@ class ChannelLimitTest {
 
     assertThat(pipeline.subList(0, allowance + 1))
         .map(submission -> describeOutcome(remotePayer.submit(submission)))
-        .containsExactly(FINAL, FINAL, FINAL, FINAL, REFUSED);
+        .containsExactly(FINAL, FINAL, REFUSED);
     assertThat(countChannels()).isEqualTo(MAX_CHANNELS - 1 + allowance);
   }
 

@@ -127,6 +127,7 @@ public final class ZoneApi implements ChannelHistory {
                         reply.succeed(new ChainStream.Page(page.credits(), page.headSequence())))));
     new StatusApi(context, currentReplica).addRoutes();
     registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
+    registerLeaderCheck(HealthCheck.LINK_DOWN, Leader::findSilentLinks);
     registerLeaderCheck(HealthCheck.RELEASE_STALLED, Leader::findStalledRelease);
   }
 

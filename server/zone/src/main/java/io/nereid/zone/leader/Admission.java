@@ -10,6 +10,7 @@ import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.Channel;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,9 @@ final class Admission {
   private final OverloadControl overload = new OverloadControl();
   private final DelayedRejections rejections;
   private final ChannelLimit channelLimit;
+  private final RecipientShares recipientShares;
+  private final OutflowShares outflowShares;
+  private final RefusalShares refusalShares = new RefusalShares();
   private final Deque<Request> queue = new ArrayDeque<>();
 
   /** The next states of the transfers that are proposed but not applied. */
@@ -66,13 +71,18 @@ final class Admission {
       ZoneState state,
       OpenReplies replies,
       Links links,
+      Supplier<Int128> netDebitCap,
       Consumer<Request> onSequenceTaken) {
     this.context = context;
     this.loop = loop;
     this.state = state;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
-    this.channelLimit = new ChannelLimit(context, state, links, queue::add);
+    this.channelLimit = new ChannelLimit(context, loop, state, links, queue::add);
+    this.recipientShares =
+        new RecipientShares(
+            context.getZoneCount(), links, () -> overload.isContended(queue.size()));
+    this.outflowShares = new OutflowShares(state, netDebitCap);
     this.rejections = new DelayedRejections(loop, () -> overload.isHalfEmpty(queue.size()));
     loop.scheduleRepeating(OverloadControl.INTERVAL, overload::startInterval);
     loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
@@ -103,7 +113,16 @@ final class Admission {
       reply.fail(error);
       return;
     }
-    Request request = new Request(replies, reply, submission, loop.nanoTime());
+    if (exceedsShare(submission.terms())) {
+      shedRequest(reply);
+      return;
+    }
+    Request request =
+        new Request(
+            replies,
+            recipientShares.trackPayment(submission.terms(), reply),
+            submission,
+            loop.nanoTime());
     if (channelLimit.tryEnqueue(request)) {
       overload.onQueued(submission.terms().nextStateHash());
     } else {
@@ -127,11 +146,13 @@ final class Admission {
   List<Request> admit(List<Request> verified, long batchTime, int maxCount) {
     state.prefetchChannels(
         verified.stream().map(request -> request.terms().sender().key()).toList());
+    refusalShares.removeExpired(batchTime);
     List<Request> admitted = new ArrayList<>(verified.size());
     for (Request first : verified) {
       Request request = first;
       while (request != null && isAdmissible(request, batchTime)) {
         admitted.add(request);
+        outflowShares.onProposed(request);
         proposedStates.add(request.terms().nextStateHash());
         Held successor = held.isEmpty() ? null : held.remove(request.terms().nextStateHash());
         request = successor == null ? null : successor.request;
@@ -157,7 +178,11 @@ final class Admission {
     return refusals;
   }
 
-  void onApplied(Request request) {
+  void onApplied(Request request, boolean isRefused) {
+    if (isRefused) {
+      refusalShares.recordRefusal(request.terms());
+    }
+    outflowShares.onApplied(request.terms());
     channelLimit.onApplied(request);
     proposedStates.remove(request.terms().nextStateHash());
   }
@@ -167,6 +192,12 @@ final class Admission {
     if (!admitted.isEmpty()) {
       overload.onReleased(admitted.size(), loop.nanoTime() - admitted.getLast().arrivalNanos);
     }
+  }
+
+  /** A resubmission has no share, since it adds nothing to a link or a table. */
+  private boolean exceedsShare(Transfer terms) {
+    return (refusalShares.isShareUsed(terms.sender()) || recipientShares.shouldShed(terms))
+        && terms.sequence() > state.getChannel(terms.sender()).sequence();
   }
 
   private void shedRequest(Reply<?> reply) {

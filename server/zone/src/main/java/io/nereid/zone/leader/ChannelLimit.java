@@ -3,6 +3,7 @@ package io.nereid.zone.leader;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.EventLoop;
 import io.nereid.zone.leader.PeerChannels.RecipientStatus;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ZoneState;
@@ -15,9 +16,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a transfer that would open a channel in a full zone. The recipient's zone can never
- * refuse, so a transfer to a full peer waits here, before its verification, until that peer has
- * said whether the recipient exists. See journal/channel-limit.md. Owned by the event loop.
+ * Refuses a transfer that would open a channel in a full zone, unless {@link ChannelReserve} admits
+ * it. The recipient's zone can never refuse, so a transfer to a full peer waits here, before its
+ * verification, until that peer has said whether the recipient exists. See
+ * journal/channel-limit.md. Owned by the event loop.
  */
 final class ChannelLimit {
   private static final int MAX_DEFERRED_REQUESTS = 8_192;
@@ -35,6 +37,7 @@ final class ChannelLimit {
   private final ZoneContext context;
   private final ZoneState state;
   private final Links links;
+  private final ChannelReserve reserve;
   private final Consumer<Request> onReady;
 
   /** The deferred pipelines, each in order, by the next state of its last transfer. */
@@ -42,10 +45,16 @@ final class ChannelLimit {
 
   private int deferredCount;
 
-  ChannelLimit(ZoneContext context, ZoneState state, Links links, Consumer<Request> onReady) {
+  ChannelLimit(
+      ZoneContext context,
+      EventLoop loop,
+      ZoneState state,
+      Links links,
+      Consumer<Request> onReady) {
     this.context = context;
     this.state = state;
     this.links = links;
+    this.reserve = new ChannelReserve(context, loop);
     this.onReady = onReady;
   }
 
@@ -55,6 +64,10 @@ final class ChannelLimit {
     return isZoneFull(context, state)
         ? 0
         : Math.max(1, context.options().getMaxOvershoot() / peerCount);
+  }
+
+  static boolean hasReserve(ZoneContext context, ZoneState state) {
+    return state.getChannelCount() < context.options().getChannelCeiling();
   }
 
   private static boolean isZoneFull(ZoneContext context, ZoneState state) {
@@ -95,15 +108,18 @@ final class ChannelLimit {
     if (link == null) {
       if (terms.isSameZone()
           && isZoneFull(context, state)
-          && state.findChannel(terms.recipient().key()) == null) {
+          && state.findChannel(terms.recipient().key()) == null
+          && !(hasReserve(context, state) && tryUseReserve(terms))) {
         request.refusal = RefusalReason.CHANNEL_LIMIT;
       }
       return true;
     }
     PeerChannels channels = link.getChannels();
     RecipientStatus status = request.recipientStatus;
-    if (status != RecipientStatus.OPEN && !channels.mayOpenChannel()) {
-      if (status == RecipientStatus.ABSENT) {
+    if (status != RecipientStatus.OPEN
+        && !channels.mayOpenChannel()
+        && !(status == RecipientStatus.RESERVABLE && channels.isFull() && tryUseReserve(terms))) {
+      if (status == RecipientStatus.ABSENT || status == RecipientStatus.RESERVABLE) {
         request.refusal = channels.isFull() ? RefusalReason.CHANNEL_LIMIT : RefusalReason.LINK_FULL;
       } else if (status == RecipientStatus.UNREACHABLE || link.isDown()) {
         request.refusal = RefusalReason.LINK_DOWN;
@@ -120,6 +136,10 @@ final class ChannelLimit {
     if (link != null) {
       link.getChannels().onApplied();
     }
+  }
+
+  private boolean tryUseReserve(Transfer terms) {
+    return reserve.tryOpenChannel(state.getChannel(terms.sender()), terms);
   }
 
   /** Appends {@code request} to its pipeline, and asks {@code link}'s peer unless that is null. */

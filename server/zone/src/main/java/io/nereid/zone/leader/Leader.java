@@ -5,17 +5,20 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.state.Block;
+import io.nereid.zone.state.Decision;
 import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader {
   private static final Duration MAX_PENDING_AGE = Duration.ofSeconds(20);
+  private static final Duration MAX_LINK_SILENCE = Duration.ofSeconds(10);
   private static final Duration MAX_UNRELEASED_AGE = Duration.ofSeconds(10);
 
   private final ZoneContext context;
@@ -73,7 +77,15 @@ public final class Leader {
             this::confirmLeadership);
     outcomes = new OutcomeSender(context, loop, releases, recent, this::resolveTakenSequence);
     links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes);
-    admission = new Admission(context, loop, state, replies, links, this::resolveTakenSequence);
+    admission =
+        new Admission(
+            context,
+            loop,
+            state,
+            replies,
+            links,
+            ledger::getNetDebitCap,
+            this::resolveTakenSequence);
     sequencer = new Sequencer(context, loop, clock, ledger, links, admission, releases, log);
     reads =
         new ZoneReads(
@@ -129,13 +141,25 @@ public final class Leader {
 
   /** Describes the transfers that have been pending for too long, or returns null. */
   public @Nullable String findOverdueTransfers() {
-    List<Integer> peers = links.listOverdueLinks(MAX_PENDING_AGE);
+    List<Integer> peers = links.listOverdueLinks(Link::getPendingAge, MAX_PENDING_AGE);
     return peers.isEmpty()
         ? null
         : "transfers to the zones "
             + peers
             + " have been pending for over "
             + MAX_PENDING_AGE.toSeconds()
+            + " s";
+  }
+
+  /** Describes the links that have been down for too long, or returns null. */
+  public @Nullable String findSilentLinks() {
+    List<Integer> peers = links.listOverdueLinks(Link::getSilence, MAX_LINK_SILENCE);
+    return peers.isEmpty()
+        ? null
+        : "the zones "
+            + peers
+            + " have been silent for over "
+            + MAX_LINK_SILENCE.toSeconds()
             + " s";
   }
 
@@ -176,7 +200,10 @@ public final class Leader {
     }
     for (int i = 0; i < proposal.requests().size(); i++) {
       Request request = proposal.requests().get(i);
-      admission.onApplied(request);
+      admission.onApplied(
+          request,
+          result.decisions().get(i) instanceof Decision.Recorded(int entryIndex)
+              && Objects.requireNonNull(lastBlock).getEntry(entryIndex) instanceof Entry.Refusal);
       outcomes.onDecision(request, result.decisions().get(i), lastBlock);
     }
     releases.runWhenReleased(() -> admission.onReleased(proposal.requests()));

@@ -51,6 +51,7 @@ final class Link {
   private final SegmentInbox<DebitSegment> debits;
   private final SegmentInbox<CreditSegment> credits;
   private final PeerChannels channels;
+  private final LinkWindow window;
 
   /** Countersignatures that are not in the log yet; at most the link's pending transfers. */
   private final Deque<CreditSegment> confirmations = new ArrayDeque<>();
@@ -106,6 +107,7 @@ final class Link {
             this::drainCredits);
     channels =
         new PeerChannels(loop, state, peer, keys -> sendRecipients(keys, List.of()), onArrival);
+    window = new LinkWindow(context.getZoneCount() - 1, loop.nanoTime());
     lastHeardNanos = loop.nanoTime();
     lastPollNanos = lastHeardNanos;
     // A new leader is connected to its peers' leaders only. Dialling all their followers at once
@@ -120,6 +122,21 @@ final class Link {
 
   PeerChannels getChannels() {
     return channels;
+  }
+
+  LinkWindow getWindow() {
+    return window;
+  }
+
+  long countUncredited() {
+    return state.getLink(peer).sentCount() + 1 - credits.getNextSequence();
+  }
+
+  /** Returns how long a peer that is not sealed has been silent. */
+  Duration getSilence() {
+    return ledger.isSealed(peer)
+        ? Duration.ZERO
+        : Duration.ofNanos(loop.nanoTime() - lastHeardNanos);
   }
 
   boolean isDown() {
@@ -178,6 +195,11 @@ final class Link {
       markedSequence = released.sentCount();
       markedNanos = now;
     }
+    // A silent peer is electing a leader, which says nothing about its capacity.
+    window.update(
+        now,
+        now - lastHeardNanos < 2 * HEARTBEAT_NANOS
+            && getPendingAge().compareTo(LinkWindow.CONGESTED_AGE) > 0);
     if (now - lastSentNanos >= HEARTBEAT_NANOS) {
       send(null, null, true);
     }
@@ -255,6 +277,7 @@ final class Link {
         return;
       }
       credits.advance();
+      window.recordCredits(segment.credits().size());
       confirmations.add(segment);
       creditListener.onCredits(segment, tree);
     }
@@ -268,7 +291,8 @@ final class Link {
   }
 
   private LinkUpdate.Answer answerQuery(PublicKey recipient) {
-    return new LinkUpdate.Answer(recipient, state.findChannel(recipient) != null);
+    return new LinkUpdate.Answer(
+        recipient, state.findChannel(recipient) != null, ChannelLimit.hasReserve(context, state));
   }
 
   private void sendRecipients(List<PublicKey> queries, List<LinkUpdate.Answer> answers) {

@@ -29,6 +29,6 @@ public record LinkUpdate(
     List<Answer> answers) {
   public static final Topic<LinkUpdate> TOPIC = Topic.of(50, LinkUpdate.class);
 
-  /** The reply to one of the peer's queries. */
-  public record Answer(PublicKey recipient, boolean isOpen) {}
+  /** The reply to one of the peer's queries. With {@code hasReserve}, a rationed opening fits. */
+  public record Answer(PublicKey recipient, boolean isOpen, boolean hasReserve) {}
 }

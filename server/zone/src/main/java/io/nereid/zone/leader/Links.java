@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,9 +102,10 @@ final class Links {
     return links.stream().filter(Link::isDown).map(Link::getPeer).toList();
   }
 
-  List<Integer> listOverdueLinks(Duration maxPendingAge) {
+  /** Returns the peers of the links whose {@code age} exceeds {@code maxAge}. */
+  List<Integer> listOverdueLinks(Function<Link, Duration> age, Duration maxAge) {
     return links.stream()
-        .filter(link -> link.getPendingAge().compareTo(maxPendingAge) > 0)
+        .filter(link -> age.apply(link).compareTo(maxAge) > 0)
         .map(Link::getPeer)
         .toList();
   }

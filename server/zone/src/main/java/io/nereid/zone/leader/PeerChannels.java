@@ -22,6 +22,8 @@ final class PeerChannels {
   enum RecipientStatus {
     UNKNOWN,
     OPEN,
+    /** It has no channel, and its zone's reserve has room for one. */
+    RESERVABLE,
     ABSENT,
     UNREACHABLE
   }
@@ -105,7 +107,9 @@ final class PeerChannels {
     for (LinkUpdate.Answer answer : update.answers()) {
       resolveQuery(
           answer.recipient().value(),
-          answer.isOpen() ? RecipientStatus.OPEN : RecipientStatus.ABSENT);
+          answer.isOpen()
+              ? RecipientStatus.OPEN
+              : answer.hasReserve() ? RecipientStatus.RESERVABLE : RecipientStatus.ABSENT);
     }
     if (wasFull && mayOpenChannel()) {
       resolveAll(RecipientStatus.UNKNOWN);

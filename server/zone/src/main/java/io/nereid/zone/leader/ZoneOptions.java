@@ -9,7 +9,8 @@ import io.nereid.replication.SnapshotPolicy;
  * @param snapshots when it writes a snapshot and truncates its log
  * @param entriesPerUpload a leader uploads a snapshot to its watchtowers after this many block
  *     entries, which bounds the replay of a rebuild
- * @param maxChannels from this channel count on, a payment that would open another is refused
+ * @param maxChannels from this channel count on, a payment opens another only from a rationed
+ *     reserve
  */
 public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels) {
   public static final ZoneOptions DEFAULT =
@@ -25,11 +26,21 @@ public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int m
 
   /** Returns the smallest heap limit that is safe with {@code maxChannels}. */
   public long computeRequiredHeapBytes() {
-    return (maxChannels + getMaxOvershoot()) * HEAP_BYTES_PER_CHANNEL;
+    return getChannelCeiling() * HEAP_BYTES_PER_CHANNEL;
   }
 
   /** Bounds the channels that the transfers in flight from all peers open beyond the limit. */
   int getMaxOvershoot() {
-    return maxChannels / 2;
+    return maxChannels / 4;
+  }
+
+  /** Returns the channels beyond the overshoot that {@link ChannelReserve} rations. */
+  int getReserveSize() {
+    return maxChannels / 2 - getMaxOvershoot();
+  }
+
+  /** Returns the channel count from which no payment opens another. */
+  int getChannelCeiling() {
+    return maxChannels + getMaxOvershoot() + getReserveSize();
   }
 }
