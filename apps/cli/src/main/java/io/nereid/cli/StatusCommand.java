@@ -2,11 +2,15 @@ package io.nereid.cli;
 
 import io.nereid.cluster.StatusClient;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.health.NetworkHealth;
+import io.nereid.runtime.health.NodeStatus;
+import io.nereid.runtime.health.Problem;
+import io.nereid.runtime.metrics.HealthChecks;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
@@ -15,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "status",
     description =
-        "Shows every node. Exits with 1 unless all are ready and each zone has a leader or is sealed.")
+        "Shows every node. Exits with 1 if payments cannot become final, or any node fails a check.")
 @SuppressWarnings("NullAway.Init")
 final class StatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-14s %-12s %9s  %s";
@@ -26,8 +30,10 @@ final class StatusCommand implements Callable<Integer> {
   private record Result(
       boolean healthy,
       List<String> problems,
+      List<Problem> failedChecks,
+      List<String> warnings,
       List<Integer> sealedZones,
-      List<StatusClient.NodeStatus> nodes) {}
+      List<NodeStatus> nodes) {}
 
   @Mixin Output output;
 
@@ -37,43 +43,31 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     ClientConfig network = cluster.loadConfig();
     try (StatusClient client = new StatusClient(network, TIMEOUT)) {
-      List<StatusClient.NodeStatus> nodes = client.fetchStatuses(network.topology().listNames());
-      List<Integer> sealedZones = listSealedZones(nodes);
-      List<String> problems =
-          StatusClient.listProblems(
-              nodes.stream().filter(node -> !isSealedReplica(node, sealedZones)).toList());
+      NetworkHealth health = client.assessNetwork();
+      List<String> problems = health.problems().stream().map(Problem::toString).toList();
+      List<String> lines = new ArrayList<>(List.of(formatTable(health.nodes())));
+      if (!health.sealedZones().isEmpty()) {
+        lines.add("Sealed zones, whose replicas are ignored: " + health.sealedZones());
+      }
+      health.warnings().forEach(warning -> lines.add("warning: " + warning));
+      lines.addAll(health.isHealthy() ? List.of("Healthy.") : problems);
       output.printResult(
-          new Result(problems.isEmpty(), problems, sealedZones, nodes),
-          formatTable(nodes)
-              + (sealedZones.isEmpty()
-                  ? "\n"
-                  : "\nSealed zones, whose replicas are ignored: " + sealedZones + "\n")
-              + (problems.isEmpty() ? "Healthy." : String.join("\n", problems)));
-      return problems.isEmpty() ? 0 : 1;
+          new Result(
+              health.isHealthy(),
+              problems,
+              health.problems(),
+              health.warnings(),
+              health.sealedZones(),
+              health.nodes()),
+          String.join("\n", lines));
+      return health.isHealthy() ? 0 : 1;
     }
   }
 
-  /** A seal is permanent, so one watchtower's report is enough. */
-  private static List<Integer> listSealedZones(List<StatusClient.NodeStatus> nodes) {
-    return nodes.stream()
-        .filter(node -> node.name().role() == NodeId.Role.WATCHTOWER)
-        .flatMap(node -> Stream.ofNullable(node.status()))
-        .flatMap(status -> status.path("zones").valueStream())
-        .filter(zone -> zone.path("state").asString("").equals("sealed"))
-        .map(zone -> zone.path("zone").asInt())
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
-  private static boolean isSealedReplica(StatusClient.NodeStatus node, List<Integer> sealedZones) {
-    return node.name().role() == NodeId.Role.ZONE && sealedZones.contains(node.name().zone());
-  }
-
-  static String formatTable(List<StatusClient.NodeStatus> nodes) {
+  static String formatTable(List<NodeStatus> nodes) {
     StringBuilder table =
         new StringBuilder(ROW_FORMAT.formatted("NODE", "STATE", "HEIGHT", "URL")).append('\n');
-    for (StatusClient.NodeStatus node : nodes) {
+    for (NodeStatus node : nodes) {
       JsonNode status = node.status();
       String height = status == null ? "-" : status.path("height").asString("-");
       table
@@ -83,9 +77,11 @@ final class StatusCommand implements Callable<Integer> {
     return table.toString();
   }
 
-  private static String describeState(StatusClient.NodeStatus node) {
+  private static String describeState(NodeStatus node) {
     if (!node.isReady()) {
       return node.status() == null ? "unreachable" : "recovering";
+    } else if (node.listFailures().stream().anyMatch(HealthChecks.Failure::disqualifying)) {
+      return "failing";
     } else if (node.name().role() == NodeId.Role.ZONE) {
       return node.isLeader() ? "leader" : "follower";
     }

@@ -8,6 +8,7 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.DirectoryLock;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -196,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
     return getHandle(node).sampleCpuTime();
   }
 
-  public List<StatusClient.NodeStatus> fetchStatuses(List<NodeId> selected) {
+  public List<NodeStatus> fetchStatuses(List<NodeId> selected) {
     return statusClient.fetchStatuses(selected);
   }
 

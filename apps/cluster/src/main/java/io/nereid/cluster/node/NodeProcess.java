@@ -13,6 +13,7 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.logging.LogWriter;
 import io.nereid.runtime.metrics.PrometheusMetrics;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.Descriptors;
@@ -64,7 +65,9 @@ final class NodeProcess {
     TlsCredentials credentials = config.readCredentials(description);
     checkCertificate(credentials.certificate(), self.name());
     Health health = new Health(self.name(), description.genesis().computeNetworkId());
-    Disk disk = openDisk(dataDirectory, health);
+    MonitoredDisk disk =
+        new MonitoredDisk(
+            openDisk(dataDirectory, health), dataDirectory.resolve("state").toString());
 
     int defaultWorkerCount =
         Math.min(MAX_DEFAULT_WORKERS, Runtime.getRuntime().availableProcessors());
@@ -100,6 +103,8 @@ final class NodeProcess {
 
     Environment environment = new Environment(loop, network, disk, router, metrics);
     Servers.Server server = loop.call(() -> Servers.start(environment, description, config));
+    loop.runAndWait(
+        () -> ProcessHealth.start(environment, disk, credentials.certificate(), dataDirectory));
     String bindAddress =
         Objects.requireNonNullElse(
             settings.bindAddress(), Placement.isLoopback(self.host()) ? self.host() : "0.0.0.0");
@@ -122,11 +127,11 @@ final class NodeProcess {
 
   private static void checkCertificate(X509Certificate certificate, NodeId name) {
     NodeId subject = TlsCredentials.getNodeId(certificate);
-    Instant expiry = certificate.getNotAfter().toInstant();
+    String expiry = ProcessHealth.findExpiry(certificate);
     if (!subject.equals(name)) {
       throw new ClusterException("tls.crt names " + subject + ", but node.json names " + name);
-    } else if (expiry.isBefore(Instant.now())) {
-      throw new ClusterException("tls.crt expired at " + expiry + "; run 'nereid init renew'");
+    } else if (expiry != null) {
+      throw new ClusterException(expiry);
     }
   }
 
@@ -182,12 +187,14 @@ final class NodeProcess {
     boolean isClean =
         stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     LOG.info(isClean ? "Stopped" : "Stopped after the shutdown timed out");
+    LogWriter.STANDARD_ERROR.flush(NodeMain.LOG_FLUSH_TIMEOUT);
   }
 
   /** Skips the shutdown hooks, which would run on state that may be inconsistent. */
   private static void halt(Throwable failure) {
     try {
       LOG.error("Halting: {}", failure.toString(), failure);
+      LogWriter.STANDARD_ERROR.flush(NodeMain.LOG_FLUSH_TIMEOUT);
     } finally {
       Runtime.getRuntime().halt(1);
     }

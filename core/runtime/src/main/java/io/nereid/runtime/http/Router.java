@@ -5,7 +5,9 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.MalformedException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches requests by method and path. Owned by the event loop. */
@@ -33,6 +35,15 @@ public final class Router {
   }
 
   private final List<Route> routes = new ArrayList<>();
+  private final Map<String, Runnable> preconditions = new HashMap<>();
+
+  /**
+   * Runs {@code check}, which may throw an {@link ApiException}, before each handler of {@code
+   * path}.
+   */
+  public void addPrecondition(String path, Runnable check) {
+    preconditions.put(path, check);
+  }
 
   /** Adds a route such as {@code /v1/channels/{address}}. The first match wins. */
   public void addRoute(String method, String pathTemplate, Handler handler) {
@@ -47,6 +58,7 @@ public final class Router {
       for (Route route : routes) {
         List<String> parameters = route.method.equals(request.method()) ? route.match(path) : null;
         if (parameters != null) {
+          preconditions.getOrDefault(request.path(), () -> {}).run();
           route.handler.handle(exchange, parameters);
           return;
         }

@@ -50,7 +50,7 @@ public final class JsonLogProvider implements SLF4JServiceProvider {
   public ILoggerFactory getLoggerFactory() {
     return name ->
         loggers.computeIfAbsent(
-            name, _ -> new JsonLogger(name, getLevel(name), System.err::println));
+            name, _ -> new JsonLogger(name, getLevel(name), LogWriter.STANDARD_ERROR::write));
   }
 
   @Override

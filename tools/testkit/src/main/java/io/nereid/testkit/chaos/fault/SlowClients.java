@@ -1,9 +1,9 @@
 package io.nereid.testkit.chaos.fault;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.nereid.cluster.StatusClient.NodeStatus;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.core.Address;
+import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.HttpLimits;
 import io.nereid.testkit.chaos.ChaosRun;

@@ -1,0 +1,99 @@
+package io.nereid.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.runtime.health.HealthProbe;
+import io.nereid.runtime.health.NetworkHealth;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Faults in which every node answers, on a simulated network. Each must show within 30 s. */
+class HealthProbeTest {
+  /** With the probe's own 5 s for a lagging watchtower, this stays below 30 s. */
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(20);
+
+  private final Simulation simulation = new Simulation(5);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(2));
+  private final Host host = cluster.getClientHost();
+  private final HealthProbe probe =
+      new HealthProbe(
+          host.getLoop(),
+          host.getHttpClient(),
+          cluster.getGenesis(),
+          cluster.getTopology(),
+          Duration.ofSeconds(1));
+
+  @BeforeEach
+  void startHealthy() {
+    cluster.waitForLeader(0);
+    cluster.waitForLeader(1);
+    simulation.runFor(FAULT_DURATION);
+    assertThat(assessNetwork().problems()).isEmpty();
+  }
+
+  @Test
+  void followerThatAppliesNothingIsLaggingUntilItCatchesUp() {
+    NodeId follower = NodeId.ofReplica(0, (cluster.waitForLeader(0).index() + 1) % 3);
+    cutOff(simulation.getHost(follower), cluster.listReplicas(0));
+    assertThat(listChecks()).containsOnly(follower + " lagging");
+
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
+  void watchtowerThatStoresNothingIsLagging() {
+    Host watchtower = cluster.listWatchtowers(0).getLast();
+    List<Host> sources = new ArrayList<>(cluster.listReplicas(0));
+    sources.addAll(cluster.listWatchtowers(0));
+    cutOff(watchtower, sources);
+    assertThat(listChecks()).containsOnly(watchtower.getNodeId() + " lagging");
+  }
+
+  @Test
+  void zoneThatReachesNoWatchtowerIsNotHealthy() {
+    simulation.getNetwork().partition(cluster.listReplicas(1), cluster.listWatchtowers(1));
+    assertThat(listChecks()).isNotEmpty().allMatch(check -> !check.startsWith("zone-0"));
+  }
+
+  @Test
+  void retiredKeyIsReportedAndASealedZoneIsIgnored() {
+    cluster.submitClaim(
+        new OperatorOrder(
+                cluster.getGenesis().computeNetworkId(), 1, new OperatorOrder.RetireKey(0))
+            .sign(cluster.getOperatorKey()));
+    assertThat(assessNetwork().problems())
+        .anyMatch(it -> it.check().equals("key_retired") && it.zone() == 1);
+
+    long windowMillis =
+        (long) cluster.getGenesis().challengeWindow() * cluster.getGenesis().blockIntervalMillis();
+    simulation.runFor(Duration.ofMillis(windowMillis));
+    cluster.listReplicas(1).forEach(Host::crash);
+    assertThat(listChecks()).isEmpty();
+    assertThat(assessNetwork().sealedZones()).containsExactly(1);
+  }
+
+  private void cutOff(Host node, List<Host> peers) {
+    simulation
+        .getNetwork()
+        .partition(List.of(node), peers.stream().filter(peer -> !peer.equals(node)).toList());
+  }
+
+  private List<String> listChecks() {
+    simulation.runFor(FAULT_DURATION);
+    return assessNetwork().problems().stream().map(it -> it.node() + " " + it.check()).toList();
+  }
+
+  private NetworkHealth assessNetwork() {
+    return cluster.await(probe.assessNetwork());
+  }
+}

@@ -1,0 +1,116 @@
+package io.nereid.runtime.health;
+
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.net.NodeId;
+import java.security.cert.CertificateExpiredException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Asks the nodes in parallel, and judges them by {@link HealthRules}. Owned by the event loop. */
+public final class HealthProbe {
+  private record Answer<T>(@Nullable T body, @Nullable String error) {}
+
+  /** Under load one watchtower is often a few blocks behind, so it gets 5 s to catch up. */
+  private static final int MAX_RETRY_COUNT = 20;
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  private final EventLoop loop;
+  private final HttpClient http;
+  private final Topology topology;
+  private final HealthRules rules;
+  private final Duration timeout;
+
+  /** Creates a probe that waits {@code timeout} for each request. */
+  public HealthProbe(
+      EventLoop loop, HttpClient http, Genesis genesis, Topology topology, Duration timeout) {
+    this.loop = loop;
+    this.http = http;
+    this.topology = topology;
+    this.rules = new HealthRules(genesis, topology);
+    this.timeout = timeout;
+  }
+
+  /** Assesses the whole network. A node that does not answer is a problem, not a failure. */
+  public CompletableFuture<NetworkHealth> assessNetwork() {
+    return fetchJson(NodeId.LEDGER, "/v1/ledger/head", LedgerHead.class)
+        .thenCompose(
+            head ->
+                combineAll(topology.listNames().stream().map(this::fetchStatus).toList())
+                    .thenCompose(nodes -> assessNodes(head.body, nodes)));
+  }
+
+  public CompletableFuture<NodeStatus> fetchStatus(NodeId node) {
+    String url = topology.getNode(node).url();
+    return fetchJson(node, "/v1/status", JsonNode.class)
+        .thenCompose(
+            status ->
+                status.body == null
+                    ? CompletableFuture.completedFuture(
+                        new NodeStatus(node, url, null, null, status.error))
+                    : fetchJson(node, "/v1/node", NodeReport.class)
+                        .thenApply(it -> new NodeStatus(node, url, status.body, it.body, null)));
+  }
+
+  private CompletableFuture<NetworkHealth> assessNodes(
+      @Nullable LedgerHead head, List<NodeStatus> nodes) {
+    Map<Integer, Long> heights = HealthRules.findReleasedHeights(head, nodes);
+    return combineAll(nodes.stream().map(it -> waitForHeights(it, heights, 0)).toList())
+        .thenApply(latest -> rules.assess(head, latest, heights));
+  }
+
+  private CompletableFuture<NodeStatus> waitForHeights(
+      NodeStatus node, Map<Integer, Long> heights, int retryCount) {
+    if (retryCount == MAX_RETRY_COUNT || !HealthRules.isBehind(node, heights)) {
+      return CompletableFuture.completedFuture(node);
+    }
+    CompletableFuture<NodeId> delay = new CompletableFuture<>();
+    loop.schedule(RETRY_DELAY, () -> delay.complete(node.name()));
+    return delay
+        .thenCompose(this::fetchStatus)
+        .thenCompose(next -> waitForHeights(next, heights, retryCount + 1));
+  }
+
+  private <T> CompletableFuture<Answer<T>> fetchJson(NodeId node, String path, Class<T> type) {
+    CompletableFuture<Answer<T>> result = new CompletableFuture<>();
+    http.fetch(
+        topology.getNode(node).url(),
+        HttpRequest.ofGet(path),
+        timeout,
+        response -> {
+          try {
+            result.complete(new Answer<>(response.decodeJson(type), null));
+          } catch (ApiException | MalformedException e) {
+            result.complete(new Answer<>(null, describeFailure(e)));
+          }
+        },
+        failure -> result.complete(new Answer<>(null, describeFailure(failure))));
+    return result;
+  }
+
+  /** A TLS handshake reports an expired certificate only in the innermost cause. */
+  private static String describeFailure(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateExpiredException) {
+        return "its certificate has expired (" + cause.getMessage() + "); run 'nereid init renew'";
+      }
+    }
+    return String.valueOf(failure.getMessage());
+  }
+
+  private static <T> CompletableFuture<List<T>> combineAll(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+}

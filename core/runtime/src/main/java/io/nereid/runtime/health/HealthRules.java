@@ -1,0 +1,257 @@
+package io.nereid.runtime.health;
+
+import io.nereid.protocol.api.LedgerStatus;
+import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.api.WatchtowerStatus;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.WatchtowerSlot;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.HealthCheck;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the nodes' answers: their own checks, and what only a comparison shows. No I/O. */
+public final class HealthRules {
+  /** How long the ledger, or a node that follows it, may make no progress. */
+  private static final Duration MAX_DELAY = Duration.ofSeconds(15);
+
+  /** A healthy zone answers a countdown within about 6 blocks. */
+  private static final int MIN_DELAY_BLOCKS = 7;
+
+  private static final String LAGGING = HealthCheck.LAGGING.getLabel();
+
+  private final Genesis genesis;
+  private final Topology topology;
+  private final long maxDelayBlocks;
+
+  HealthRules(Genesis genesis, Topology topology) {
+    this.genesis = genesis;
+    this.topology = topology;
+    maxDelayBlocks =
+        Math.max(MIN_DELAY_BLOCKS, MAX_DELAY.toMillis() / genesis.blockIntervalMillis());
+  }
+
+  /** Returns the nodes that are not ready and the zones without a leader, except sealed ones. */
+  public static List<Problem> listReadinessProblems(List<NodeStatus> nodes) {
+    return listUnready(dropSealedReplicas(nodes, listSealedZones(null, nodes)));
+  }
+
+  /**
+   * Assesses the whole network.
+   *
+   * @param head read before {@code nodes}, or null if the ledger did not answer
+   * @param requiredHeights by zone, a block that was released seconds before a lagging watchtower's
+   *     last answer
+   */
+  NetworkHealth assess(
+      @Nullable LedgerHead head, List<NodeStatus> allNodes, Map<Integer, Long> requiredHeights) {
+    List<Integer> sealedZones = listSealedZones(head, allNodes);
+    List<NodeStatus> nodes = dropSealedReplicas(allNodes, sealedZones);
+    List<Problem> problems = listUnready(nodes);
+    for (NodeStatus node : nodes) {
+      node.listFailures().stream()
+          .map(it -> new Problem(node.name(), null, it.check(), it.disqualifying(), it.message()))
+          .forEach(problems::add);
+      node.findStatus(NodeId.Role.LEDGER, LedgerStatus.class)
+          .ifPresent(status -> checkLedger(node.report(), status, problems));
+      node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class)
+          .ifPresent(status -> checkLedgerLag(node.name(), status.ledgerHeight(), head, problems));
+      node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class)
+          .ifPresent(
+              status -> {
+                checkLedgerLag(node.name(), status.ledgerHeight(), head, problems);
+                problems.addAll(listStorageProblems(node.name(), status, requiredHeights));
+              });
+    }
+    checkAgreement(nodes, problems);
+    TreeSet<String> warnings = new TreeSet<>();
+    for (int zone = 0; head != null && zone < head.summary().zones().size(); zone++) {
+      checkAccount(zone, head, problems);
+      warnings.addAll(listSlotWarnings(zone, head));
+    }
+    return new NetworkHealth(problems, List.copyOf(warnings), sealedZones, allNodes);
+  }
+
+  /** Returns by zone the highest block that the ledger or a replica knows to be released. */
+  static Map<Integer, Long> findReleasedHeights(@Nullable LedgerHead head, List<NodeStatus> nodes) {
+    Map<Integer, Long> heights = new HashMap<>();
+    for (int zone = 0; head != null && zone < head.summary().zones().size(); zone++) {
+      heights.put(zone, head.getZone(zone).booksHeight());
+    }
+    nodes.stream()
+        .flatMap(node -> node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class).stream())
+        .forEach(status -> heights.merge(status.zone(), status.releasedHeight(), Math::max));
+    return heights;
+  }
+
+  /** Returns true if {@code node} is a watchtower that lacks one of {@code requiredHeights}. */
+  static boolean isBehind(NodeStatus node, Map<Integer, Long> requiredHeights) {
+    return node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream()
+        .flatMap(status -> status.zones().stream())
+        .anyMatch(zone -> zone.storedHeight() < requiredHeights.getOrDefault(zone.zone(), 0L));
+  }
+
+  private static List<Problem> listUnready(List<NodeStatus> nodes) {
+    List<Problem> problems = new ArrayList<>();
+    Map<Integer, Boolean> hasLeaderByZone = new TreeMap<>();
+    for (NodeStatus node : nodes) {
+      if (!node.isReady()) {
+        String check = node.error() == null ? "recovering" : "unreachable";
+        problems.add(
+            Problem.ofNode(node.name(), check, Objects.requireNonNullElse(node.error(), check)));
+      }
+      if (node.name().role() == NodeId.Role.ZONE) {
+        hasLeaderByZone.merge(node.name().zone(), node.isLeader(), Boolean::logicalOr);
+      }
+    }
+    hasLeaderByZone.forEach(
+        (zone, hasLeader) -> {
+          if (!hasLeader) {
+            problems.add(Problem.ofZone(zone, "no_leader", "no leader"));
+          }
+        });
+    return problems;
+  }
+
+  /** A seal is permanent, so the ledger's or one watchtower's report is enough. */
+  private static List<Integer> listSealedZones(@Nullable LedgerHead head, List<NodeStatus> nodes) {
+    TreeSet<Integer> zones = new TreeSet<>();
+    if (head != null) {
+      IntStream.range(0, head.summary().zones().size())
+          .filter(zone -> head.getZone(zone).isSealed())
+          .forEach(zones::add);
+    }
+    nodes.stream()
+        .flatMap(node -> node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream())
+        .flatMap(status -> status.zones().stream())
+        .filter(zone -> zone.state() == WatchtowerStatus.State.SEALED)
+        .forEach(zone -> zones.add(zone.zone()));
+    return List.copyOf(zones);
+  }
+
+  private static List<NodeStatus> dropSealedReplicas(List<NodeStatus> nodes, List<Integer> zones) {
+    return nodes.stream()
+        .filter(node -> zones.stream().noneMatch(node.name()::isReplicaOf))
+        .toList();
+  }
+
+  /** Compares two readings of the ledger's own clock, so the caller's may be wrong. */
+  private void checkLedger(@Nullable NodeReport report, LedgerStatus status, List<Problem> out) {
+    long ageMillis =
+        report == null ? 0 : report.time() - Math.max(status.time(), report.startTime());
+    if (ageMillis > maxDelayBlocks * genesis.blockIntervalMillis()) {
+      String message =
+          "its last block, %d, is %d s old".formatted(status.height(), ageMillis / 1000);
+      out.add(Problem.ofNode(NodeId.LEDGER, "ledger_stalled", message));
+    }
+  }
+
+  /** A zone makes a block for each of the ledger's, so this measures an idle zone too. */
+  private void checkLedgerLag(
+      NodeId node, long ledgerHeight, @Nullable LedgerHead head, List<Problem> out) {
+    if (head != null && head.getHeight() - ledgerHeight > maxDelayBlocks) {
+      String message =
+          "has processed ledger block %d, but the ledger is at block %d"
+              .formatted(ledgerHeight, head.getHeight());
+      out.add(Problem.ofNode(node, LAGGING, message));
+    }
+  }
+
+  private static List<Problem> listStorageProblems(
+      NodeId node, WatchtowerStatus status, Map<Integer, Long> requiredHeights) {
+    List<Problem> problems = new ArrayList<>();
+    for (WatchtowerStatus.Zone zone : status.zones()) {
+      long required = requiredHeights.getOrDefault(zone.zone(), 0L);
+      if (zone.storedHeight() < required) {
+        String message =
+            "stores zone %d up to block %d, but block %d is released"
+                .formatted(zone.zone(), zone.storedHeight(), required);
+        problems.add(Problem.ofNode(node, LAGGING, message));
+      } else if (zone.state() == WatchtowerStatus.State.RECOVERING
+          || zone.state() == WatchtowerStatus.State.LEDGER_STALE) {
+        String state = zone.state().name().toLowerCase(Locale.ROOT);
+        String message = "accepts no block of zone %d: %s".formatted(zone.zone(), state);
+        problems.add(Problem.ofNode(node, state, message));
+      }
+    }
+    return problems;
+  }
+
+  /** Two nodes of one role that report the same block of a zone must report the same content. */
+  private static void checkAgreement(List<NodeStatus> nodes, List<Problem> out) {
+    record Block(NodeId.Role role, int zone, int generation, long height) {}
+    Map<Block, Map<Object, NodeId>> nodesByContent = new LinkedHashMap<>();
+    for (NodeStatus node : nodes) {
+      BiConsumer<Block, Object> addContent =
+          (block, content) ->
+              nodesByContent
+                  .computeIfAbsent(block, _ -> new LinkedHashMap<>())
+                  .putIfAbsent(content, node.name());
+      NodeId.Role role = node.name().role();
+      node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class)
+          .ifPresent(
+              it ->
+                  addContent.accept(
+                      new Block(role, it.zone(), it.generation(), it.height()),
+                      List.of(it.debitCount(), it.titlesTotal())));
+      node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream()
+          .flatMap(status -> status.zones().stream())
+          .forEach(
+              it ->
+                  addContent.accept(
+                      new Block(role, it.zone(), it.generation(), it.storedHeight()),
+                      it.storedHash()));
+    }
+    nodesByContent.forEach(
+        (block, holders) -> {
+          if (holders.size() > 1) {
+            String message = "%s differ at block %d".formatted(holders.values(), block.height);
+            out.add(Problem.ofZone(block.zone, HealthCheck.DIVERGED.getLabel(), message));
+          }
+        });
+  }
+
+  private void checkAccount(int zone, LedgerHead head, List<Problem> out) {
+    ZoneAccount account = head.getZone(zone);
+    long since = account.unacknowledgedSince();
+    if (account.isSealed()) {
+      return;
+    }
+    if (account.isKeyRetired()) {
+      out.add(Problem.ofZone(zone, "key_retired", "its key is retired, and has no successor"));
+    }
+    if (since > 0 && head.getHeight() - since > maxDelayBlocks) {
+      String message =
+          "it is sealed in %d ledger blocks unless it answers first"
+              .formatted(since + genesis.challengeWindow() - head.getHeight());
+      out.add(Problem.ofZone(zone, "seal_countdown", message));
+    }
+  }
+
+  private List<String> listSlotWarnings(int zone, LedgerHead head) {
+    List<WatchtowerSlot> slots = head.getDisputes(zone).slots();
+    return IntStream.range(0, slots.size())
+        .filter(slot -> slots.get(slot).key() == null)
+        .mapToObj(
+            slot ->
+                "%s has no key on the ledger, so it cannot attest exits; run '%s'"
+                    .formatted(
+                        topology.getWatchtowers(zone).get(slot),
+                        slots.get(slot).lost() ? "nereid operator replace" : "nereid init upgrade"))
+        .toList();
+  }
+}

@@ -1,0 +1,14 @@
+package io.nereid.runtime.health;
+
+import io.nereid.runtime.metrics.HealthChecks;
+import io.nereid.runtime.net.VersionRange;
+import java.util.List;
+
+/**
+ * The body of {@code GET /v1/node}: what a process measures about itself, whatever its role.
+ *
+ * @param startTime when the process started, in Unix milliseconds
+ * @param time the node's clock, in Unix milliseconds
+ */
+public record NodeReport(
+    long startTime, long time, VersionRange peerVersions, List<HealthChecks.Failure> failures) {}
