@@ -19,6 +19,7 @@
     <module>server/ledger</module>
     <module>server/watchtower</module>
     <module>server/zone</module>
+    <module>server/gateway</module>
     <module>sdk/java</module>
     <module>apps/cluster</module>
     <module>apps/console</module>
@@ -87,6 +88,11 @@
       <dependency>
         <groupId>io.nereid</groupId>
         <artifactId>nereid-zone</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nereid</groupId>
+        <artifactId>nereid-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
+      <artifactId>nereid-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
       <artifactId>nereid-client</artifactId>
     </dependency>
     <dependency>

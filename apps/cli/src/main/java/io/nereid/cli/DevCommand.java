@@ -7,14 +7,12 @@ import io.nereid.console.ConsoleServer;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.config.ClientConfig;
-import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -56,6 +54,13 @@ public final class DevCommand implements Callable<Integer> {
   int watchtowerCount;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "With 0, wallets call the other nodes directly. Default: ${DEFAULT-VALUE}.")
+  int gatewayCount;
+
+  @Option(
       names = "--data-dir",
       paramLabel = "DIR",
       defaultValue = DEFAULT_DIRECTORY,
@@ -65,7 +70,8 @@ public final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "The first of two ports per node. Default: a free range.")
+      description =
+          "The first of two ports per node, and three per gateway. Default: a free range.")
   int basePort;
 
   @Option(
@@ -106,6 +112,7 @@ public final class DevCommand implements Callable<Integer> {
     ClusterOptions options =
         ClusterOptions.ofZones(zoneCount)
             .withWatchtowers(watchtowerCount)
+            .withGateways(gatewayCount)
             .withBasePort(basePort)
             .withTls(tls)
             .withBlockInterval(blockInterval)
@@ -151,7 +158,10 @@ public final class DevCommand implements Callable<Integer> {
   private ConsoleServer startConsole(LocalCluster cluster) {
     ClientConfig network = cluster.getClientConfig();
     int nextPort =
-        network.topology().nodes().stream().mapToInt(Topology.Node::peerPort).max().orElseThrow()
+        network.topology().nodes().stream()
+                .mapToInt(node -> node.peerPort() + (node.streamUrl() == null ? 0 : 1))
+                .max()
+                .orElseThrow()
             + 1;
     try {
       return ConsoleServer.startWithFaucet(
@@ -169,11 +179,9 @@ public final class DevCommand implements Callable<Integer> {
   /** The genesis and the ports are fixed at creation, so a differing option cannot take effect. */
   private void checkOptionsMatch(ClientConfig network) {
     Genesis genesis = network.genesis();
-    List<NodeId> names = network.topology().listNames();
     checkOption("--zones", genesis.zones().size());
-    checkOption(
-        "--watchtowers",
-        (int) names.stream().filter(name -> name.role() == NodeId.Role.WATCHTOWER).count());
+    checkOption("--watchtowers", network.topology().listNames(NodeId.Role.WATCHTOWER).size());
+    checkOption("--gateways", network.topology().listNames(NodeId.Role.GATEWAY).size());
     URI ledgerUrl = URI.create(network.topology().getNode(NodeId.LEDGER).url());
     checkOption("--base-port", ledgerUrl.getPort());
     checkOption("--tls", ledgerUrl.getScheme().equals("https"));

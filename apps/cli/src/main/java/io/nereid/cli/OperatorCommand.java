@@ -5,11 +5,12 @@ import picocli.CommandLine.Command;
 /** {@code nereid operator}. */
 @Command(
     name = "operator",
-    description = "Tops up bonds, rebuilds zones, rotates keys and replaces nodes.",
+    description = "Tops up bonds, rebuilds zones, rotates keys and adds or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
       ReplaceKeyCommand.Rebuild.class,
       ReplaceKeyCommand.Rotate.class,
+      AddGatewayCommand.class,
       ReplaceNodeCommand.class
     })
 final class OperatorCommand {}

@@ -57,7 +57,7 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
   @Test
   void initializedNetworkRunsOverTlsAndAcceptsAReplacedReplica() throws Exception {
     // Linux routes all of 127.0.0.0/8 to loopback, which gives each node a host of its own.
-    int port = FreePorts.findRange(2);
+    int port = FreePorts.findRange(3);
     IntFunction<NetworkSpec.Machine> machine =
         index -> new NetworkSpec.Machine("127.0.0." + index, port, port + 1, null);
     List<NetworkSpec.Machine> watchtowers = IntStream.of(2, 3, 4).mapToObj(machine).toList();
@@ -77,7 +77,10 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
             true,
             machine.apply(1),
             watchtowers,
-            zones));
+            zones,
+            List.of(new NetworkSpec.Machine("127.0.0.20", port, port + 1, port + 2, null)),
+            null,
+            null));
     startProcess("./nereid init").waitForOutput(0);
     assertThat(startProcess("./nereid init").waitForOutput(1)).contains("is not empty");
     assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(1))

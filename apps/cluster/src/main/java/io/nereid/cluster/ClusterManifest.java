@@ -23,11 +23,13 @@ public record ClusterManifest(
       @Nullable Integer zone,
       int pid,
       String url,
+      @Nullable String streamUrl,
       String dataDir,
       String log,
       List<String> command) {
     Node withPid(long newPid) {
-      return new Node(name, role, zone, Math.toIntExact(newPid), url, dataDir, log, command);
+      return new Node(
+          name, role, zone, Math.toIntExact(newPid), url, streamUrl, dataDir, log, command);
     }
   }
 }

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * only {@code fallbackWindow}, {@code jvmOptions} and {@code peerRouter}.
  *
  * @param fallbackWindow in ledger blocks; null keeps the stored one, or the default of 7 days
- * @param basePort the first of two consecutive ports per node; 0 picks free ones
+ * @param basePort the first of two consecutive ports per node, and three per gateway; 0 picks free
+ *     ones
  * @param tls whether the HTTP ports serve HTTPS, as in a deployment; peers always use TLS
  * @param jvmOptions the options that follow a node's own, and so override them
  */
 public record ClusterOptions(
     int zoneCount,
     int watchtowerCount,
+    int gatewayCount,
     Duration blockInterval,
     int challengeWindow,
     @Nullable Long fallbackWindow,
@@ -41,6 +43,7 @@ public record ClusterOptions(
   /** Covers the funding of a whole benchmark from one zone, between two books claims. */
   private static final long DEFAULT_BOND = 1_000_000_000_000_000L;
 
+  private static final int PORTS_PER_GATEWAY = 3;
   private static final String HOST = "127.0.0.1";
 
   /**
@@ -83,8 +86,13 @@ public record ClusterOptions(
   public ClusterOptions {
     Ranges.require("zone count", zoneCount, 1, Genesis.MAX_ZONES);
     Ranges.require("watchtower count", watchtowerCount, 3, 3L * Genesis.MAX_ZONES);
+    Ranges.require("gateway count", gatewayCount, 0, 1_000);
     Ranges.require("block interval in ms", blockInterval.toMillis(), 1, Integer.MAX_VALUE);
-    Ranges.require("base port", basePort, 0, 65_536 - countPorts(zoneCount, watchtowerCount));
+    Ranges.require(
+        "base port",
+        basePort,
+        0,
+        65_536 - countPorts(zoneCount, watchtowerCount) - PORTS_PER_GATEWAY * gatewayCount);
   }
 
   /** Returns the production defaults, with three watchtowers and the JIT mode for this machine. */
@@ -96,6 +104,7 @@ public record ClusterOptions(
     return new ClusterOptions(
         zoneCount,
         3,
+        0,
         Duration.ofMillis(Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS),
         Genesis.DEFAULT_CHALLENGE_WINDOW,
         null,
@@ -108,6 +117,10 @@ public record ClusterOptions(
 
   public ClusterOptions withWatchtowers(int count) {
     return modify(copy -> copy.watchtowerCount = count);
+  }
+
+  public ClusterOptions withGateways(int count) {
+    return modify(copy -> copy.gatewayCount = count);
   }
 
   public ClusterOptions withBlockInterval(Duration interval) {
@@ -157,7 +170,10 @@ public record ClusterOptions(
   /** Returns the network on loopback ports, which this call reserves if {@code basePort} is 0. */
   public NetworkSpec createSpec() {
     int firstPort =
-        basePort != 0 ? basePort : FreePorts.findRange(countPorts(zoneCount, watchtowerCount));
+        basePort != 0
+            ? basePort
+            : FreePorts.findRange(
+                countPorts(zoneCount, watchtowerCount) + PORTS_PER_GATEWAY * gatewayCount);
     Iterator<NetworkSpec.Machine> machines =
         Stream.iterate(firstPort, port -> port + 2)
             .map(port -> new NetworkSpec.Machine(HOST, port + 1, port, null))
@@ -179,7 +195,15 @@ public record ClusterOptions(
         IntStream.range(0, zoneCount)
             .mapToObj(
                 _ -> new NetworkSpec.Zone(takeMachines.apply(NodeId.REPLICAS_PER_ZONE), null, null))
-            .toList());
+            .toList(),
+        IntStream.range(0, gatewayCount)
+            .map(
+                index ->
+                    firstPort + countPorts(zoneCount, watchtowerCount) + PORTS_PER_GATEWAY * index)
+            .mapToObj(port -> new NetworkSpec.Machine(HOST, port + 1, port, port + 2, null))
+            .toList(),
+        null,
+        null);
   }
 
   private ClusterOptions modify(Consumer<MutableCopy> change) {
@@ -188,6 +212,7 @@ public record ClusterOptions(
     return new ClusterOptions(
         zoneCount,
         copy.watchtowerCount,
+        copy.gatewayCount,
         copy.blockInterval,
         copy.challengeWindow,
         copy.fallbackWindow,
@@ -200,6 +225,7 @@ public record ClusterOptions(
 
   private final class MutableCopy {
     int watchtowerCount = watchtowerCount();
+    int gatewayCount = gatewayCount();
     Duration blockInterval = blockInterval();
     int challengeWindow = challengeWindow();
     @Nullable Long fallbackWindow = fallbackWindow();

@@ -72,7 +72,15 @@ final class LaunchPlan {
       String log = logDirectory.resolve(name + ".log").toString();
       entries.add(
           new ClusterManifest.Node(
-              name, name.role(), zone, 0, node.url(), dataDirectory, log, command));
+              name,
+              name.role(),
+              zone,
+              0,
+              node.url(),
+              node.streamUrl(),
+              dataDirectory,
+              log,
+              command));
     }
     return entries;
   }
@@ -89,6 +97,7 @@ final class LaunchPlan {
         original.zone(),
         0,
         config.readNetwork().topology().getNode(original.name()).url(),
+        null,
         dataDirectory.toString(),
         original.log().replaceFirst("\\.log$", "-copy.log"),
         command);

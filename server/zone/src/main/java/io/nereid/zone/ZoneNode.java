@@ -27,6 +27,7 @@ import io.nereid.zone.replica.ReadinessProbe;
 import io.nereid.zone.replica.RecoveryProbe;
 import io.nereid.zone.replica.Replica;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,8 @@ public final class ZoneNode {
             new WatchtowerClient(
                 env, topology, new ReleaseJournal(env, genesis.computeNetworkId(), topology)),
             new ZoneMetrics(env.metrics()),
-            new HashMap<>());
+            new HashMap<>(),
+            new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY)));
     ZoneNode node = new ZoneNode(context, keyOfGeneration);
     new ZoneApi(context, () -> node.replica).addRoutes();
     KeyApi.addRoute(env.router(), keyOfGeneration);

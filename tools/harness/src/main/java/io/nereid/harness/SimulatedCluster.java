@@ -1,6 +1,9 @@
 package io.nereid.harness;
 
+import io.nereid.gateway.GatewayNode;
+import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
+import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.codec.Bytes;
@@ -45,25 +48,38 @@ public final class SimulatedCluster {
 
   /** The size and genesis parameters of a cluster. */
   public record Options(
-      int zoneCount, int watchtowerCount, int blockIntervalMillis, int challengeWindow, long bond) {
+      int zoneCount,
+      int watchtowerCount,
+      int blockIntervalMillis,
+      int challengeWindow,
+      long bond,
+      int gatewayCount) {
     public static Options ofZones(int zoneCount) {
-      return new Options(zoneCount, 3, 500, 120, 1_000_000_000_000L);
+      return new Options(zoneCount, 3, 500, 120, 1_000_000_000_000L, 0);
     }
 
     public Options withWatchtowers(int count) {
-      return new Options(zoneCount, count, blockIntervalMillis, challengeWindow, bond);
+      return new Options(
+          zoneCount, count, blockIntervalMillis, challengeWindow, bond, gatewayCount);
     }
 
     public Options withBlockIntervalMillis(int millis) {
-      return new Options(zoneCount, watchtowerCount, millis, challengeWindow, bond);
+      return new Options(zoneCount, watchtowerCount, millis, challengeWindow, bond, gatewayCount);
     }
 
     public Options withChallengeWindow(int blockCount) {
-      return new Options(zoneCount, watchtowerCount, blockIntervalMillis, blockCount, bond);
+      return new Options(
+          zoneCount, watchtowerCount, blockIntervalMillis, blockCount, bond, gatewayCount);
+    }
+
+    public Options withGateways(int count) {
+      return new Options(
+          zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, bond, count);
     }
 
     public Options withBond(long amount) {
-      return new Options(zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, amount);
+      return new Options(
+          zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, amount, gatewayCount);
     }
   }
 
@@ -109,12 +125,18 @@ public final class SimulatedCluster {
             List.of(
                 new Genesis.Account(treasuryKey.getPublicKey(), TREASURY_BALANCE),
                 new Genesis.Account(operatorKey.getPublicKey(), TREASURY_BALANCE)));
-    topology = Topologies.create(options.zoneCount, options.watchtowerCount);
+    topology =
+        Topologies.addGateways(
+            Topologies.create(options.zoneCount, options.watchtowerCount), options.gatewayCount);
     for (Topology.Node node : topology.nodes()) {
       simulation.addNode(
           node,
           env -> {
+            TunnelEndpoint.start(env);
             switch (node.name().role()) {
+              case GATEWAY ->
+                  GatewayNode.start(env, genesis, topology, GatewayOptions.DEFAULT, () -> true)
+                      .addFront(env.loop(), env.router());
               case LEDGER -> LedgerNode.start(env, genesis, topology, ledgerKey);
               case WATCHTOWER -> WatchtowerNode.start(env, genesis, topology, storeOptions);
               case ZONE ->

@@ -36,6 +36,16 @@ public final class Topologies {
         names.stream().map(Topologies::createNode).toList(), List.copyOf(zoneWatchtowers));
   }
 
+  public static Topology addGateways(Topology topology, int count) {
+    List<Topology.Node> nodes = new ArrayList<>(topology.nodes());
+    for (int index = 0; index < count; index++) {
+      Topology.Node node = createNode(NodeId.ofGateway(index));
+      nodes.add(new Topology.Node(node.name(), node.host(), PEER_PORT, node.url(), node.url()));
+    }
+    return new Topology(
+        nodes, topology.zoneWatchtowers(), topology.withNodes(nodes).listNodeEndpoints());
+  }
+
   public static Topology.Node createNode(NodeId name) {
     String host = name + ".invalid";
     return new Topology.Node(name, host, PEER_PORT, "http://" + host);

@@ -7,6 +7,7 @@ import io.nereid.client.submit.WireFormat;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.netty.Descriptors;
 import io.nereid.testkit.bench.BenchOptions;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.bench.BenchTarget;
@@ -74,6 +75,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Watchtowers of a new cluster (default: 3).")
   private @Nullable Integer watchtowerCount;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Gateways of a new cluster (default: enough for wallets, and none for batch).")
+  private @Nullable Integer gatewayCount;
 
   @Option(
       names = "--node-jvm-option",
@@ -145,6 +152,9 @@ public final class BenchCommand implements Callable<Integer> {
         ClusterOptions.ofZones(workloadOptions.getZoneCount())
             .withJvmOptions(_ -> nodeJvmOptions)
             .withTls(clients == Clients.WALLETS);
+    clusterOptions =
+        clusterOptions.withGateways(
+            Objects.requireNonNullElse(gatewayCount, chooseGatewayCount(options.workload())));
     if (watchtowerCount != null) {
       clusterOptions = clusterOptions.withWatchtowers(watchtowerCount);
     }
@@ -170,8 +180,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (fault != null && target != null && target.cluster() == null) {
       throw new CommandException("--fault needs a cluster on this machine, not --client");
     }
-    if (target != null && (watchtowerCount != null || dataDirectory != null)) {
-      throw new CommandException("--watchtowers and --data-dir apply only to a new cluster");
+    if (target != null
+        && (watchtowerCount != null || gatewayCount != null || dataDirectory != null)) {
+      throw new CommandException(
+          "--watchtowers, --gateways and --data-dir apply only to a new cluster");
     }
     Shard shard = Shard.parse(shardText);
     if (shard.count() > 1) {
@@ -192,6 +204,15 @@ public final class BenchCommand implements Callable<Integer> {
         fault != null,
         resultsFile,
         reportOptions.balancesFile);
+  }
+
+  /**
+   * Each visit holds a connection for over half a second, and wallets choose gateways at random.
+   */
+  private int chooseGatewayCount(Workload workload) {
+    double connectionCount = workloadOptions.getMerchantCount() + workload.computeMeanRate();
+    double capacity = 0.85 * Math.min(50_000, Descriptors.ofProcess().getMaxHttpConnections());
+    return clients == Clients.WALLETS ? (int) Math.ceil(connectionCount / capacity) : 0;
   }
 
   /** One loop keeps the accounts, and the others carry the zones' requests. */

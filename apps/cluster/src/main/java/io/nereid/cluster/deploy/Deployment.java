@@ -151,6 +151,19 @@ public record Deployment(Path path) {
     return issued;
   }
 
+  /** Adds a gateway on {@code machine}. Running nodes accept it without a restart. */
+  public Topology.Node addGateway(NetworkSpec.Machine machine) {
+    ClientConfig previous = readNetwork();
+    ClientConfig network =
+        previous.withTopology(Placement.addGateway(previous.topology(), machine));
+    Topology.Node gateway = network.topology().nodes().getLast();
+    getNodeDirectory(gateway.name()).create(gateway.name());
+    issueCertificates(
+        network, List.of(gateway.name()), DEFAULT_CERTIFICATE_VALIDITY, readRegistry());
+    publish(network);
+    return gateway;
+  }
+
   /**
    * Writes {@code key} to the directories of the replicas of {@code zone}, which need no restart.
    */
@@ -254,9 +267,11 @@ public record Deployment(Path path) {
     Map<NodeId, TlsCredentials> credentials = new LinkedHashMap<>();
     List<IssuedCertificate> issued = new ArrayList<>();
     for (NodeId node : nodes) {
-      TlsCredentials next =
-          authority.issue(
-              node, List.of(network.topology().getNode(node).host()), Instant.now(), validity);
+      List<String> hosts = new ArrayList<>(List.of(network.topology().getNode(node).host()));
+      if (node.role() == NodeId.Role.GATEWAY) {
+        hosts.addAll(network.topology().listPublicHosts());
+      }
+      TlsCredentials next = authority.issue(node, hosts, Instant.now(), validity);
       credentials.put(node, next);
       issued.add(
           new IssuedCertificate(

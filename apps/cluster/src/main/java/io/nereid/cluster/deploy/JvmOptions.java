@@ -58,6 +58,8 @@ final class JvmOptions {
       case ZONE -> listStableHeapOptions("320m", "2g");
       // Holds the full block cache.
       case WATCHTOWER -> listStableHeapOptions("512m", "4g");
+      // Holds 17,000 streams and the visits in progress.
+      case GATEWAY -> listStableHeapOptions("320m", "2g");
       // Small except during a mass exit, and not on the payment path.
       case LEDGER ->
           List.of(

@@ -5,6 +5,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.netty.util.NetUtil;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param bond each zone's bond and net debit cap, unless the zone has its own
  * @param treasuryBalance the initial balance of the treasury's ledger account
  * @param httpsOnLoopback whether nodes on loopback serve HTTPS, as all other nodes do
+ * @param publicUrl the one name at which wallets reach all gateways, if there is one
+ * @param publicStreamUrl the same for their stream listeners; by default {@code publicUrl}
  */
 public record NetworkSpec(
     String name,
@@ -33,7 +36,10 @@ public record NetworkSpec(
     @Nullable Boolean httpsOnLoopback,
     Machine ledger,
     List<Machine> watchtowers,
-    List<Zone> zones) {
+    List<Zone> zones,
+    @Nullable List<Machine> gateways,
+    @Nullable String publicUrl,
+    @Nullable String publicStreamUrl) {
   private static final long DEFAULT_MINIMUM_WITHDRAWAL = 100;
 
   public NetworkSpec {
@@ -42,12 +48,24 @@ public record NetworkSpec(
     }
   }
 
-  /** Where one node runs. Omitted ports are assigned; {@code region} applies to watchtowers. */
+  /**
+   * Where one node runs. Omitted ports are assigned; {@code region} applies to watchtowers, and
+   * {@code streamPort} to gateways.
+   */
   public record Machine(
       String host,
       @Nullable Integer peerPort,
       @Nullable Integer httpPort,
+      @Nullable Integer streamPort,
       @Nullable String region) {
+    public Machine(
+        String host,
+        @Nullable Integer peerPort,
+        @Nullable Integer httpPort,
+        @Nullable String region) {
+      this(host, peerPort, httpPort, null, region);
+    }
+
     public Machine {
       host = host.strip().toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
       if (!host.matches("[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?") && !isIpv6Address(host)) {
@@ -56,6 +74,7 @@ public record NetworkSpec(
       }
       Ranges.require("peer_port", Objects.requireNonNullElse(peerPort, 1), 1, 65_535);
       Ranges.require("http_port", Objects.requireNonNullElse(httpPort, 1), 1, 65_535);
+      Ranges.require("stream_port", Objects.requireNonNullElse(streamPort, 1), 1, 65_535);
     }
 
     private static boolean isIpv6Address(String host) {
@@ -73,6 +92,29 @@ public record NetworkSpec(
 
   public static NetworkSpec read(Path file) {
     return JsonFiles.readStrictly(file, NetworkSpec.class);
+  }
+
+  List<Machine> listGateways() {
+    return gateways == null ? List.of() : gateways;
+  }
+
+  Topology.@Nullable Endpoint findPublicEndpoint() {
+    if (publicUrl == null && publicStreamUrl == null) {
+      return null;
+    } else if (publicUrl == null || listGateways().isEmpty()) {
+      throw new MalformedException("a public name needs public_url and at least one gateway");
+    }
+    return new Topology.Endpoint(
+        checkUrl("public_url", publicUrl),
+        checkUrl("public_stream_url", Objects.requireNonNullElse(publicStreamUrl, publicUrl)));
+  }
+
+  private static String checkUrl(String field, String url) {
+    String base = url.strip().toLowerCase(Locale.ROOT).replaceFirst("/$", "");
+    if (!base.matches("https://[a-z0-9.-]+(:\\d{1,5})?")) {
+      throw new MalformedException(field + " is '" + url + "', expected https://HOST[:PORT]");
+    }
+    return base;
   }
 
   Genesis createGenesis(

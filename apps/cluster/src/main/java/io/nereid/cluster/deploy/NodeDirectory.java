@@ -1,6 +1,7 @@
 package io.nereid.cluster.deploy;
 
 import io.nereid.cluster.ClusterException;
+import io.nereid.gateway.GatewayOptions;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
@@ -35,10 +36,12 @@ public record NodeDirectory(Path path) {
    * The content of {@code node.json}.
    *
    * @param bindAddress by default the node's host if that is loopback, else every interface
-   * @param workerCount threads for signature checks; by default one per core, at most 8
+   * @param workerCount threads for signature checks, or for a gateway's clients; by default one per
+   *     core, at most 8
    * @param zone replaces defaults of a replica
    * @param store replaces defaults of a watchtower
    * @param fallbackWindow for the ledger, in blocks; by default 7 days
+   * @param gateway replaces defaults of a gateway
    */
   public record Settings(
       int version,
@@ -47,7 +50,8 @@ public record NodeDirectory(Path path) {
       @Nullable Integer workerCount,
       @Nullable ZoneSettings zone,
       @Nullable StoreSettings store,
-      @Nullable Long fallbackWindow) {
+      @Nullable Long fallbackWindow,
+      @Nullable GatewaySettings gateway) {
     public Settings {
       Ranges.require("version", version, VERSION, VERSION);
       Ranges.require("worker_count", Objects.requireNonNullElse(workerCount, 1), 1, 1024);
@@ -55,6 +59,10 @@ public record NodeDirectory(Path path) {
 
     public ZoneOptions resolveZoneOptions() {
       return zone == null ? ZoneOptions.DEFAULT : zone.toOptions();
+    }
+
+    public GatewayOptions resolveGatewayOptions() {
+      return gateway == null ? GatewayOptions.DEFAULT : gateway.toOptions();
     }
 
     public StoreOptions resolveStoreOptions() {
@@ -148,7 +156,8 @@ public record NodeDirectory(Path path) {
 
   void create(NodeId name) {
     SecretFiles.createDirectories(path);
-    JsonFiles.write(getSettingsFile(), new Settings(VERSION, name, null, null, null, null, null));
+    JsonFiles.write(
+        getSettingsFile(), new Settings(VERSION, name, null, null, null, null, null, null));
     writeText(getJvmOptionsFile(), String.join("\n", JvmOptions.listOptions(name.role())) + "\n");
   }
 
@@ -157,7 +166,14 @@ public record NodeDirectory(Path path) {
     JsonFiles.write(
         getSettingsFile(),
         new Settings(
-            old.version, old.name, old.bindAddress, old.workerCount, old.zone, old.store, blocks));
+            old.version,
+            old.name,
+            old.bindAddress,
+            old.workerCount,
+            old.zone,
+            old.store,
+            blocks,
+            old.gateway));
   }
 
   void writeCredentials(TlsCredentials credentials) {

@@ -44,11 +44,15 @@ public final class Placement {
         machines.put(replica, spec.zones().get(zone).replicas().get(replica.index()));
       }
     }
+    for (int index = 0; index < spec.listGateways().size(); index++) {
+      machines.put(NodeId.ofGateway(index), spec.listGateways().get(index));
+    }
     List<Topology.Node> nodes = new ArrayList<>();
     boolean httpsOnLoopback = Boolean.TRUE.equals(spec.httpsOnLoopback());
     machines.forEach(
         (name, machine) -> nodes.add(createNode(name, machine, nodes, httpsOnLoopback)));
-    Topology topology = new Topology(List.copyOf(nodes), assignWatchtowers(spec, isolation));
+    Topology topology =
+        createTopology(nodes, assignWatchtowers(spec, isolation), spec.findPublicEndpoint());
     if (isolation == Isolation.SEPARATE_HOSTS) {
       checkIsolation(topology);
     }
@@ -63,11 +67,33 @@ public final class Placement {
     int index = nodes.indexOf(previous);
     nodes.remove(index);
     nodes.add(index, createNode(name, machine, nodes, previous.url().startsWith("https:")));
-    Topology moved = new Topology(List.copyOf(nodes), topology.zoneWatchtowers());
+    Topology moved =
+        createTopology(nodes, topology.zoneWatchtowers(), topology.findPublicEndpoint());
     if (isolation == Isolation.SEPARATE_HOSTS) {
       checkIsolation(moved);
     }
     return moved;
+  }
+
+  /** Returns {@code topology} with one more gateway, which is its last node. */
+  static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
+    NodeId name = NodeId.ofGateway(topology.listNames(NodeId.Role.GATEWAY).size());
+    boolean usesHttps = topology.getNode(NodeId.LEDGER).url().startsWith("https:");
+    List<Topology.Node> nodes = new ArrayList<>(topology.nodes());
+    nodes.add(createNode(name, machine, nodes, usesHttps));
+    return createTopology(nodes, topology.zoneWatchtowers(), topology.findPublicEndpoint());
+  }
+
+  private static Topology createTopology(
+      List<Topology.Node> nodes,
+      List<List<NodeId>> zoneWatchtowers,
+      Topology.@Nullable Endpoint publicEndpoint) {
+    Topology topology = new Topology(List.copyOf(nodes), zoneWatchtowers);
+    List<Topology.Endpoint> gateways =
+        publicEndpoint == null ? topology.listNodeEndpoints() : List.of(publicEndpoint);
+    return gateways.isEmpty()
+        ? topology
+        : new Topology(topology.nodes(), zoneWatchtowers, gateways);
   }
 
   /** Returns true for {@code localhost} and loopback literals, without a DNS lookup. */
@@ -86,14 +112,30 @@ public final class Placement {
       if (other.host().equals(machine.host())) {
         portOwners.put(other.peerPort(), other.name());
         portOwners.put(URI.create(other.url()).getPort(), other.name());
+        if (other.streamUrl() != null) {
+          portOwners.put(URI.create(other.streamUrl()).getPort(), other.name());
+        }
       }
     }
     int peerPort = claimPort(name, machine.peerPort(), portOwners);
     int httpPort = claimPort(name, machine.httpPort(), portOwners);
     String scheme = isLoopback(machine.host()) && !httpsOnLoopback ? "http" : "https";
+    String streamUrl =
+        name.role() == NodeId.Role.GATEWAY
+            ? formatUrl(
+                name, scheme, machine.host(), claimPort(name, machine.streamPort(), portOwners))
+            : null;
+    return new Topology.Node(
+        name,
+        machine.host(),
+        peerPort,
+        formatUrl(name, scheme, machine.host(), httpPort),
+        streamUrl);
+  }
+
+  private static String formatUrl(NodeId name, String scheme, String host, int port) {
     try {
-      String url = new URI(scheme, null, machine.host(), httpPort, null, null, null).toString();
-      return new Topology.Node(name, machine.host(), peerPort, url);
+      return new URI(scheme, null, host, port, null, null, null).toString();
     } catch (URISyntaxException e) {
       throw new MalformedException("host of " + name + " is invalid: " + e.getMessage());
     }

@@ -16,17 +16,13 @@ import io.nereid.runtime.http.Router;
 import io.nereid.runtime.logging.LogWriter;
 import io.nereid.runtime.metrics.PrometheusMetrics;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.runtime.netty.Descriptors;
-import io.nereid.runtime.netty.HttpLimits;
 import io.nereid.runtime.netty.NettyEventLoop;
-import io.nereid.runtime.netty.NettyHttpServer;
 import io.nereid.runtime.netty.NettyNetwork;
 import io.nereid.runtime.tls.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -80,17 +76,9 @@ final class NodeProcess {
         new NettyNetwork(loop, credentials, description.topology(), health.networkId);
     reloadPeers(config, loop, network);
     Router router = new Router();
-    URI url = URI.create(self.url());
-    NettyHttpServer http =
-        new NettyHttpServer(
-            loop,
-            router,
-            url.getScheme().equals("https") ? credentials : null,
-            HttpLimits.DEFAULT.fitTo(Descriptors.ofProcess()));
     PrometheusMetrics metrics = new PrometheusMetrics();
     metrics.addRoute(router);
     network.registerMetrics(metrics);
-    http.registerMetrics(metrics);
     ProcessMetrics.register(metrics, loop, credentials.certificate(), dataDirectory);
     router.addRoute("GET", "/v1/health", (exchange, _) -> Responses.sendJson(exchange, health));
     router.addRoute(
@@ -102,6 +90,11 @@ final class NodeProcess {
                 Map.of("time_micros", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
 
     Environment environment = new Environment(loop, network, disk, router, metrics);
+    HttpListeners http =
+        self.name().role() == NodeId.Role.GATEWAY
+            ? new GatewayListeners(
+                loop, environment, description, config, credentials, NodeProcess::halt)
+            : HttpListeners.ofNode(loop, environment, self, credentials);
     Servers.Server server = loop.call(() -> Servers.start(environment, description, config));
     loop.runAndWait(
         () -> ProcessHealth.start(environment, disk, credentials.certificate(), dataDirectory));
@@ -109,11 +102,12 @@ final class NodeProcess {
         Objects.requireNonNullElse(
             settings.bindAddress(), Placement.isLoopback(self.host()) ? self.host() : "0.0.0.0");
     network.listen(new InetSocketAddress(bindAddress, self.peerPort()));
-    http.listen(new InetSocketAddress(bindAddress, url.getPort()));
+    http.listen(bindAddress);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, server), "node-shutdown"));
-    LOG.info("Serving {} and peer port {} of network {}", url, self.peerPort(), health.networkId);
+    LOG.info(
+        "Serving {} and peer port {} of network {}", self.url(), self.peerPort(), health.networkId);
     scheduleWarmUp(loop, Duration.ofNanos(System.nanoTime() - startTime));
-    watchConfig(config, loadedVersion, loop, network);
+    watchConfig(config, loadedVersion, loop, network, http);
   }
 
   /**
@@ -155,7 +149,8 @@ final class NodeProcess {
       NodeDirectory config,
       List<FileTime> initialVersion,
       NettyEventLoop loop,
-      NettyNetwork network)
+      NettyNetwork network,
+      HttpListeners http)
       throws InterruptedException {
     List<FileTime> loadedVersion = initialVersion;
     while (true) {
@@ -167,8 +162,9 @@ final class NodeProcess {
           loadedVersion = version;
           LOG.info("Reloaded the peer addresses and the revoked certificates");
         }
+        http.reload();
       } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
-        LOG.warn("Kept the previous peer addresses and revocations: {}", e.toString());
+        LOG.warn("Kept the previous configuration: {}", e.toString());
       }
     }
   }

@@ -3,6 +3,7 @@ package io.nereid.cluster.node;
 import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.ledger.LedgerNode;
+import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.runtime.Environment;
@@ -29,6 +30,7 @@ final class Servers {
     Genesis genesis = network.genesis();
     Topology topology = network.topology();
     NodeDirectory.Settings settings = config.readSettings();
+    TunnelEndpoint.start(environment);
     return switch (environment.network().getLocalNode().role()) {
       case LEDGER -> {
         LedgerNode.start(
@@ -49,6 +51,8 @@ final class Servers {
             config.findWatchtowerCredentials());
         yield Runnable::run;
       }
+      // GatewayListeners starts it, with the loops that it needs.
+      case GATEWAY -> Runnable::run;
       case ZONE ->
           ZoneNode.start(
                   environment,

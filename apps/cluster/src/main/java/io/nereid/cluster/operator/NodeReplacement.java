@@ -36,6 +36,7 @@ public final class NodeReplacement {
     return switch (node.role()) {
       case LEDGER ->
           throw new ClusterException("node is ledger, expected a replica or a watchtower");
+      case GATEWAY -> CompletableFuture.completedFuture(List.of());
       case ZONE ->
           listUnready(
               network,

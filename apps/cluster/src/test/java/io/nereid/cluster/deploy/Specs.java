@@ -25,7 +25,10 @@ final class Specs {
         Arrays.stream(zones)
             .map(Specs::parseMachines)
             .map(hosts -> new NetworkSpec.Zone(hosts, hosts.getFirst().region(), null))
-            .toList());
+            .toList(),
+        null,
+        null,
+        null);
   }
 
   static NetworkSpec.Machine parseMachine(String text) {

@@ -39,6 +39,12 @@ public record ReadAuthorization(
     return SCHEME + new Bytes(getCodec().encode(this));
   }
 
+  /** Returns the last Unix millisecond at which this token and its delegation are valid. */
+  public long computeExpiry() {
+    return Math.min(
+        request.expiresAt, delegation == null ? Long.MAX_VALUE : delegation.terms().expiresAt());
+  }
+
   /** Checks everything but the signatures, at the server's time {@code now}. */
   public void requireScope(Hash networkId, Address channel, long now) {
     if (!request.networkId.equals(networkId) || !request.channel.equals(channel)) {

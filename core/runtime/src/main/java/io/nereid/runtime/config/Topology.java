@@ -1,11 +1,14 @@
 package io.nereid.runtime.config;
 
 import io.nereid.runtime.net.NodeId;
+import java.net.URI;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,28 @@ public record Topology(
     return gateways == null ? List.of() : gateways;
   }
 
+  /** Returns each gateway node's own URLs. */
+  public List<Endpoint> listNodeEndpoints() {
+    return nodes.stream()
+        .filter(node -> node.streamUrl != null)
+        .map(node -> new Endpoint(node.url, Objects.requireNonNull(node.streamUrl)))
+        .toList();
+  }
+
+  /** Returns the one name of all gateways, or null if wallets call each by its own. */
+  public @Nullable Endpoint findPublicEndpoint() {
+    List<Endpoint> own = listNodeEndpoints();
+    return listGateways().stream().filter(it -> !own.contains(it)).findFirst().orElse(null);
+  }
+
+  public Set<String> listPublicHosts() {
+    Endpoint endpoint = findPublicEndpoint();
+    return endpoint == null
+        ? Set.of()
+        : Set.copyOf(
+            List.of(URI.create(endpoint.url).getHost(), URI.create(endpoint.streamUrl).getHost()));
+  }
+
   public Node getNode(NodeId name) {
     return nodes.stream()
         .filter(node -> node.name().equals(name))
@@ -98,6 +123,10 @@ public record Topology(
                 .count()
             > 1;
     return isShared && !preferred.host().equals(host) ? preferred.name() : null;
+  }
+
+  public List<NodeId> listNames(NodeId.Role role) {
+    return listNames().stream().filter(name -> name.role() == role).toList();
   }
 
   public List<NodeId> listNames() {

@@ -1,7 +1,9 @@
 package io.nereid.runtime.http;
 
 import io.nereid.protocol.codec.Bytes;
+import java.net.InetAddress;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A server's view of one request. Owned by the event loop. Output after a close is dropped. */
 public interface HttpExchange {
@@ -10,6 +12,11 @@ public interface HttpExchange {
   /** Returns the request's body, which the server may then drop from {@link #getRequest}. */
   default Bytes takeBody() {
     return getRequest().body();
+  }
+
+  /** Returns the address at the other end of the socket, or null if there is none. */
+  default @Nullable InetAddress getPeerAddress() {
+    return null;
   }
 
   /** Sends a complete response. */

@@ -14,4 +14,8 @@ public record HttpRequest(
   public static HttpRequest ofGet(String path) {
     return new HttpRequest("GET", path, Map.of(), Map.of(), Bytes.EMPTY);
   }
+
+  public HttpRequest withBody(Bytes replacement) {
+    return new HttpRequest(method, path, query, headers, replacement);
+  }
 }

@@ -4,14 +4,19 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.MalformedException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Dispatches requests by method and path. Owned by the event loop. */
 public final class Router {
+  public static final ApiError INTERNAL_ERROR =
+      ApiError.of(ErrorCode.UNAVAILABLE, "internal error; see the server's log");
+
   /** Handles a request; {@code pathParameters} are the segments that matched {@code {name}}. */
   public interface Handler {
     void handle(HttpExchange exchange, List<String> pathParameters);
@@ -45,15 +50,44 @@ public final class Router {
     preconditions.put(path, check);
   }
 
+  private Handler fallback =
+      (exchange, _) -> {
+        HttpRequest request = exchange.getRequest();
+        throw new ApiException(
+            ErrorCode.NOT_FOUND, "no route for " + request.method() + " " + request.path());
+      };
+
   /** Adds a route such as {@code /v1/channels/{address}}. The first match wins. */
   public void addRoute(String method, String pathTemplate, Handler handler) {
     routes.add(new Route(method, List.of(pathTemplate.split("/", -1)), handler));
   }
 
+  /** Sets the handler of the requests that match no route. */
+  public void setFallback(Handler handler) {
+    fallback = handler;
+  }
+
+  /**
+   * Like {@link #dispatch}, and returns false after a defect in the handler. That fails its request
+   * only: otherwise any client could stop every replica.
+   */
+  public boolean dispatchGuarded(HttpExchange exchange) {
+    try {
+      dispatch(exchange);
+      return true;
+    } catch (UncheckedIOException diskFailure) {
+      throw diskFailure;
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(Router.class)
+          .error("The handler of {} failed", exchange.getRequest().path(), e);
+      return false;
+    }
+  }
+
   /** Runs the matching handler, and reports its {@link ApiException} or malformed input. */
   public void dispatch(HttpExchange exchange) {
     HttpRequest request = exchange.getRequest();
-    String[] path = request.path().split("/", -1);
+    String[] path = routes.isEmpty() ? new String[0] : request.path().split("/", -1);
     try {
       for (Route route : routes) {
         List<String> parameters = route.method.equals(request.method()) ? route.match(path) : null;
@@ -63,8 +97,7 @@ public final class Router {
           return;
         }
       }
-      throw new ApiException(
-          ErrorCode.NOT_FOUND, "no route for " + request.method() + " " + request.path());
+      fallback.handle(exchange, List.of());
     } catch (ApiException e) {
       Responses.sendError(exchange, e.getError());
     } catch (MalformedException e) {

@@ -41,6 +41,9 @@ public interface Network {
     subscribeBytes(
         topic.id(),
         (sender, payload) -> {
+          if (sender.role() == NodeId.Role.GATEWAY && !topic.acceptsGateways()) {
+            return;
+          }
           M message;
           try {
             message = topic.codec().decode(payload);

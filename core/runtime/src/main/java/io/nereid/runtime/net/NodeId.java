@@ -8,8 +8,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The identity in a node's certificate. Its text is {@code ledger}, {@code watchtower-INDEX} or
- * {@code zone-ZONE-INDEX}. {@code zone} is 0 unless the role is {@code ZONE}.
+ * The identity in a node's certificate. Its text is {@code ledger}, {@code watchtower-INDEX},
+ * {@code gateway-INDEX} or {@code zone-ZONE-INDEX}. {@code zone} is 0 unless the role is {@code
+ * ZONE}.
  */
 public record NodeId(Role role, int zone, int index) {
   public static final NodeId LEDGER = new NodeId(Role.LEDGER, 0, 0);
@@ -19,7 +20,8 @@ public record NodeId(Role role, int zone, int index) {
   public enum Role {
     LEDGER,
     ZONE,
-    WATCHTOWER
+    WATCHTOWER,
+    GATEWAY
   }
 
   public static NodeId ofReplica(int zone, int index) {
@@ -28,6 +30,10 @@ public record NodeId(Role role, int zone, int index) {
 
   public static NodeId ofWatchtower(int index) {
     return new NodeId(Role.WATCHTOWER, 0, index);
+  }
+
+  public static NodeId ofGateway(int index) {
+    return new NodeId(Role.GATEWAY, 0, index);
   }
 
   public static List<NodeId> listReplicas(int zone) {
@@ -41,11 +47,15 @@ public record NodeId(Role role, int zone, int index) {
       return LEDGER;
     } else if (name.matches("watchtower-\\d{1,5}")) {
       return ofWatchtower(Integer.parseInt(parts[1]));
+    } else if (name.matches("gateway-\\d{1,5}")) {
+      return ofGateway(Integer.parseInt(parts[1]));
     } else if (name.matches("zone-\\d{1,5}-[0-2]")) {
       return ofReplica(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
     }
     throw new MalformedException(
-        "node name is '" + name + "', expected ledger, watchtower-INDEX or zone-ZONE-INDEX");
+        "node name is '"
+            + name
+            + "', expected ledger, watchtower-INDEX, gateway-INDEX or zone-ZONE-INDEX");
   }
 
   public boolean isReplicaOf(int otherZone) {
@@ -73,6 +83,7 @@ public record NodeId(Role role, int zone, int index) {
       case LEDGER -> "ledger";
       case ZONE -> "zone-" + zone + "-" + index;
       case WATCHTOWER -> "watchtower-" + index;
+      case GATEWAY -> "gateway-" + index;
     };
   }
 }

@@ -28,11 +28,10 @@ public record HttpLimits(
 
   /** Returns these limits with no more connections than {@code descriptors} allows. */
   public HttpLimits fitTo(Descriptors descriptors) {
-    return new HttpLimits(
-        Math.min(maxConnections, descriptors.getMaxHttpConnections()),
-        maxBufferedBytes,
-        idleTimeout,
-        requestTimeout,
-        writeTimeout);
+    return withMaxConnections(Math.min(maxConnections, descriptors.getMaxHttpConnections()));
+  }
+
+  public HttpLimits withMaxConnections(int count) {
+    return new HttpLimits(count, maxBufferedBytes, idleTimeout, requestTimeout, writeTimeout);
   }
 }

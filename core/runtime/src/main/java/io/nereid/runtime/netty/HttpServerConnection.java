@@ -7,8 +7,10 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.http.HttpRequest;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -17,8 +19,15 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -47,6 +56,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   private boolean isDiscardingInput;
   private boolean isClosing;
   private boolean isReceivingRequest;
+  private int openStreamCount;
   private long waitingSince;
   private long unwritableSince;
 
@@ -60,17 +70,77 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     this.waitingSince = loop.nanoTime();
   }
 
-  void start(@Nullable SslContext tlsContext) {
+  void start(@Nullable ServerTls tls) {
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     channel.pipeline().addLast(gate);
-    if (tlsContext != null) {
-      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createHandler(channel.alloc()));
     }
+    if (tls == null || !tls.offersHttp2()) {
+      channel.pipeline().addLast(createHttp1Codec(), this);
+      return;
+    }
+    ChannelHandler negotiation =
+        new ApplicationProtocolNegotiationHandler(ApplicationProtocolNames.HTTP_1_1) {
+          @Override
+          protected void configurePipeline(ChannelHandlerContext context, String protocol) {
+            ChannelHandler[] codecs =
+                protocol.equals(ApplicationProtocolNames.HTTP_2)
+                    ? createHttp2Codecs()
+                    : new ChannelHandler[] {createHttp1Codec()};
+            String ownName = context.pipeline().context(HttpServerConnection.this).name();
+            for (ChannelHandler codec : codecs) {
+              context.pipeline().addBefore(ownName, null, codec);
+            }
+          }
+
+          // Netty would log each client that disconnects early.
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.fireExceptionCaught(cause);
+          }
+        };
+    channel.pipeline().addLast(negotiation, this);
+  }
+
+  private ChannelHandler[] createHttp2Codecs() {
+    Http2Settings settings =
+        Http2Settings.defaultSettings()
+            .maxConcurrentStreams(HttpLimits.MAX_PIPELINED_REQUESTS)
+            .maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES);
+    return new ChannelHandler[] {
+      Http2FrameCodecBuilder.forServer().initialSettings(settings).build(),
+      new Http2MultiplexHandler(
+          new ChannelInitializer<Channel>() {
+            @Override
+            protected void initChannel(Channel stream) {
+              countStreams(1);
+              stream.closeFuture().addListener(_ -> countStreams(-1));
+              server.accept(stream, HttpServerConnection::startHttp2Stream);
+            }
+          })
+    };
+  }
+
+  private void countStreams(int change) {
+    openStreamCount += change;
+    isReceivingRequest = false;
+    waitingSince = loop.nanoTime();
+    server.setIdle(this, openStreamCount == 0);
+  }
+
+  /** The stream's socket has a gate already, and its input is bounded by one request. */
+  private void startHttp2Stream() {
+    onInput();
+    channel.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), this);
+  }
+
+  private static ChannelHandler createHttp1Codec() {
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
             .setMaxChunkSize(1 << 16);
-    channel.pipeline().addLast(new HttpServerCodec(decoding), this);
+    return new HttpServerCodec(decoding);
   }
 
   private void onInput() {
@@ -168,6 +238,14 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     loop.scheduleFlush(channel);
   }
 
+  @Nullable InetAddress getPeerAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : null;
+  }
+
+  String formatDate() {
+    return server.formatDate();
+  }
+
   boolean isOpen() {
     return !isClosing && channel.isActive();
   }
@@ -202,7 +280,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
       return now - unwritableSince > limits.writeTimeout().toNanos();
     }
     Duration timeout = isReceivingRequest ? limits.requestTimeout() : limits.idleTimeout();
-    return exchange == null && now - waitingSince > timeout.toNanos();
+    return exchange == null && openStreamCount == 0 && now - waitingSince > timeout.toNanos();
   }
 
   /** Closes the socket at once, without waiting for TLS to flush its close notification. */

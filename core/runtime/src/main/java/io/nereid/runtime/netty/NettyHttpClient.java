@@ -1,6 +1,7 @@
 package io.nereid.runtime.netty;
 
 import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.netty.handler.ssl.OpenSslSessionContext;
@@ -10,12 +11,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link HttpClient} on real sockets. Its connections close with the event loop. */
 public final class NettyHttpClient implements HttpClient {
   private final NettyEventLoop loop;
   private final Supplier<SslContext> tlsContextFactory;
+  private Map<String, Supplier<SslContext>> publicContextFactories = Map.of();
   private final Map<String, HttpConnectionPool> pools = new HashMap<>();
   private @Nullable SslContext tlsContext;
   private boolean isClosed;
@@ -28,6 +31,18 @@ public final class NettyHttpClient implements HttpClient {
   private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory) {
     this.loop = loop;
     this.tlsContextFactory = tlsContextFactory;
+  }
+
+  /**
+   * Also trusts the system's authorities for the public name of {@code network}, and only there.
+   */
+  public static NettyHttpClient ofNetwork(NettyEventLoop loop, ClientConfig network) {
+    NettyHttpClient client = new NettyHttpClient(loop, network.caCertificate());
+    Supplier<SslContext> factory = () -> TlsContexts.createPublicClient(network.caCertificate());
+    client.publicContextFactories =
+        network.topology().listPublicHosts().stream()
+            .collect(Collectors.toMap(host -> host, _ -> factory));
+    return client;
   }
 
   /** Returns a source of cheap clients that, like separate devices, never resume a TLS session. */
@@ -64,6 +79,10 @@ public final class NettyHttpClient implements HttpClient {
     if (base.getHost() == null || !(usesTls || "http".equals(base.getScheme()))) {
       throw new IllegalArgumentException(
           "URL is '" + baseUrl + "', expected http[s]://HOST[:PORT]");
+    }
+    Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
+    if (usesTls && publicFactory != null) {
+      return new HttpConnectionPool(loop, base, publicFactory.get());
     }
     // Loading the TLS library is a noticeable part of a CLI call, so it waits until it is needed.
     if (usesTls && tlsContext == null) {

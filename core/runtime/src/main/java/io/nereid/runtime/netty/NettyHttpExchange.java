@@ -16,22 +16,25 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the response to one request. Any origin may read it, since the API uses no cookies. */
 final class NettyHttpExchange implements HttpExchange {
   private static final int MAX_STREAM_BACKLOG_BYTES = 16 << 20;
   private static final Map<String, String> PREFLIGHT_HEADERS =
       Map.of(
-          "access-control-allow-methods", "GET, POST",
+          "access-control-allow-methods", "GET, HEAD, POST",
           "access-control-allow-headers", "*, authorization",
           "access-control-max-age", "7200");
 
   private final HttpServerConnection connection;
   private final NettyEventLoop loop;
   private HttpRequest request;
+  private final boolean isHead;
   private final boolean keepAlive;
   private final List<Runnable> tasksAwaitingWritable = new ArrayList<>(0);
   private int status;
@@ -44,7 +47,12 @@ final class NettyHttpExchange implements HttpExchange {
       boolean keepAlive) {
     this.connection = connection;
     this.loop = loop;
-    this.request = request;
+    this.isHead = request.method().equals("HEAD");
+    this.request =
+        isHead
+            ? new HttpRequest(
+                "GET", request.path(), request.query(), request.headers(), Bytes.EMPTY)
+            : request;
     this.keepAlive = keepAlive;
   }
 
@@ -56,10 +64,13 @@ final class NettyHttpExchange implements HttpExchange {
   @Override
   public Bytes takeBody() {
     Bytes body = request.body();
-    request =
-        new HttpRequest(
-            request.method(), request.path(), request.query(), request.headers(), Bytes.EMPTY);
+    request = request.withBody(Bytes.EMPTY);
     return body;
+  }
+
+  @Override
+  public @Nullable InetAddress getPeerAddress() {
+    return connection.getPeerAddress();
   }
 
   @Override
@@ -69,7 +80,7 @@ final class NettyHttpExchange implements HttpExchange {
           new DefaultFullHttpResponse(
               HttpVersion.HTTP_1_1,
               HttpResponseStatus.valueOf(status),
-              Unpooled.wrappedBuffer(body));
+              isHead ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
       HttpUtil.setContentLength(response, body.length);
       writeHead(response, headers);
       complete();
@@ -83,6 +94,9 @@ final class NettyHttpExchange implements HttpExchange {
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
       HttpUtil.setTransferEncodingChunked(response, true);
       writeHead(response, headers);
+      if (isHead) {
+        end();
+      }
     }
   }
 
@@ -145,11 +159,13 @@ final class NettyHttpExchange implements HttpExchange {
       connection.abort();
       return;
     }
+    response.headers().set(HttpHeaderNames.CACHE_CONTROL, "no-store");
     headers.forEach(response.headers()::set);
     response
         .headers()
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
         .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*")
+        .set(HttpHeaderNames.DATE, connection.formatDate())
         .set("x-content-type-options", "nosniff");
     HttpUtil.setKeepAlive(response, keepAlive);
     status = response.status().code();

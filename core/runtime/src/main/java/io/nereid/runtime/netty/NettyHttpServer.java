@@ -1,36 +1,40 @@
 package io.nereid.runtime.netty;
 
-import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslContext;
-import java.io.UncheckedIOException;
+import io.netty.handler.codec.DateFormatter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** An HTTP/1.1 server that feeds a {@link Router}. Its state is owned by the event loop. */
+/** An HTTP server that feeds a {@link Router}. Its state is owned by the event loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class NettyHttpServer {
-  private static final Logger LOG = LoggerFactory.getLogger(NettyHttpServer.class);
   private static final int SMALL_BODY_BYTES = 4 << 10;
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(500);
 
   private final NettyEventLoop loop;
   private final Router router;
   private final HttpLimits limits;
-  private final @Nullable SslContext tlsContext;
+  private final @Nullable ServerTls tls;
+  private final AtomicInteger connectionCount;
   private final InputScheduler scheduler;
   private final Set<HttpServerConnection> connections = new HashSet<>();
   private final LinkedHashSet<HttpServerConnection> idleConnections = new LinkedHashSet<>();
@@ -38,50 +42,95 @@ public final class NettyHttpServer {
   private long bufferedBodyBytes;
   private long droppedConnections;
   private long handlerFailures;
+  private long dateSecond;
+  private String date = "";
 
   /** Creates a server that speaks TLS, or plain HTTP if {@code credentials} is null. */
   public NettyHttpServer(
       NettyEventLoop loop, Router router, @Nullable TlsCredentials credentials, HttpLimits limits) {
+    this(
+        loop,
+        router,
+        limits,
+        credentials == null ? null : ServerTls.ofNode(credentials),
+        new AtomicInteger());
+  }
+
+  /** {@code connectionCount} is shared by the servers that share a process's descriptors. */
+  public NettyHttpServer(
+      NettyEventLoop loop,
+      Router router,
+      HttpLimits limits,
+      @Nullable ServerTls tls,
+      AtomicInteger connectionCount) {
+    this.connectionCount = connectionCount;
     this.loop = loop;
     this.router = router;
     this.limits = limits;
-    this.tlsContext = credentials == null ? null : TlsContexts.createHttpServer(credentials);
+    this.tls = tls;
     this.scheduler = new InputScheduler(loop);
     loop.execute(() -> loop.scheduleRepeating(SWEEP_PERIOD, this::closeSlowConnections));
   }
 
   /** Accepts connections until the loop closes. Must be called from outside the event loop. */
   public InetSocketAddress listen(InetSocketAddress address) {
-    if (tlsContext == null
-        && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
+    return (InetSocketAddress)
+        Sockets.listen(loop, checkAddress(address), this::accept).localAddress();
+  }
+
+  /** Deals the connections of one port to {@code servers}, each on its own loop, in turn. */
+  public static InetSocketAddress listen(InetSocketAddress address, List<NettyHttpServer> servers) {
+    Map<NettyEventLoop, Consumer<Channel>> acceptors = new LinkedHashMap<>();
+    servers.forEach(server -> acceptors.put(server.loop, server::accept));
+    return (InetSocketAddress)
+        Sockets.listen(acceptors, servers.getFirst().checkAddress(address)).localAddress();
+  }
+
+  private InetSocketAddress checkAddress(InetSocketAddress address) {
+    if (tls == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw new IllegalArgumentException(
           "plain HTTP is allowed only on loopback; " + address.getHostString() + " requires TLS");
     }
-    return (InetSocketAddress) Sockets.listen(loop, address, this::accept).localAddress();
+    return address;
   }
 
   public void registerMetrics(Metrics metrics) {
-    metrics.registerGauge("nereid_http_connections", "Open HTTP connections.", connections::size);
+    registerMetrics(metrics, List.of(this));
+  }
+
+  /** Registers the sums over {@code servers}. Another loop's counters may be slightly behind. */
+  public static void registerMetrics(Metrics metrics, List<NettyHttpServer> servers) {
+    Function<ToLongFunction<NettyHttpServer>, LongSupplier> sum =
+        counter -> () -> servers.stream().mapToLong(counter).sum();
+    metrics.registerGauge(
+        "nereid_http_connections",
+        "Open HTTP connections.",
+        sum.apply(server -> server.connections.size()));
     metrics.registerCounter(
         "nereid_http_dropped_connections_total",
         "HTTP connections closed by a limit or a timeout.",
-        () -> droppedConnections);
+        sum.apply(server -> server.droppedConnections));
     metrics.registerCounter(
         "nereid_http_handler_failures_total",
         "Requests whose handler threw an unexpected exception.",
-        () -> handlerFailures);
+        sum.apply(server -> server.handlerFailures));
     for (int statusClass : new int[] {2, 3, 4, 5}) {
       metrics.registerCounter(
           "nereid_http_responses_total",
           "HTTP responses by status class.",
-          () -> responsesByStatusClass[statusClass],
+          sum.apply(server -> server.responsesByStatusClass[statusClass]),
           "status",
           statusClass + "xx");
     }
   }
 
   private void accept(Channel channel) {
-    if (connections.size() >= limits.maxConnections()) {
+    accept(channel, connection -> connection.start(tls));
+  }
+
+  /** An HTTP/2 stream counts as a connection that carries one request. */
+  void accept(Channel channel, Consumer<HttpServerConnection> starter) {
+    if (connectionCount.get() >= limits.maxConnections()) {
       if (idleConnections.isEmpty()) {
         droppedConnections++;
         channel.close();
@@ -90,9 +139,10 @@ public final class NettyHttpServer {
       dropConnection(idleConnections.getFirst());
     }
     HttpServerConnection connection = new HttpServerConnection(this, loop, channel, scheduler);
+    connectionCount.incrementAndGet();
     connections.add(connection);
     idleConnections.add(connection);
-    connection.start(tlsContext);
+    starter.accept(connection);
   }
 
   private void closeSlowConnections() {
@@ -145,7 +195,9 @@ public final class NettyHttpServer {
   }
 
   void remove(HttpServerConnection connection) {
-    connections.remove(connection);
+    if (connections.remove(connection)) {
+      connectionCount.decrementAndGet();
+    }
     idleConnections.remove(connection);
   }
 
@@ -176,18 +228,20 @@ public final class NettyHttpServer {
     responsesByStatusClass[status / 100]++;
   }
 
-  /**
-   * A defect in a handler fails its request only: otherwise any client could stop every replica.
-   */
   void dispatch(NettyHttpExchange exchange) {
-    try {
-      router.dispatch(exchange);
-    } catch (UncheckedIOException diskFailure) {
-      throw diskFailure;
-    } catch (RuntimeException e) {
+    if (!router.dispatchGuarded(exchange)) {
       handlerFailures++;
-      LOG.error("The handler of {} failed", exchange.getRequest().path(), e);
-      exchange.fail(ApiError.of(ErrorCode.UNAVAILABLE, "internal error; see the server's log"));
+      exchange.fail(Router.INTERNAL_ERROR);
     }
+  }
+
+  /** Returns the value of the {@code Date} header, which changes once a second. */
+  String formatDate() {
+    long second = loop.currentTimeMillis() / 1_000;
+    if (second != dateSecond) {
+      dateSecond = second;
+      date = DateFormatter.format(Date.from(Instant.ofEpochSecond(second)));
+    }
+    return date;
   }
 }

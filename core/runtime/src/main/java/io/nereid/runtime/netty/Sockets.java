@@ -1,11 +1,9 @@
 package io.nereid.runtime.netty;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -18,6 +16,8 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -29,9 +29,16 @@ final class Sockets {
   /** Binds {@code address}. Blocks, so it must be called from outside the event loop. */
   static Channel listen(
       NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> onAccept) {
+    return listen(Map.of(loop, onAccept), address);
+  }
+
+  /** The first loop accepts, and each connection goes to the next loop in turn. */
+  static Channel listen(
+      Map<NettyEventLoop, Consumer<Channel>> acceptors, InetSocketAddress address) {
+    List<NettyEventLoop> loops = List.copyOf(acceptors.keySet());
     ChannelFuture binding =
-        new ServerBootstrap()
-            .group(loop.getExecutor())
+        new Bootstrap()
+            .group(loops.getFirst().getExecutor())
             .channelFactory(
                 () ->
                     Epoll.isAvailable()
@@ -39,14 +46,7 @@ final class Sockets {
                         : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptLimit())
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    loop.runGuarded(() -> onAccept.accept(channel));
-                  }
-                })
+            .handler(new Acceptor(acceptors))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

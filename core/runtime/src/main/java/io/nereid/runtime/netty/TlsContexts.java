@@ -11,14 +11,18 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.Security;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** TLS 1.3 contexts, on BoringSSL where its native library loads (journal/transport.md). */
@@ -55,6 +59,24 @@ final class TlsContexts {
         authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)));
   }
 
+  /** Trusts the system's authorities and {@code authorityPem}. */
+  static SslContext createPublicClient(String authorityPem) {
+    try {
+      TrustManagerFactory system = TrustManagerFactory.getInstance("PKIX");
+      system.init((KeyStore) null);
+      List<X509Certificate> authorities =
+          new ArrayList<>(
+              List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
+      authorities.add(Pem.parseCertificate(authorityPem));
+      return build(
+          SslContextBuilder.forClient()
+              .endpointIdentificationAlgorithm("HTTPS")
+              .trustManager(authorities));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot read the system's certificate authorities", e);
+    }
+  }
+
   /** The JDK's PKIX validation, with the native signature provider if there is one. */
   private static TrustManagerFactory createPeerTrust(X509Certificate authority) {
     try {
@@ -78,10 +100,19 @@ final class TlsContexts {
     }
   }
 
+  /** Its engines need no finalizer, which is cheaper, but the context itself is never freed. */
+  static SslContext buildLongLived(SslContextBuilder builder) {
+    return build(builder, SslProvider.OPENSSL_REFCNT);
+  }
+
   private static SslContext build(SslContextBuilder builder) {
+    return build(builder, SslProvider.OPENSSL);
+  }
+
+  private static SslContext build(SslContextBuilder builder, SslProvider nativeProvider) {
     try {
       return builder
-          .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+          .sslProvider(OpenSsl.isAvailable() ? nativeProvider : SslProvider.JDK)
           .protocols("TLSv1.3")
           .build();
     } catch (SSLException e) {

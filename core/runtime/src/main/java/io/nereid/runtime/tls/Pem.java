@@ -2,14 +2,22 @@ package io.nereid.runtime.tls;
 
 import io.nereid.protocol.codec.MalformedException;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
 
 /** The PEM text of certificates and of PKCS #8 elliptic-curve keys. */
 public final class Pem {
@@ -47,6 +55,58 @@ public final class Pem {
       return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(decode(pem)));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new MalformedException("expected a PEM elliptic-curve private key: " + e.getMessage());
+    }
+  }
+
+  /** Parses a leaf certificate and its issuers, as a public authority delivers them. */
+  public static List<X509Certificate> parseChain(byte[] pem) {
+    try {
+      List<X509Certificate> chain =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(pem))
+              .stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (chain.isEmpty()) {
+        throw new CertificateException("the file has none");
+      }
+      return chain;
+    } catch (CertificateException e) {
+      throw new MalformedException("expected PEM certificates: " + e.getMessage());
+    }
+  }
+
+  /** Parses an unencrypted key in PKCS #8, PKCS #1 or SEC 1 form, which {@code owner} must name. */
+  public static PrivateKey parseKeyOf(X509Certificate owner, byte[] pem) {
+    try (PEMParser parser =
+        new PEMParser(new StringReader(new String(pem, StandardCharsets.UTF_8)))) {
+      for (Object item = parser.readObject(); item != null; item = parser.readObject()) {
+        if ((item instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : item)
+            instanceof PrivateKeyInfo info) {
+          PrivateKey key =
+              KeyFactory.getInstance(owner.getPublicKey().getAlgorithm())
+                  .generatePrivate(new PKCS8EncodedKeySpec(info.getEncoded()));
+          requireKeyPair(owner, key);
+          return key;
+        }
+      }
+      throw new MalformedException("expected an unencrypted PEM private key");
+    } catch (IOException | GeneralSecurityException e) {
+      throw new MalformedException("expected the certificate's PEM private key: " + e.getMessage());
+    }
+  }
+
+  private static void requireKeyPair(X509Certificate owner, PrivateKey key)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(owner.getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new MalformedException(
+          "the private key does not belong to " + owner.getSubjectX500Principal());
     }
   }
 

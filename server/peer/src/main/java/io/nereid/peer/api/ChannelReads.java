@@ -7,10 +7,8 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
-import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
@@ -21,6 +19,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import java.lang.classfile.Label;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -89,7 +88,7 @@ public final class ChannelReads {
     boolean binary = BatchFormat.CONTENT_TYPE.equals(exchange.getRequest().headers().get("accept"));
     Reply<T> reply =
         new Response<>(
-            exchange, 1, binary, value -> binary ? encodeBinary(value) : Json.encode(value));
+            exchange, 1, binary, value -> binary ? BinaryRead.encode(value) : Json.encode(value));
     authorizer.verify(List.of(token), reply.continueWith(_ -> read.accept(reply)));
   }
 
@@ -148,12 +147,6 @@ public final class ChannelReads {
   private void requireScope(ReadAuthorization token, Address channel) {
     history.requireServing(channel);
     token.requireScope(networkId, channel, loop.currentTimeMillis());
-  }
-
-  @SuppressWarnings("unchecked")
-  private static <T> byte[] encodeBinary(T value) {
-    Class<?> type = value instanceof Outcome ? Outcome.class : value.getClass();
-    return Codec.of((Class<T>) type).withVersion(1).encode(value);
   }
 
   /** Holds a share of {@link #MAX_OPEN_COST} until it is sent. */

@@ -1,9 +1,13 @@
 package io.nereid.zone.api;
 
+import io.nereid.peer.api.ChainName;
+import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.BatchFormat;
@@ -15,7 +19,6 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -23,17 +26,14 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.replica.Replica;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,16 +41,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's HTTP routes. Only the leader answers for channels. Owned by the event loop. */
 public final class ZoneApi implements ChannelHistory {
-  /** A submission is about 1 KiB of JSON. */
-  private static final int MAX_SUBMISSION_BYTES = 16_384;
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
 
   private final ZoneContext context;
-  private final StreamBudget streamBudget;
+  private final ChainStream.Context streams;
   private final Supplier<@Nullable Replica> currentReplica;
 
   public ZoneApi(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     this.context = context;
-    this.streamBudget = new StreamBudget(context.env().loop());
+    this.streams = new ChainStream.Context(context.env().loop(), KEEP_ALIVE_INTERVAL);
     this.currentReplica = currentReplica;
   }
 
@@ -107,24 +106,10 @@ public final class ZoneApi implements ChannelHistory {
                       reply,
                       leader -> leader.getReads().readOutcome(channel, sequence, id, reply)));
         });
-    addStreamRoute(
-        reads,
-        "states",
-        (query, reply) ->
-            readStates(
-                query,
-                reply.continueWith(
-                    page ->
-                        reply.succeed(new ChainStream.Page(page.states(), page.headSequence())))));
-    addStreamRoute(
-        reads,
-        "credits",
-        (query, reply) ->
-            readCredits(
-                query,
-                reply.continueWith(
-                    page ->
-                        reply.succeed(new ChainStream.Page(page.credits(), page.headSequence())))));
+    for (ChainName chain : ChainName.values()) {
+      addStreamRoute(reads, chain);
+    }
+    context.env().network().subscribe(SubscriptionTopics.UPDATES, this::onGatewayUpdate);
     new StatusApi(context, currentReplica).addRoutes();
     registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
     registerLeaderCheck(HealthCheck.LINK_DOWN, Leader::findSilentLinks);
@@ -139,8 +124,7 @@ public final class ZoneApi implements ChannelHistory {
         .registerHealthCheck(
             check,
             () -> {
-              Replica replica = currentReplica.get();
-              Leader leader = replica == null ? null : replica.getLeader();
+              Leader leader = findLeader();
               return leader == null ? null : findFailure.apply(leader);
             },
             "zone",
@@ -181,14 +165,28 @@ public final class ZoneApi implements ChannelHistory {
     withLeader(reply, leader -> leader.getReads().readChannels(channels, reply));
   }
 
-  private void addStreamRoute(
-      ChannelReads reads, String chain, BiConsumer<PageQuery, Reply<ChainStream.Page>> source) {
+  private void onGatewayUpdate(NodeId sender, SubscriptionTopics.Update update) {
+    if (sender.role() == NodeId.Role.GATEWAY) {
+      context.gateways().add(sender);
+      Leader leader = findLeader();
+      if (leader != null) {
+        leader.onGatewayUpdate(sender, update);
+      }
+    }
+  }
+
+  private @Nullable Leader findLeader() {
+    Replica replica = currentReplica.get();
+    return replica == null ? null : replica.getLeader();
+  }
+
+  private void addStreamRoute(ChannelReads reads, ChainName chain) {
     context
         .env()
         .router()
         .addRoute(
             "GET",
-            "/v1/channels/{address}/" + chain + "/stream",
+            "/v1/channels/{address}/" + chain.getPathSegment() + "/stream",
             (exchange, path) -> {
               PageQuery start =
                   PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
@@ -199,14 +197,8 @@ public final class ZoneApi implements ChannelHistory {
                       withLeader(
                           new JsonReply<>(exchange),
                           leader ->
-                              new ChainStream(
-                                      context.env().loop(),
-                                      exchange,
-                                      streamBudget,
-                                      leader.getWatchers(),
-                                      start,
-                                      token,
-                                      source)
+                              new DirectStream(
+                                      streams, exchange, leader, chain, start.from(), token)
                                   .start()));
             });
   }
@@ -217,12 +209,7 @@ public final class ZoneApi implements ChannelHistory {
     if (!leader.checkCapacity(new JsonReply<>(exchange))) {
       return;
     }
-    if (body.size() > MAX_SUBMISSION_BYTES) {
-      throw new ApiException(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "the body has " + body.size() + " bytes, and the limit is " + MAX_SUBMISSION_BYTES);
-    }
-    leader.submit(Json.decode(body.array(), Submission.class), new JsonReply<>(exchange));
+    leader.submit(Submission.parse(body), new JsonReply<>(exchange));
   }
 
   private void submitBatch(HttpExchange exchange) {
@@ -268,27 +255,5 @@ public final class ZoneApi implements ChannelHistory {
       throw new ApiException(replica.createNotLeaderError());
     }
     return leader;
-  }
-
-  private record JsonReply<T>(HttpExchange exchange, Map<String, String> headers)
-      implements Reply<T> {
-    JsonReply(HttpExchange exchange) {
-      this(exchange, new TreeMap<>(Map.of("content-type", "application/json")));
-    }
-
-    @Override
-    public void addLabel(Label label) {
-      label.addTo(headers);
-    }
-
-    @Override
-    public void succeed(T value) {
-      exchange.respond(200, headers, Json.encode(Objects.requireNonNull(value)));
-    }
-
-    @Override
-    public void fail(ApiError error) {
-      Responses.sendError(exchange, error);
-    }
   }
 }

@@ -1,69 +1,97 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.api.ChainName;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.ProvenBlock;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Tells open streams that a released block has changed their channel. */
+/** Passes each released block's records to the open streams. Owned by the event loop. */
 public final class ChannelWatchers {
-  private static final int MAX_WATCHERS = 8_192;
+  /** Each watcher multiplies the work of a credit, and a channel's owner can open any number. */
+  private static final int MAX_WATCHERS_PER_CHAIN = 256;
 
-  /** An open stream. */
+  private static final int MAX_WATCHERS = 262_144;
+
+  /** An open stream, or a gateway's subscription. */
   public interface Watcher {
-    void onChanged();
+    /** {@code credit} is null for a state, whose finality a later block decides. */
+    void onAdvanced(long sequence, @Nullable CreditRecord credit);
 
     /** This replica no longer leads. */
-    void onClosed();
+    void onClosed(ApiError error);
   }
 
-  private final Map<PublicKey, Set<Watcher>> watchers = new LinkedHashMap<>();
+  private record Key(PublicKey owner, ChainName chain) {}
+
+  /** Is never iterated for a block, so the enum's identity hash does not reach a simulation. */
+  private final Map<Key, List<Watcher>> watchers = new LinkedHashMap<>();
+
   private int watcherCount;
 
-  /** Returns false if too many streams are open. */
-  public boolean add(Address channel, Watcher watcher) {
-    if (watcherCount >= MAX_WATCHERS) {
-      return false;
+  /** Closes {@code watcher} if too many streams are open. */
+  public void add(Address channel, ChainName chain, Watcher watcher) {
+    Key key = new Key(channel.key(), chain);
+    if (watcherCount >= MAX_WATCHERS
+        || watchers.getOrDefault(key, List.of()).size() >= MAX_WATCHERS_PER_CHAIN) {
+      watcher.onClosed(
+          ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many streams are open", 1_000));
+    } else {
+      watcherCount++;
+      watchers.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(watcher);
     }
-    watcherCount++;
-    return watchers.computeIfAbsent(channel.key(), _ -> new LinkedHashSet<>()).add(watcher);
   }
 
-  public void remove(Address channel, Watcher watcher) {
-    Set<Watcher> channelWatchers = watchers.get(channel.key());
-    if (channelWatchers != null && channelWatchers.remove(watcher)) {
+  public void remove(Address channel, ChainName chain, Watcher watcher) {
+    Key key = new Key(channel.key(), chain);
+    List<Watcher> chainWatchers = watchers.get(key);
+    if (chainWatchers != null && chainWatchers.remove(watcher)) {
       watcherCount--;
-      if (channelWatchers.isEmpty()) {
-        watchers.remove(channel.key());
+      if (chainWatchers.isEmpty()) {
+        watchers.remove(key);
       }
     }
   }
 
   void onReleased(ProvenBlock block) {
-    if (watchers.isEmpty()) {
-      return;
-    }
-    Set<Watcher> changed = new LinkedHashSet<>();
-    for (Entry entry : block.getBlock().entries()) {
-      Address channel =
-          switch (entry) {
-            case Entry.Debit debit -> debit.transfer().terms().sender();
-            case Entry.Credit credit -> credit.transfer().terms().recipient();
-            case Entry.LedgerCredit credit -> credit.event().channel();
-            default -> null;
-          };
-      if (channel != null) {
-        changed.addAll(watchers.getOrDefault(channel.key(), Set.of()));
+    List<Entry> entries = watchers.isEmpty() ? List.of() : block.getBlock().entries();
+    for (int index = 0; index < entries.size(); index++) {
+      switch (entries.get(index)) {
+        case Entry.Debit debit -> {
+          Transfer terms = debit.transfer().terms();
+          listWatchers(terms.sender(), ChainName.STATES)
+              .forEach(watcher -> watcher.onAdvanced(terms.sequence(), null));
+        }
+        case Entry.Credit credit -> pushCredit(credit.transfer().terms().recipient(), block, index);
+        case Entry.LedgerCredit credit -> pushCredit(credit.event().channel(), block, index);
+        default -> {}
       }
     }
-    changed.forEach(Watcher::onChanged);
   }
 
-  void closeAll() {
-    watchers.values().stream().flatMap(Set::stream).toList().forEach(Watcher::onClosed);
+  void closeAll(ApiError error) {
+    watchers.values().stream().flatMap(List::stream).toList().forEach(it -> it.onClosed(error));
+  }
+
+  private void pushCredit(Address channel, ProvenBlock block, int index) {
+    List<Watcher> listening = listWatchers(channel, ChainName.CREDITS);
+    if (!listening.isEmpty()) {
+      CreditRecord credit = block.getCreditRecord(index);
+      listening.forEach(watcher -> watcher.onAdvanced(credit.getCreditSequence(), credit));
+    }
+  }
+
+  /** Returns a copy, since a watcher may remove itself. */
+  private List<Watcher> listWatchers(Address channel, ChainName chain) {
+    return List.copyOf(watchers.getOrDefault(new Key(channel.key(), chain), List.of()));
   }
 }

@@ -1,6 +1,7 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -49,6 +50,7 @@ public final class Leader {
   private final Admission admission;
   private final Sequencer sequencer;
   private final ZoneReads reads;
+  private final GatewaySessions gateways;
   private boolean uploading;
   private boolean isUploadDue;
 
@@ -98,6 +100,7 @@ public final class Leader {
             releases,
             new PendingDebits(context, loop, links, recent),
             replies);
+    gateways = new GatewaySessions(context, loop, state, watchers, reads);
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
     unreleased.forEach(releases::append);
@@ -179,6 +182,10 @@ public final class Leader {
     ledger.onHead(head);
   }
 
+  public void onGatewayUpdate(NodeId gateway, SubscriptionTopics.Update update) {
+    gateways.onUpdate(gateway, update);
+  }
+
   public void onLinkUpdate(NodeId sender, LinkUpdate update) {
     links.onUpdate(sender, update);
   }
@@ -224,7 +231,7 @@ public final class Leader {
       unreleasedSnapshot.close();
     }
     replies.failAll(error);
-    watchers.closeAll();
+    watchers.closeAll(error);
   }
 
   private void onReleased(ProvenBlock block, Books blockBooks) {

@@ -7,11 +7,13 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What every part of a replica shares for the life of its process.
  *
  * @param peerLeaders by zone, the replica that last sent a link update. Followers keep it too
+ * @param gateways those of the topology at the start, and any that have greeted since
  */
 public record ZoneContext(
     Environment env,
@@ -21,7 +23,8 @@ public record ZoneContext(
     LedgerClient ledger,
     WatchtowerClient watchtowers,
     ZoneMetrics metrics,
-    Map<Integer, NodeId> peerLeaders) {
+    Map<Integer, NodeId> peerLeaders,
+    Set<NodeId> gateways) {
   public int getZone() {
     return env.network().getLocalNode().zone();
   }

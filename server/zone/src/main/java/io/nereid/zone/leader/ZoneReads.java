@@ -84,6 +84,11 @@ public final class ZoneReads {
     read(() -> channels.stream().map(this::createView).toList(), replies.track(reply)::succeed);
   }
 
+  /** Runs {@code callback} once a read that starts now could be answered. */
+  void confirm(Runnable callback) {
+    read(() -> true, _ -> callback.run());
+  }
+
   public void readStates(PageQuery query, Reply<StatePage> reply) {
     readStates(query, ReadPriority.HISTORY, replies.track(reply));
   }

@@ -4,6 +4,7 @@ import io.nereid.cluster.LocalCluster;
 import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.load.ExpectedAccounts;
 import io.nereid.testkit.load.GeneratedWorkload;
@@ -257,14 +258,11 @@ public final class Benchmark {
 
   private BenchReport.Settings describeSettings() {
     GeneratedWorkload generated = workload instanceof GeneratedWorkload value ? value : null;
-    long watchtowerCount =
-        target.config().topology().nodes().stream()
-            .filter(node -> node.name().role() == NodeId.Role.WATCHTOWER)
-            .count();
+    Topology topology = target.config().topology();
     return new BenchReport.Settings(
         target.config().genesis().computeNetworkId().toString(),
         target.getZoneCount(),
-        (int) watchtowerCount,
+        topology.listNames(NodeId.Role.WATCHTOWER).size(),
         workload.getAccountCount(),
         generated == null ? null : generated.shoppers(),
         generated == null ? null : generated.rate(),
@@ -276,7 +274,7 @@ public final class Benchmark {
         workload.getInitialBalance(0),
         options.seed(),
         options.firstMerchant() == null ? "batch" : "wallets",
-        target.config().topology().listGateways().size(),
+        topology.listNames(NodeId.Role.GATEWAY).size(),
         options.firstMerchant() != null
             ? "json"
             : options.submitter().format().name().toLowerCase(Locale.ROOT),

@@ -78,6 +78,9 @@ final class ResourceMonitor {
           peakRssMib = Math.max(peakRssMib, entry.getValue().peakRssMib);
         }
       }
+      if (processCount == 0) {
+        continue;
+      }
       roles.put(
           role.name().toLowerCase(Locale.ROOT),
           new BenchReport.RoleUsage(

@@ -1,6 +1,7 @@
 package io.nereid.testkit.load;
 
 import io.nereid.protocol.api.Outcome;
+import io.nereid.runtime.InlineLoop;
 import io.nereid.runtime.Mailbox;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.netty.NettyEventLoop;

@@ -1,16 +1,15 @@
 package io.nereid.testkit.bench.merchants;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.netty.Descriptors;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.OrderReference;
 import io.nereid.testkit.load.ReferenceClock;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,9 +20,6 @@ import java.util.function.IntConsumer;
 
 /** The listening merchants of one generator, in {@link MerchantProcess}es. Thread-safe. */
 public final class Merchants implements AutoCloseable {
-  /** The share of a process's descriptors that streams take. Catching up needs the rest. */
-  private static final double STREAM_SHARE = 0.85;
-
   private static final int MAX_STREAMS_PER_PROCESS = 50_000;
   private static final int MAX_LOOPS_PER_PROCESS = 4;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
@@ -59,20 +55,13 @@ public final class Merchants implements AutoCloseable {
     this.listener = listener;
   }
 
-  /** Returns how many processes of this machine {@code streamCount} open streams need. */
-  public static int countProcesses(int streamCount) {
-    long descriptorLimit =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Long.MAX_VALUE;
-    return Math.ceilDiv(
-        streamCount, (int) Math.min(MAX_STREAMS_PER_PROCESS, descriptorLimit * STREAM_SHARE));
-  }
-
   /** Starts the merchants {@code accounts}. Reads {@code engine}'s accounts, so it must be idle. */
   public void start(ClientConfig config, LoadEngine engine, int[] accounts) throws IOException {
     merchantCount = accounts.length;
-    int processCount = countProcesses(accounts.length);
+    int processCount =
+        Math.ceilDiv(
+            accounts.length,
+            Math.min(MAX_STREAMS_PER_PROCESS, Descriptors.ofProcess().getMaxHttpConnections()));
     for (int index = 0; index < processCount; index++) {
       List<MerchantProcess.Merchant> merchants = new ArrayList<>();
       for (int i = index; i < accounts.length; i += processCount) {

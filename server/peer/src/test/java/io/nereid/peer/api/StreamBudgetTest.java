@@ -1,4 +1,4 @@
-package io.nereid.zone.api;
+package io.nereid.peer.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

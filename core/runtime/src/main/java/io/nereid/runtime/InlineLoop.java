@@ -1,15 +1,13 @@
-package io.nereid.testkit.load;
+package io.nereid.runtime;
 
-import io.nereid.runtime.Cancellable;
-import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * A view of an event loop that computes on the loop's own thread. A generator has one loop for each
- * core already, so a worker would only add two wake-ups to each signature check.
+ * A view of an event loop that computes on the loop's own thread. Where each core has a loop
+ * already, a worker would only add two wake-ups to each task.
  */
 public record InlineLoop(EventLoop loop) implements EventLoop {
   @Override

@@ -1,4 +1,4 @@
-package io.nereid.zone.api;
+package io.nereid.peer.api;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
  * streams that catch up at once fill the workers and the watchtowers, which payments also need.
  * Streams wait in order. Owned by the event loop.
  */
-final class StreamBudget {
+public final class StreamBudget {
   static final int MAX_RECORDS = 2_048;
 
   private record Waiter(int recordCount, Runnable task) {}

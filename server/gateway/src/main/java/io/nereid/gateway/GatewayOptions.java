@@ -1,0 +1,20 @@
+package io.nereid.gateway;
+
+import io.nereid.protocol.core.Ranges;
+import java.net.InetAddress;
+import java.util.Set;
+
+/**
+ * A gateway's settings.
+ *
+ * @param clientRequestsPerSecond the limit of one client address. Many phones can share one.
+ * @param trustedProxies the addresses besides loopback whose {@code X-Forwarded-For} names the
+ *     client
+ */
+public record GatewayOptions(int clientRequestsPerSecond, Set<InetAddress> trustedProxies) {
+  public static final GatewayOptions DEFAULT = new GatewayOptions(5_000, Set.of());
+
+  public GatewayOptions {
+    Ranges.require("client_requests_per_second", clientRequestsPerSecond, 1, 100_000_000);
+  }
+}

@@ -1,0 +1,106 @@
+package io.nereid.gateway;
+
+import io.nereid.peer.api.BinaryRead;
+import io.nereid.peer.api.ChainName;
+import io.nereid.peer.api.ChainStream;
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.gateway.SubscriptionTopics.Event;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.HttpRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A client's stream, fed by a subscription at its zone's leader. Owned by the client's loop. */
+final class GatewayStream implements ChainStream.Source {
+  private final Front front;
+  private final Backends.Zone zone;
+  private final ChainName chain;
+  private final ReadAuthorization token;
+  private final ChainStream stream;
+  private Cancellable subscription = () -> {};
+  private Cancellable startTimer = () -> {};
+
+  GatewayStream(
+      ChainStream.Context context,
+      HttpExchange exchange,
+      Front front,
+      Backends.Zone zone,
+      ChainName chain,
+      long from,
+      ReadAuthorization token) {
+    this.front = front;
+    this.zone = zone;
+    this.chain = chain;
+    this.token = token;
+    this.stream = new ChainStream(context, exchange, from, token, this);
+  }
+
+  void start(EventLoop loop) {
+    startTimer =
+        loop.schedule(
+            Backend.Timing.ZONE.timeout(),
+            () ->
+                stream.close(
+                    ApiError.ofRetryable(
+                        ErrorCode.UNAVAILABLE,
+                        "zone " + token.request().channel().zone() + " has no reachable leader",
+                        1_000)));
+    subscription = front.subscribe(zone.session(), token, chain, this::onEvent);
+  }
+
+  private void onEvent(Event event) {
+    startTimer.cancel();
+    switch (event) {
+      case Event.Advanced advanced -> {
+        Bytes credit = advanced.credit();
+        stream.advance(
+            advanced.sequence(),
+            credit == null ? null : Codec.of(CreditRecord.class).decode(credit.array()));
+      }
+      case Event.Ended ended -> stream.close(ended.error());
+    }
+  }
+
+  @Override
+  public void readPage(long from, int limit, Reply<List<?>> reply) {
+    HttpRequest request =
+        new HttpRequest(
+            "GET",
+            "/v1/channels/" + token.request().channel() + "/" + chain.getPathSegment(),
+            new TreeMap<>(Map.of("from", Long.toString(from), "limit", Integer.toString(limit))),
+            new TreeMap<>(
+                Map.of("authorization", token.toHeader(), "accept", BatchFormat.CONTENT_TYPE)),
+            Bytes.EMPTY);
+    front.fetch(
+        zone::replicas,
+        request,
+        reply.continueWith(
+            part ->
+                reply.succeed(
+                    chain == ChainName.STATES
+                        ? BinaryRead.decode(StatePage.class, part.body()).states()
+                        : BinaryRead.decode(CreditPage.class, part.body()).credits())));
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return zone.session().isCurrent();
+  }
+
+  @Override
+  public void unsubscribe() {
+    subscription.cancel();
+  }
+}

@@ -1,0 +1,214 @@
+package io.nereid.peer.api;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Responses;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams one chain as NDJSON, with no gap or duplicate. It writes the records that are pushed to
+ * it, and reads pages for those that it missed. Its memory is bounded, so a slow reader only delays
+ * itself. Owned by the event loop.
+ */
+public final class ChainStream {
+  private static final int MAX_PAGE_LIMIT = 500;
+  private static final int MAX_PUSHED_RECORDS = 1_024;
+  private static final long MIN_RETRY_MILLIS = 100;
+  private static final long MAX_RETRY_MILLIS = 2_000;
+
+  /** Without {@code x-accel-buffering}, nginx would hold the records back. */
+  private static final Map<String, String> HEADERS =
+      Map.of("content-type", "application/x-ndjson", "x-accel-buffering", "no");
+
+  /** Where a stream's records come from. */
+  public interface Source {
+    /** Reads at most {@code limit} consecutive records. */
+    void readPage(long from, int limit, Reply<List<?>> reply);
+
+    /** Returns false if a record could be missing now. The stream then sends no keep-alive. */
+    boolean isCurrent();
+
+    void unsubscribe();
+  }
+
+  /** What the streams of one event loop share. */
+  public record Context(EventLoop loop, StreamBudget budget, Duration keepAliveInterval) {
+    public Context(EventLoop loop, Duration keepAliveInterval) {
+      this(loop, new StreamBudget(loop), keepAliveInterval);
+    }
+  }
+
+  private final Context context;
+  private final HttpExchange exchange;
+  private final long expiresAt;
+  private final Source source;
+  private final NavigableMap<Long, Object> pushedRecords = new TreeMap<>();
+  private Cancellable timer = () -> {};
+  private long nextSequence;
+  private long headSequence;
+  private long retryMillis = MIN_RETRY_MILLIS;
+  private boolean isStarted;
+  private boolean isBusy;
+  private boolean isClosed;
+
+  public ChainStream(
+      Context context, HttpExchange exchange, long from, ReadAuthorization token, Source source) {
+    this.context = context;
+    this.exchange = exchange;
+    this.nextSequence = from;
+    this.expiresAt = token.computeExpiry();
+    this.source = source;
+  }
+
+  public boolean isStarted() {
+    return isStarted;
+  }
+
+  /**
+   * Reports that the chain has reached {@code sequence}. The first call starts the response.
+   *
+   * @param record that element, if the caller has it
+   */
+  public void advance(long sequence, @Nullable Object record) {
+    if (!checkOpen()) {
+      return;
+    }
+    if (!isStarted) {
+      isStarted = true;
+      exchange.startStream(200, HEADERS);
+      scheduleKeepAlive();
+    }
+    headSequence = Math.max(headSequence, sequence);
+    if (record != null && sequence >= nextSequence) {
+      pushedRecords.put(sequence, record);
+      if (pushedRecords.size() > MAX_PUSHED_RECORDS) {
+        pushedRecords.pollFirstEntry();
+      }
+    }
+    sendRecords();
+  }
+
+  /** Ends the stream, or answers with {@code error} if it has not started. */
+  public void close(ApiError error) {
+    if (!isClosed) {
+      isClosed = true;
+      timer.cancel();
+      source.unsubscribe();
+      if (isStarted) {
+        exchange.end();
+      } else {
+        Responses.sendError(exchange, error);
+      }
+    }
+  }
+
+  private boolean checkOpen() {
+    if (!exchange.isOpen() || context.loop.currentTimeMillis() >= expiresAt) {
+      close(ApiError.of(ErrorCode.UNAUTHORIZED, "the token expired at " + expiresAt));
+    }
+    return !isClosed;
+  }
+
+  private void scheduleKeepAlive() {
+    long remainingMillis = expiresAt - context.loop.currentTimeMillis();
+    timer =
+        context.loop.schedule(
+            Duration.ofMillis(Math.clamp(remainingMillis, 1, context.keepAliveInterval.toMillis())),
+            () -> {
+              if (checkOpen()) {
+                // A retry delay above its minimum shows that a page cannot be read.
+                if (source.isCurrent() && retryMillis == MIN_RETRY_MILLIS) {
+                  exchange.write(new byte[] {'\n'});
+                }
+                scheduleKeepAlive();
+              }
+            });
+  }
+
+  private void sendRecords() {
+    if (isBusy || nextSequence > headSequence || !checkOpen()) {
+      return;
+    }
+    isBusy = true;
+    pushedRecords.headMap(nextSequence).clear();
+    List<Object> records = new ArrayList<>();
+    while (pushedRecords.containsKey(nextSequence + records.size())) {
+      records.add(pushedRecords.remove(nextSequence + records.size()));
+    }
+    if (!records.isEmpty()) {
+      writeRecords(records, () -> {});
+      return;
+    }
+    long endSequence = pushedRecords.isEmpty() ? headSequence + 1 : pushedRecords.firstKey();
+    int limit = (int) Math.min(MAX_PAGE_LIMIT, endSequence - nextSequence);
+    context.budget.acquire(limit, () -> fetchPage(limit));
+  }
+
+  private void fetchPage(int limit) {
+    Runnable releaseBudget = () -> context.budget.release(limit);
+    if (!checkOpen()) {
+      releaseBudget.run();
+      return;
+    }
+    source.readPage(
+        nextSequence,
+        limit,
+        new Reply<>() {
+          @Override
+          public void succeed(List<?> records) {
+            if (records.isEmpty()) {
+              retryLater();
+            } else {
+              retryMillis = MIN_RETRY_MILLIS;
+              writeRecords(records, releaseBudget);
+            }
+          }
+
+          @Override
+          public void fail(ApiError error) {
+            if (error.outcomeKnown()) {
+              close(error);
+            }
+            retryLater();
+          }
+
+          private void retryLater() {
+            releaseBudget.run();
+            long delayMillis = context.loop.getRandom().nextLong(retryMillis / 2, retryMillis);
+            retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+            context.loop.schedule(Duration.ofMillis(delayMillis), ChainStream.this::resume);
+          }
+        });
+  }
+
+  private void writeRecords(List<?> records, Runnable onEncoded) {
+    nextSequence += records.size();
+    context.loop.compute(
+        () ->
+            Encoder.collectBytes(
+                out ->
+                    records.forEach(record -> out.writeRaw(Json.encode(record)).writeByte('\n'))),
+        lines -> {
+          onEncoded.run();
+          exchange.write(lines);
+          exchange.runWhenWritable(this::resume);
+        });
+  }
+
+  private void resume() {
+    isBusy = false;
+    sendRecords();
+  }
+}

@@ -1,0 +1,286 @@
+package io.nereid.zone.leader;
+
+import io.nereid.peer.api.ChainName;
+import io.nereid.peer.gateway.SubscriptionTopics;
+import io.nereid.peer.gateway.SubscriptionTopics.Event;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SignatureBatch;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.state.Channel;
+import io.nereid.zone.state.ZoneState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's side of the {@link SubscriptionTopics}. A new leader gets all of its zone's
+ * subscriptions at once, so it verifies their tokens in the background, and a token at once only if
+ * its channel has news. Owned by the event loop.
+ */
+final class GatewaySessions {
+  private static final int MAX_TOKENS_PER_CHECK = 256;
+  private static final int NOTICES_PER_CONFIRMATION = 5;
+  private static final ApiError BAD_SIGNATURE =
+      ApiError.of(
+          ErrorCode.UNAUTHORIZED, "the token is not signed by the channel's owner or delegate");
+
+  private final ZoneContext context;
+  private final EventLoop loop;
+  private final ZoneState state;
+  private final ChannelWatchers watchers;
+  private final ZoneReads reads;
+  private final Hash networkId;
+  private final long term;
+  private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
+
+  /** Those with news are first. */
+  private final Deque<Subscriber> unverified = new ArrayDeque<>();
+
+  private boolean isVerifying;
+  private boolean isConfirming;
+  private long tickCount;
+  private long confirmedTick;
+
+  GatewaySessions(
+      ZoneContext context,
+      EventLoop loop,
+      ZoneState state,
+      ChannelWatchers watchers,
+      ZoneReads reads) {
+    this.context = context;
+    this.loop = loop;
+    this.state = state;
+    this.watchers = watchers;
+    this.reads = reads;
+    this.networkId = context.genesis().computeNetworkId();
+    this.term = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    for (NodeId gateway : context.gateways()) {
+      sessions.put(gateway, new Session(gateway, 0));
+    }
+    loop.execute(this::onTick);
+    loop.scheduleRepeating(SubscriptionTopics.NOTICE_PERIOD, this::onTick);
+  }
+
+  void onUpdate(NodeId gateway, SubscriptionTopics.Update update) {
+    Session session = sessions.computeIfAbsent(gateway, _ -> new Session(gateway, 0));
+    if (update.equals(SubscriptionTopics.Update.GREETING)) {
+      session.sendNotice();
+      return;
+    }
+    if (update.index() == 0 && session.id != update.session()) {
+      session.restart(update.session());
+    }
+    if (session.id != update.session() || session.updateCount != update.index()) {
+      return;
+    }
+    session.updateCount++;
+    for (SubscriptionTopics.Subscription subscription : update.added()) {
+      new Subscriber(session, subscription).start();
+    }
+    for (long id : update.removedIds()) {
+      Optional.ofNullable(session.subscribers.get(id)).ifPresent(Subscriber::remove);
+    }
+    verifyTokens();
+  }
+
+  private void onTick() {
+    boolean hasSubscribers = false;
+    for (Session session : sessions.values()) {
+      hasSubscribers |= !session.subscribers.isEmpty();
+      session.sendNotice();
+    }
+    tickCount++;
+    if (!hasSubscribers) {
+      confirmedTick = tickCount;
+    } else if (!isConfirming && tickCount - confirmedTick >= NOTICES_PER_CONFIRMATION) {
+      isConfirming = true;
+      reads.confirm(this::onConfirmed);
+    }
+  }
+
+  /** Also drops the expired subscriptions of a gateway that has stopped. */
+  private void onConfirmed() {
+    isConfirming = false;
+    confirmedTick = tickCount;
+    long now = loop.currentTimeMillis();
+    for (Session session : sessions.values()) {
+      session.subscribers.values().stream()
+          .filter(subscriber -> subscriber.expiresAt < now)
+          .toList()
+          .forEach(Subscriber::checkScope);
+    }
+  }
+
+  private void verifyTokens() {
+    if (isVerifying) {
+      return;
+    }
+    List<Subscriber> batch = new ArrayList<>();
+    while (!unverified.isEmpty() && batch.size() < MAX_TOKENS_PER_CHECK) {
+      Subscriber next = unverified.remove();
+      if (!next.isVerified && !next.isRemoved) {
+        batch.add(next);
+      }
+    }
+    if (batch.isEmpty()) {
+      return;
+    }
+    isVerifying = true;
+    loop.compute(
+        () -> verifySignatures(batch),
+        valid -> {
+          isVerifying = false;
+          for (int i = 0; i < valid.length; i++) {
+            batch.get(i).onVerified(valid[i]);
+          }
+          verifyTokens();
+        });
+  }
+
+  private static boolean[] verifySignatures(List<Subscriber> subscribers) {
+    return SignatureBatch.verifyGroups(
+        subscribers, (subscriber, batch) -> subscriber.subscription.token().addTo(batch));
+  }
+
+  private final class Session {
+    final NodeId gateway;
+    long id;
+    final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
+    List<Event> events = new ArrayList<>();
+    long updateCount;
+    long noticeCount;
+
+    Session(NodeId gateway, long id) {
+      this.gateway = gateway;
+      this.id = id;
+    }
+
+    void restart(long newId) {
+      List.copyOf(subscribers.values()).forEach(Subscriber::remove);
+      id = newId;
+      events = new ArrayList<>();
+      updateCount = 0;
+      noticeCount = 0;
+    }
+
+    void addEvent(Event event) {
+      if (events.isEmpty()) {
+        loop.execute(this::sendNotice);
+      }
+      events.add(event);
+    }
+
+    void sendNotice() {
+      boolean isConfirmed = tickCount - confirmedTick <= 2 * NOTICES_PER_CONFIRMATION;
+      context
+          .env()
+          .network()
+          .send(
+              gateway,
+              SubscriptionTopics.NOTICES,
+              new SubscriptionTopics.Notice(
+                  term, id, noticeCount++, updateCount, isConfirmed, events));
+      events = new ArrayList<>();
+    }
+  }
+
+  private final class Subscriber implements ChannelWatchers.Watcher {
+    final Session session;
+    final SubscriptionTopics.Subscription subscription;
+    final Address channel;
+    final long expiresAt;
+
+    /** The chain's head when the watcher was added. Every later element is pushed. */
+    long initialHead;
+
+    boolean isVerified;
+    boolean isRemoved;
+
+    Subscriber(Session session, SubscriptionTopics.Subscription subscription) {
+      this.session = session;
+      this.subscription = subscription;
+      this.channel = subscription.token().request().channel();
+      this.expiresAt = subscription.token().computeExpiry();
+    }
+
+    void start() {
+      if (session.subscribers.putIfAbsent(subscription.id(), this) != null || !checkScope()) {
+        return;
+      }
+      Channel current = state.getChannel(channel);
+      initialHead =
+          subscription.chain() == ChainName.STATES ? current.sequence() : current.creditSequence();
+      watchers.add(channel, subscription.chain(), this);
+      if (initialHead >= subscription.nextSequence()) {
+        unverified.addFirst(this);
+      } else {
+        unverified.addLast(this);
+      }
+    }
+
+    boolean checkScope() {
+      try {
+        Address own = new Address(context.getZone(), channel.key());
+        subscription.token().requireScope(networkId, own, loop.currentTimeMillis());
+        return true;
+      } catch (ApiException e) {
+        end(e.getError());
+        return false;
+      }
+    }
+
+    void onVerified(boolean isValid) {
+      if (isVerified || isRemoved) {
+        return;
+      }
+      isVerified = isValid;
+      if (!isValid) {
+        end(BAD_SIGNATURE);
+      } else if (initialHead >= subscription.nextSequence()) {
+        session.addEvent(new Event.Advanced(subscription.id(), initialHead, null));
+      }
+    }
+
+    @Override
+    public void onAdvanced(long sequence, @Nullable CreditRecord credit) {
+      if (!isVerified) {
+        onVerified(verifySignatures(List.of(this))[0]);
+      }
+      if (isVerified && checkScope()) {
+        Bytes encoded =
+            credit == null ? null : new Bytes(Codec.of(CreditRecord.class).encode(credit));
+        session.addEvent(new Event.Advanced(subscription.id(), sequence, encoded));
+      }
+    }
+
+    /** At the end of the term the event is never sent, so the stream goes on with the next. */
+    @Override
+    public void onClosed(ApiError error) {
+      end(error);
+    }
+
+    void end(ApiError error) {
+      remove();
+      session.addEvent(new Event.Ended(subscription.id(), error));
+    }
+
+    void remove() {
+      isRemoved = true;
+      session.subscribers.remove(subscription.id());
+      watchers.remove(channel, subscription.chain(), this);
+    }
+  }
+}

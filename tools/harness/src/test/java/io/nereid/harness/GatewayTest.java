@@ -1,0 +1,253 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.Topic;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.NetworkConditions;
+import io.nereid.simulator.Simulation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway in front of two zones. */
+class GatewayTest {
+  private static final NodeId GATEWAY = NodeId.ofGateway(0);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private Account shopper;
+  private Account merchant;
+
+  private void startCluster(long seed) {
+    simulation = new Simulation(seed);
+    cluster = new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(2).withGateways(1));
+    shopper = new Account(cluster, 0, 10_000);
+    merchant = new Account(cluster, 1, 0);
+    cluster.waitForLeader(1);
+  }
+
+  @Test
+  void answersEveryKindOfRouteAsItsNodeDoes() {
+    startCluster(1);
+    Submission payment = shopper.sign(merchant, 25);
+    assertThat(submit(payment)).isInstanceOf(Outcome.Final.class);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    NodeId leader = cluster.waitForLeader(0);
+    Map<String, String> query = Map.of("sequence", "1");
+    for (String suffix :
+        List.of("/states", "/credits", "/evidence", "/transfers/" + payment.transfer().id())) {
+      HttpRequest read = shopper.createRead(suffix, query, shopper.key, null);
+      HttpResponse direct = cluster.fetch(leader, read);
+      assertThat(direct.status()).isEqualTo(200);
+      assertThat(cluster.fetch(GATEWAY, read).body()).as(suffix).isEqualTo(direct.body());
+    }
+    assertThat(readView(shopper).balance().toLongExact()).isEqualTo(9_975);
+    assertThat(cluster.fetch(GATEWAY, HttpRequest.ofGet("/v1/genesis")).decodeJson(Genesis.class))
+        .isEqualTo(cluster.getGenesis());
+    for (String path : List.of("/v1/ledger/head", "/v1/audit", "/v1/zones/1/hashes/1")) {
+      assertThat(cluster.fetch(GATEWAY, HttpRequest.ofGet(path)).status()).as(path).isEqualTo(200);
+    }
+    assertThat(cluster.fetch(GATEWAY, HttpRequest.ofGet("/v1/absent")).status()).isEqualTo(404);
+  }
+
+  @Test
+  void refusesATokenThatTheOwnerDidNotSign() {
+    startCluster(1);
+    for (String suffix : List.of("", "/credits", "/credits/stream")) {
+      HttpRequest forged = merchant.createRead(suffix, Map.of(), shopper.key, null);
+      assertThat(cluster.fetch(GATEWAY, forged).status()).as(suffix).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void pushesALiveCreditWithoutAReadAndSendsOnlyKeepAlivesWhileIdle() {
+    startCluster(1);
+    CreditStream stream = openStream(1);
+    Submission payment = shopper.sign(merchant, 25);
+    List<String> paths = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addMessageObserver(
+            message -> message.decode(TunnelTopics.REQUESTS).ifPresent(it -> paths.add(it.path())));
+
+    submit(payment);
+    simulation.runFor(Duration.ofSeconds(45));
+
+    assertThat(stream.listAmounts()).containsExactly(25L);
+    assertThat(paths).containsExactly("/v1/transfers/batch");
+    assertThat(stream.countKeepAlives()).isEqualTo(2);
+    assertThat(stream.hasEnded).isFalse();
+    simulation.runUntil(() -> stream.hasEnded, Duration.ofSeconds(16));
+  }
+
+  @Test
+  void sendsNoKeepAliveWhileTheZoneIsDown() {
+    startCluster(1);
+    CreditStream stream = openStream(1);
+    cluster.listReplicas(1).forEach(Host::crash);
+
+    simulation.runFor(Duration.ofSeconds(45));
+
+    assertThat(stream.countKeepAlives()).isZero();
+  }
+
+  @Test
+  void servesHistoryFromTheWatchtowersWhileTheZoneIsDown() {
+    startCluster(1);
+    submit(shopper.sign(merchant, 25));
+    cluster.listReplicas(1).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    HttpRequest read = merchant.createRead("/credits", Map.of(), merchant.key, null);
+    assertThat(cluster.fetch(GATEWAY, read).decodeJson(CreditPage.class).credits()).hasSize(1);
+    HttpRequest view = merchant.createRead("", Map.of(), merchant.key, null);
+    assertThat(cluster.fetch(GATEWAY, view).status()).isEqualTo(503);
+  }
+
+  @Test
+  void holdsAPaymentAndAStreamThroughTheDeathOfBothLeaders() {
+    startCluster(1);
+    CreditStream stream = openStream(1);
+    Submission payment = shopper.sign(merchant, 25);
+    List.of(cluster.waitForLeader(0), cluster.waitForLeader(1))
+        .forEach(leader -> simulation.getHost(leader).crash());
+    Duration start = simulation.getElapsedTime();
+
+    assertThat(submit(payment)).isInstanceOf(Outcome.Final.class);
+    simulation.runUntil(() -> !stream.listAmounts().isEmpty(), TIMEOUT);
+
+    assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofMillis(1_500));
+    assertThat(stream.hasEnded).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void streamsEveryCreditOnceOverALossyNetworkWithLeaderChanges(long seed) {
+    startCluster(seed);
+    shopper.submit(shopper.sign(merchant, 1));
+    CreditStream stream = openStream(1);
+    NetworkConditions lossy =
+        NetworkConditions.RELIABLE.withLoss(0.2).withDuplication(0.2).withReordering(0.2);
+    Host gateway = simulation.getHost(GATEWAY);
+    for (Host replica : cluster.listReplicas(1)) {
+      simulation.getNetwork().setConditions(replica, gateway, lossy);
+      simulation.getNetwork().setConditions(gateway, replica, lossy);
+    }
+
+    for (int amount = 2; amount <= 40; amount++) {
+      shopper.submit(shopper.sign(merchant, amount));
+      if (amount % 15 == 0) {
+        simulation.getHost(cluster.waitForLeader(1)).restart();
+      }
+    }
+    simulation.runUntil(() -> stream.listAmounts().size() >= 40, TIMEOUT);
+
+    assertThat(stream.listAmounts()).isEqualTo(LongStream.rangeClosed(1, 40).boxed().toList());
+    assertThat(stream.hasEnded).isFalse();
+  }
+
+  @Test
+  void dropsAGatewaysMessagesOnOtherTopics() {
+    startCluster(1);
+    Topic<Long> closed = Topic.of(250, Long.class);
+    Topic<Long> open = Topic.ofGateways(251, Long.class);
+    List<Long> received = new ArrayList<>();
+    Network ledger = simulation.getHost(NodeId.LEDGER).getEnvironment().network();
+    ledger.subscribe(closed, (_, value) -> received.add(value));
+    ledger.subscribe(open, (_, value) -> received.add(value));
+
+    Network gateway = simulation.getHost(GATEWAY).getEnvironment().network();
+    gateway.send(NodeId.LEDGER, closed, 1L);
+    gateway.send(NodeId.LEDGER, open, 2L);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(received).containsExactly(2L);
+  }
+
+  private Outcome submit(Submission submission) {
+    return shopper.decodeOutcome(submission, cluster.await(shopper.send(GATEWAY, submission)));
+  }
+
+  private ChannelView readView(Account account) {
+    return cluster
+        .fetch(GATEWAY, account.createRead("", Map.of(), account.key, null))
+        .decodeJson(ChannelView.class);
+  }
+
+  private CreditStream openStream(long from) {
+    CreditStream stream = new CreditStream();
+    cluster
+        .getClientHost()
+        .getHttpClient()
+        .send(
+            cluster.getTopology().getNode(GATEWAY).streamUrl(),
+            merchant.createRead(
+                "/credits/stream", Map.of("from", Long.toString(from)), merchant.key, null),
+            Duration.ofMinutes(5),
+            stream);
+    simulation.runUntil(() -> stream.status == 200, TIMEOUT);
+    return stream;
+  }
+
+  private static final class CreditStream implements HttpClient.Listener {
+    final StringBuilder text = new StringBuilder();
+    int status;
+    boolean hasEnded;
+
+    List<Long> listAmounts() {
+      return text.substring(0, text.lastIndexOf("\n") + 1)
+          .lines()
+          .filter(line -> !line.isEmpty())
+          .map(line -> Json.decode(line.getBytes(StandardCharsets.UTF_8), CreditRecord.class))
+          .map(record -> record.credit().state().amount())
+          .toList();
+    }
+
+    long countKeepAlives() {
+      return text.toString().lines().filter(String::isEmpty).count();
+    }
+
+    @Override
+    public void onHeaders(int status, Map<String, String> headers) {
+      this.status = status;
+    }
+
+    @Override
+    public void onData(byte[] data) {
+      text.append(new String(data, StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void onEnd() {
+      hasEnded = true;
+    }
+
+    @Override
+    public void onFailure(IOException cause) {
+      hasEnded = true;
+    }
+  }
+}
