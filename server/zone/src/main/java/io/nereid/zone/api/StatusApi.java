@@ -72,6 +72,10 @@ final class StatusApi {
         "nereid_zone_key_generation",
         "The generation of the signing key.",
         ReplicaStatus::generation);
+    addGauge(
+        "nereid_zone_oldest_pending_seconds",
+        "On a leader, a lower bound on the age of the oldest pending transfer to an unsealed zone.",
+        status -> status.leader() ? context.metrics().getOldestPendingAge().toSeconds() : 0);
     Metrics metrics = context.env().metrics();
     metrics.registerGauge(
         "nereid_zone_max_channels",

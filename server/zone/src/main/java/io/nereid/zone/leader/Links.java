@@ -46,6 +46,8 @@ final class Links {
         links.add(new Link(context, loop, state, ledger, peer, onArrival, creditListener));
       }
     }
+    loop.scheduleRepeating(
+        Duration.ofSeconds(1), () -> context.metrics().oldestPendingAge = getOldestPendingAge());
     loop.scheduleRepeating(Link.TICK, this::tickLinks);
   }
 
@@ -108,6 +110,10 @@ final class Links {
         .filter(link -> age.apply(link).compareTo(maxAge) > 0)
         .map(Link::getPeer)
         .toList();
+  }
+
+  private Duration getOldestPendingAge() {
+    return links.stream().map(Link::getPendingAge).max(Duration::compareTo).orElse(Duration.ZERO);
   }
 
   boolean hasArrivals() {

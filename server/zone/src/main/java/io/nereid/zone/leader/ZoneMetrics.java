@@ -2,6 +2,7 @@ package io.nereid.zone.leader;
 
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.runtime.metrics.Metrics;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class ZoneMetrics {
   long shedCount;
   long batchCount;
   long pullCount;
+  Duration oldestPendingAge = Duration.ZERO;
   long recipientQueryCount;
 
   public ZoneMetrics(Metrics metrics) {
@@ -65,5 +67,10 @@ public final class ZoneMetrics {
   void recordFinal(long latencyNanos) {
     finalCount++;
     paymentTime.accept(latencyNanos);
+  }
+
+  /** Returns the value of this replica's last second as the leader. */
+  public Duration getOldestPendingAge() {
+    return oldestPendingAge;
   }
 }

@@ -1,8 +1,9 @@
 package io.nereid.zone.replica;
 
 import io.nereid.peer.watchtower.BlockId;
-import io.nereid.protocol.core.Hash;
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.Block;
 import io.nereid.zone.state.ExecutionRules;
@@ -51,13 +52,15 @@ final class SigningGuard {
   }
 
   private void checkHeads(@Nullable List<BlockId> heads) {
-    if (heads == null) {
+    long releasedHeight = machine.getReleasedHeight();
+    if (heads == null || heads.stream().allMatch(head -> head.height() < releasedHeight)) {
+      if (heads != null) {
+        announceReleasedHeight();
+      }
       loop.schedule(RETRY_DELAY, this::start);
       return;
     }
-    long releasedHeight = machine.getReleasedHeight();
     for (BlockId head : heads) {
-      // A watchtower below the released height only lags.
       if (head.height() >= releasedHeight
           && !head.hash().equals(machine.findBlockHash(head.height()))) {
         onConflict.accept(
@@ -70,16 +73,24 @@ final class SigningGuard {
       onPassed.run();
     } else {
       // No digest has been signed yet, so only a replay can verify a state of the first release.
-      Hash releasedHash = Objects.requireNonNull(machine.findBlockHash(releasedHeight));
       new Rebuilder(
-              context,
-              loop,
-              generation,
-              new BlockId(releasedHeight, releasedHash),
-              this::compareWithReplay,
-              onConflict)
+              context, loop, generation, getReleasedBlock(), this::compareWithReplay, onConflict)
           .start();
     }
+  }
+
+  /** Older heads cannot be compared. This makes restored watchtowers fetch what they have lost. */
+  private void announceReleasedHeight() {
+    long height = machine.getReleasedHeight();
+    ReleaseTopics.Notice notice = new ReleaseTopics.Probe(0, height, height);
+    for (NodeId watchtower : context.topology().getWatchtowers(context.getZone())) {
+      context.env().network().send(watchtower, ReleaseTopics.NOTICES, notice);
+    }
+  }
+
+  private BlockId getReleasedBlock() {
+    long height = machine.getReleasedHeight();
+    return new BlockId(height, Objects.requireNonNull(machine.findBlockHash(height)));
   }
 
   private void compareWithReplay(ZoneStateMachine replayed) {

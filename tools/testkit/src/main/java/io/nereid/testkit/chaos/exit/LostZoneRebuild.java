@@ -11,6 +11,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Clients;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -191,8 +193,9 @@ final class LostZoneRebuild extends CrowdScenario {
     ClientConfig oldConfig = cluster.getClientConfig().withTopology(oldReplicas.getTopology());
     NodeId oldLeader;
     try (StatusClient statuses = new StatusClient(oldConfig, LedgerTally.TIMEOUT)) {
+      Waits.waitUntil("a leader of the old log", () -> findLogLeader(statuses).isPresent());
       oldLeader =
-          statuses.findLeader(ZONE).orElseThrow(() -> new ScenarioFailure("no old replica leads"));
+          findLogLeader(statuses).orElseThrow(() -> new ScenarioFailure("no old replica leads"));
     }
     for (int count = 0; count < MAX_ELECTIONS; count++) {
       NodeId leader = cluster.waitForLeader(ZONE);
@@ -207,6 +210,19 @@ final class LostZoneRebuild extends CrowdScenario {
       }
       run.waitUntilHealthy();
     }
+  }
+
+  /**
+   * A replica that is elected after the fence leads its log, but never passes the check to serve.
+   */
+  private static Optional<NodeId> findLogLeader(StatusClient statuses) {
+    return statuses.fetchStatuses(NodeId.listReplicas(ZONE)).stream()
+        .filter(
+            node ->
+                node.status() != null
+                    && node.status().path("leader_url").asString("").equals(node.url()))
+        .map(NodeStatus::name)
+        .findFirst();
   }
 
   private static List<NodeId> listPeersExceptLedger(ChaosRun run) {
