@@ -8,6 +8,7 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -63,7 +64,7 @@ final class Chain {
 
   private int deferredCount;
 
-  Chain(Environment environment, Genesis genesis, SigningKey key) {
+  Chain(Environment environment, Genesis genesis, SigningKey key, long fallbackWindow) {
     this.loop = environment.loop();
     this.genesis = genesis;
     this.networkId = genesis.computeNetworkId();
@@ -96,7 +97,7 @@ final class Chain {
     }
     this.rollbackGuard =
         new RollbackGuard(environment.disk(), identity, genesis, store, this::getHeight);
-    this.queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
+    this.queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
   }
 
   /**
@@ -191,7 +192,11 @@ final class Chain {
             LedgerBlock.hashEvents(events),
             summary.computeHash());
     return new LedgerHead(
-        new SignedLedgerHeader(header, key.sign(Domain.LEDGER_HEADER, header)), summary);
+        new SignedLedgerHeader(header, key.sign(Domain.LEDGER_HEADER, header)),
+        summary,
+        new DisputeSummary(
+                header.computeHash(), contract.getFallbackWindow(), contract.summarizeDisputes())
+            .sign(key));
   }
 
   private void publishBlock(BlockStore.StoredBlock stored) {

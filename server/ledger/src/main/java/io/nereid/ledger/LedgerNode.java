@@ -46,7 +46,7 @@ public final class LedgerNode {
       throw new IllegalArgumentException(
           "ledgerKey is " + ledgerKey.getPublicKey() + ", expected " + genesis.ledgerKey());
     }
-    Chain chain = new Chain(environment, genesis, ledgerKey);
+    Chain chain = new Chain(environment, genesis, ledgerKey, fallbackWindow);
     new PeerService(environment, genesis, topology, ledgerKey, chain).start();
     new LedgerApi(environment, genesis, chain).start();
     LedgerNode node = new LedgerNode(chain);

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
-import io.nereid.ledger.contract.ExitEvidence;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.contract.Instruction.Dispute;
+import io.nereid.ledger.contract.Observation;
 import io.nereid.ledger.contract.Provenance;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.api.ClaimResult;
@@ -21,6 +21,9 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.ledger.Attestation;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -35,7 +38,7 @@ class ClaimQueueTest {
 
   private Genesis genesis = createGenesis(ZONE_COUNT, WINDOW);
   private Contract contract = new Contract(genesis);
-  private ClaimQueue queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
+  private ClaimQueue queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, WINDOW);
   private long nextId;
 
   @Test
@@ -49,15 +52,16 @@ class ClaimQueueTest {
 
     ClaimQueue.Selection congested = runBlock();
     assertThat(congested.windowsPaused()).isTrue();
-    assertThat(listDepths()).containsExactly(15, 0, 0, 31, 154, 0, 0, 0, 0);
+    assertThat(listDepths()).containsExactly(15, 0, 0, 0, 31, 154, 0, 0, 0, 0);
 
     IntStream.range(0, 7).forEach(owner -> offer(createDispute(0, owner, false, 1, 6)));
     assertThat(runBlock().windowsPaused()).isFalse();
-    assertThat(listDepths()).containsExactly(4, 0, 0, 0, 0, 3, 0, 0, 0);
+    assertThat(listDepths()).containsExactly(4, 0, 0, 0, 0, 0, 3, 0, 0, 0);
   }
 
   @Test
   void higherBooksReplaceQueuedBooksInTheirPosition() {
+    runBlock();
     Instruction highest = createBooks(0, 9);
     Instruction other = createBooks(1, 1);
     List.of(createBooks(0, 5), other, highest, createBooks(0, 7)).forEach(this::offer);
@@ -66,17 +70,21 @@ class ClaimQueueTest {
   }
 
   @Test
-  void receiptsHaveRoomUnderAFloodAndTakeOneClaimPerLink() {
-    IntStream.range(0, 400).forEach(owner -> offer(createDispute(0, owner, true, 0, 5)));
-    Instruction highest = new Instruction.Received(new Provenance(0, 0, 9), 1, 90);
-    Instruction other = new Instruction.Received(new Provenance(0, 0, 1), 2, 1);
-    offer(new Instruction.Received(new Provenance(0, 0, 5), 1, 50));
-    offer(other);
-    offer(highest);
-    offer(new Instruction.Received(new Provenance(0, 0, 7), 1, 70));
+  void approvalsAndPaymentsHaveRoomUnderAFlood() {
+    offer(createDispute(0, 0, true, 0, 5));
+    runBlock();
+    IntStream.range(1, 400).forEach(owner -> offer(createDispute(0, owner, true, 0, 5)));
+    Instruction closing =
+        new Instruction.Closing(new Provenance(0, 0, 1), 0, List.of(createTotals(0, 0)));
+    Instruction.Debit debit =
+        new Instruction.Debit(
+            new Provenance(1, 0, 1), createId(), createAddress(1, 0), 1, createAddress(0, 0), 1, 1);
+    Instruction payments =
+        new Instruction.Payments(List.of(new Instruction.Payment(debit, null, 0)));
+    offer(payments);
+    offer(closing);
 
-    assertThat(runBlock().instructions()).startsWith(highest, other);
-    assertThat(listDepths()).containsExactly(0, 0, 0, 0, 202, 0, 0, 0, 0);
+    assertThat(runBlock().instructions()).startsWith(closing, payments);
   }
 
   @Test
@@ -97,7 +105,7 @@ class ClaimQueueTest {
 
   @Test
   void fullExitLaneEvictsDust() {
-    queue = new ClaimQueue(contract, 3);
+    queue = new ClaimQueue(contract, 3, WINDOW);
     IntStream.range(0, 3).forEach(owner -> offer(createDispute(0, owner, true, 0, 1)));
     assertThat(queue.offer(createDispute(0, 3, true, 0, 1)).status())
         .isEqualTo(ClaimResult.Status.QUEUE_FULL);
@@ -110,10 +118,10 @@ class ClaimQueueTest {
   }
 
   @Test
-  void floodDelaysNoChallengePastItsWindow() {
+  void floodDelaysNoChallengePastItsWindowInTheFallback() {
+    offer(new Instruction.RetireKey(0, 0));
+    runBlocks(2 * WINDOW + 1);
     offer(createDispute(0, 0, true, 0, 500));
-    runBlock();
-    offer(createBooks(0, 1));
     runBlock();
     int floodCount = (WINDOW - 1) * Genesis.CLAIMS_PER_BLOCK;
     IntStream.range(0, floodCount).forEach(owner -> offer(createDispute(0, 1 + owner, true, 0, 2)));
@@ -137,45 +145,92 @@ class ClaimQueueTest {
   }
 
   /**
-   * Every exit claims 4; a stale one is entitled to 3. 47 zones keep netting, and 10 claims a block
-   * deposit.
+   * Every exit claims 4, and is entitled to 3. 47 zones keep netting, and 10 claims a block
+   * deposit. Watchtowers challenge every exit too, unless they are too slow for that.
    */
   @ParameterizedTest
-  @CsvSource({"10, 1550", "1, 2800"})
-  void massExitLandsInsideTheWindowAndIsPaidExactly(int staleOneIn, int maxBlocks) {
+  @CsvSource({"false, false, 1400", "true, false, 1400", "true, true, 2200"})
+  void massExitOfStaleStatesIsApprovedInsideTheWindowAndPaidExactly(
+      boolean sealed, boolean challenged, int maxBlocks) {
     int exitCount = 250_000;
     genesis = createGenesis(ZONE_COUNT, LONG_WINDOW);
     contract = new Contract(genesis);
-    queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
-    long titlesTotal = 4L * exitCount - exitCount / staleOneIn;
-    offer(createDeposit(0, exitCount, titlesTotal));
-    IntStream.range(0, exitCount).forEach(owner -> offer(createDispute(0, owner, true, 0, 4)));
+    queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, Long.MAX_VALUE);
+    ContractReader reader = new ContractReader(contract);
+    offer(createDeposit(0, exitCount, 3L * exitCount));
+    IntStream.range(0, 2)
+        .forEach(
+            slot ->
+                offer(
+                    new Instruction.SetSlot(
+                        0, slot, new WatchtowerSlot(1, createAddress(0, slot).key(), false))));
+    if (sealed) {
+      offer(createDispute(0, 0, true, 0, 4));
+      runBlocks(LONG_WINDOW + 1);
+    }
+    long startHeight = contract.getHeight();
+    IntStream.range(sealed ? 1 : 0, exitCount)
+        .forEach(owner -> offer(createDispute(0, owner, true, 0, 4)));
 
-    while (listDepths().stream().skip(3).limit(3).anyMatch(depth -> depth > 0)) {
+    int approvedCount;
+    while ((approvedCount = contract.summarizeDisputes().getFirst().approvedExitCount())
+        < exitCount) {
       long height = contract.getHeight() + 1;
+      assertThat(height - startHeight).isLessThanOrEqualTo(maxBlocks);
       IntStream.range(1, ZONE_COUNT)
           .filter(zone -> (zone + height) % 5 == 0)
           .forEach(zone -> offer(createBooks(zone, height)));
       IntStream.range(0, 10).forEach(_ -> offer(createDeposit(1, 0, 1)));
+      if (height % 3 == 0) {
+        offerApprovals(reader, approvedCount, sealed);
+      }
       for (Instruction included : runBlock().instructions()) {
-        if (included instanceof Dispute exit && exit.signedByOwner()) {
-          int owner = (int) exit.channel().key().value().word3();
-          if (owner % staleOneIn == 0) {
-            offer(createDispute(0, owner, false, 1, 4));
-          }
+        if (challenged && included instanceof Dispute exit && exit.signedByOwner()) {
+          offer(createDispute(0, getOwner(exit.channel()), false, 1, 4));
         }
       }
     }
-    assertThat(contract.getHeight()).isLessThanOrEqualTo(maxBlocks);
 
-    runBlocks(2 * LONG_WINDOW);
-    ContractReader reader = new ContractReader(contract);
+    runBlocks(LONG_WINDOW + 1);
     assertThat(IntStream.range(0, exitCount))
-        .allMatch(
-            owner ->
-                reader.getAccount(createAddress(0, owner).key()).balance()
-                    == (owner % staleOneIn == 0 ? 3 : 4));
+        .allMatch(owner -> reader.getAccount(createAddress(0, owner).key()).balance() == 3);
     assertThat(contract.summarize().zones().getFirst().slice()).isEqualTo(Int128.ZERO);
+    assertThat(contract.summarize().zones().getFirst().isSealed()).isEqualTo(sealed);
+  }
+
+  private void offerApprovals(ContractReader reader, int firstIndex, boolean sealed) {
+    List<ExitTotals> exits =
+        reader.listExits(0, firstIndex, ExitTotals.MAX_PER_CLAIM).exits().stream()
+            .map(exit -> createTotals(getOwner(exit.channel()), 1))
+            .toList();
+    if (exits.isEmpty()) {
+      return;
+    } else if (!sealed) {
+      offer(new Instruction.Closing(new Provenance(0, 0, 1), firstIndex, exits));
+      return;
+    }
+    for (int slot = 0; slot < 2; slot++) {
+      offer(
+          new Instruction.Attested(
+              new Attestation(
+                  Hash.ZERO,
+                  0,
+                  slot,
+                  createAddress(0, slot).key(),
+                  0,
+                  Hash.ZERO,
+                  firstIndex,
+                  exits)));
+    }
+  }
+
+  private static int getOwner(Address channel) {
+    return (int) channel.key().value().word3();
+  }
+
+  private static ExitTotals createTotals(int owner, long debitTotal) {
+    return new ExitTotals(
+        createAddress(0, owner).key(), debitTotal, Int128.of(debitTotal), Int128.of(4));
   }
 
   private void offer(Instruction instruction) {
@@ -186,7 +241,8 @@ class ClaimQueueTest {
     ClaimQueue.Selection selection = queue.fillBlock();
     assertThat(selection.instructions().size()).isLessThanOrEqualTo(Genesis.CLAIMS_PER_BLOCK);
     assertThat(contract.finishBlock(selection.windowsPaused()).size())
-        .isLessThanOrEqualTo(Genesis.CLAIMS_PER_BLOCK + Contract.MAX_PAYOUTS_PER_BLOCK);
+        .isLessThanOrEqualTo(
+            Genesis.CLAIMS_PER_BLOCK + ExitTotals.MAX_PER_CLAIM + Contract.MAX_PAYOUTS_PER_BLOCK);
     return selection;
   }
 
@@ -208,12 +264,15 @@ class ClaimQueueTest {
 
   static Dispute createDispute(
       int zone, int owner, boolean signedByOwner, long debitTotal, long creditTotal) {
-    ExitEvidence evidence =
-        new ExitEvidence(Int128.of(debitTotal), Int128.of(creditTotal), debitTotal, null);
-    return new Dispute(
-        createAddress(zone, owner),
-        signedByOwner,
-        List.of(new Instruction.Observation(new Provenance(zone, 0, 1), evidence)));
+    Observation state =
+        new Observation(
+            new Provenance(zone, 0, 1),
+            0,
+            true,
+            debitTotal,
+            Int128.of(debitTotal),
+            Int128.of(creditTotal));
+    return new Dispute(createAddress(zone, owner), signedByOwner, List.of(state), List.of());
   }
 
   private Instruction createDeposit(int zone, int owner, long amount) {

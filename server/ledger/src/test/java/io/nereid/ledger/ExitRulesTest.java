@@ -17,6 +17,7 @@ import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,7 @@ class ExitRulesTest {
   void challengeInTheLastBlockOfTheWindowCounts() {
     StateEvidence stale = payBob(10);
     StateEvidence latest = payBob(30);
-    Claim exit = fileAcknowledgedExit(stale);
+    Claim exit = fileExitFromSealedZone(stale);
     ledger.runBlocks(WINDOW - 1);
     ledger.include(createChallenge(latest));
 
@@ -109,34 +110,33 @@ class ExitRulesTest {
   }
 
   @Test
-  void payeesReceiptHoldsThePayoutUntilItsStateIsOpened() {
+  void payeesEvidenceSubtractsItsAmountOnceWhetherOrNotItsStateIsOpened() {
     StateEvidence first = payBob(10);
     StateEvidence second = payBob(30);
-    fileAcknowledgedExit(null);
-    ledger.include(new Claim.Challenge(alice, null, null, second.debit()));
-    ledger.include(createChallenge(first));
-    ledger.runBlocks(2 * WINDOW);
-    ExitView held = ledger.getExit(zoneA, ALICE);
-    assertThat(held.phase()).isEqualTo(ExitView.Phase.DUE);
-    assertThat(held.unopened()).isEqualTo(second.debit());
-    assertThat(ledger.getBalance(ALICE)).isZero();
+    fileExitFromSealedZone(null);
+    Claim unopened = new Claim.Challenge(alice, null, null, second.debit());
+    ledger.include(unopened);
+    ledger.assertDone(unopened);
+    assertThat(ledger.getExit(zoneA, ALICE).balance()).isEqualTo(Int128.of(70));
 
-    ledger.include(createChallenge(second));
+    ledger.include(createChallenge(first));
+    ledger.runBlocks(WINDOW);
     assertThat(ledger.getBalance(ALICE)).isEqualTo(60);
-    ledger.assertDone(new Claim.Challenge(alice, null, null, second.debit()));
+    ledger.include(createChallenge(second));
+    assertThat(ledger.getExit(zoneA, ALICE).balance()).isEqualTo(Int128.of(60));
   }
 
   @Test
-  void unchallengedStaleExitCollectsNoWithdrawalOrReclaimTwice() {
+  void unchallengedStaleExitCollectsNoWithdrawalOrProvenPayment() {
     StateEvidence lastFinal = payBob(10);
     DebitEvidence withdrawal = zoneA.signDebit(ALICE, toAccount(ALICE), 20).debit();
-    DebitEvidence lost = zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 30).debit();
-    ledger.include(new Claim.Withdrawal(withdrawal), new Claim.Close(lost));
-    fileAcknowledgedExit(lastFinal);
-    ledger.runBlocks(2 * WINDOW);
-    ledger.include(new Claim.Reclaim(lost));
+    DebitEvidence pending = zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 30).debit();
+    ledger.include(
+        new Claim.Withdrawal(withdrawal), new Claim.Payments(List.of(pending), List.of()));
+    fileExitFromSealedZone(lastFinal);
+    ledger.runBlocks(WINDOW);
 
-    assertThat(ledger.getBalance(ALICE)).isEqualTo(90);
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(20 + 40);
   }
 
   @Test
@@ -181,6 +181,14 @@ class ExitRulesTest {
     StateEvidence state = zoneA.signDebit(ALICE, zoneA.getAddress(BOB), amount);
     zoneA.signCredit(state.debit());
     return state;
+  }
+
+  private Claim fileExitFromSealedZone(@Nullable StateEvidence state) {
+    ledger.retireKey(zoneA);
+    ledger.runUntilSealed(zoneA);
+    Claim exit = ledger.signExit(zoneA, ALICE, state, null);
+    ledger.include(exit);
+    return exit;
   }
 
   private Claim fileAcknowledgedExit(@Nullable StateEvidence state) {

@@ -108,8 +108,10 @@ class InvalidClaimTest {
             "withdrawal with link sequence 0",
             "link_sequence",
             new Claim.Withdrawal(zone.signDebit(ALICE, toAccount(BOB), 1, 0).debit())),
-        new Case("reclaim of a withdrawal", "another zone", new Claim.Reclaim(withdrawal)),
-        new Case("reclaim from a live zone", "not final", new Claim.Reclaim(remote)),
+        new Case(
+            "withdrawal as a payment",
+            "expected a channel",
+            new Claim.Payments(List.of(remote, withdrawal), List.of())),
         new Case("close by a same-zone payment", "another zone", new Claim.Close(local.debit())),
         new Case(
             "exit by another key",

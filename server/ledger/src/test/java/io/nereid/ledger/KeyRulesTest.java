@@ -102,7 +102,7 @@ class KeyRulesTest {
   void retirementDelaysNoChallengeOfAnOpenWindow() {
     StateEvidence latest = zone.signDebit(ALICE, bob, 60);
     ledger.include(ledger.signExit(zone, ALICE, null, null));
-    ledger.acknowledge(zone);
+    ledger.include(zone.signBooks());
     CreditEvidence aboveBooks =
         zone.signCredit(zone.signDebit(BOB, zone.getAddress(ALICE), 5).debit());
     ledger.retireKey(zone);

@@ -25,7 +25,8 @@ class LaneFairnessTest {
   private static final int ZONE_COUNT = 48;
 
   private final Contract contract = new Contract(createGenesis(ZONE_COUNT, 3_600));
-  private final ClaimQueue queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
+  private final ClaimQueue queue =
+      new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, 3_600);
   private long nextId = 1;
 
   @Test

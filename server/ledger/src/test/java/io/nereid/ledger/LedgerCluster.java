@@ -47,7 +47,9 @@ final class LedgerCluster {
     ledger =
         simulation.addNode(
             topology.getNode(NodeId.LEDGER),
-            environment -> LedgerNode.start(environment, genesis, topology, LEDGER));
+            environment ->
+                LedgerNode.start(
+                    environment, genesis, topology, LEDGER, genesis.challengeWindow()));
     wallet = simulation.addClient("wallet", _ -> {});
     client =
         new LedgerClient(

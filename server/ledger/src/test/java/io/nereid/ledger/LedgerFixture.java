@@ -19,18 +19,26 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.ledger.Attestation;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ClosingTotals;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ExitOrder;
+import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerSummary;
 import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.protocol.ledger.ZoneDisputes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +60,7 @@ final class LedgerFixture {
   final Genesis genesis = createGenesis(ZONE_COUNT, WINDOW);
   final Contract contract = new Contract(genesis);
   final ContractReader reader = new ContractReader(contract);
-  final ClaimQueue queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY);
+  final ClaimQueue queue;
   final List<List<LedgerEvent>> blocks = new ArrayList<>();
   final List<ModelZone> zones =
       IntStream.range(0, ZONE_COUNT)
@@ -61,6 +69,26 @@ final class LedgerFixture {
   private Contract replica = new Contract(genesis);
   private ClaimVerifier verifier = new ClaimVerifier(genesis, KeyRegistry.fromGenesis(genesis));
   private long nonceCount;
+
+  /** A sealed zone's fallback begins when the windows of its first exits end. */
+  LedgerFixture() {
+    this(WINDOW, (_, _) -> List.of());
+  }
+
+  /** Starts after the blocks of version 1 of the rules that {@code history} returns. */
+  LedgerFixture(
+      long fallbackWindow, BiFunction<Genesis, List<ModelZone>, List<List<Instruction>>> history) {
+    for (List<Instruction> block : history.apply(genesis, zones)) {
+      assertThat(block).allMatch(it -> contract.tryApply(it) && replica.tryApply(it));
+      blocks.add(contract.finishBlock(false));
+      replica.finishBlock(false);
+    }
+    queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
+  }
+
+  static SigningKey createWatchtowerKey(int slot) {
+    return createKey(200L + slot);
+  }
 
   static SigningKey createKey(long seed) {
     return new SigningKey(new Hash(0, 0, 0, seed));
@@ -183,10 +211,87 @@ final class LedgerFixture {
     zone.consume(blocks);
   }
 
-  /** Includes books of {@code zone} that acknowledge every block so far. */
+  /** Includes books of {@code zone} that acknowledge every block so far, and its closing totals. */
   void acknowledge(ModelZone zone) {
     zone.consume(blocks);
-    include(zone.signBooks());
+    Claim books = zone.signBooks();
+    signClosing(zone).ifPresent(this::submit);
+    include(books);
+  }
+
+  /** Returns the closing totals of the unapproved exits that {@code zone} has consumed. */
+  Optional<Claim> signClosing(ModelZone zone) {
+    int firstIndex = getDisputes(zone).approvedExitCount();
+    List<ExitTotals> exits =
+        listTotals(zone, firstIndex)
+            .takeWhile(it -> zone.getChannel(new Address(zone.index, it.owner())).exiting)
+            .toList();
+    return exits.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new ClosingTotals(
+                    genesis.computeNetworkId(),
+                    zone.index,
+                    zone.generation,
+                    zone.height,
+                    firstIndex,
+                    exits)
+                .sign(zone.key));
+  }
+
+  void registerWatchtowers(ModelZone zone) {
+    include(
+        IntStream.range(0, WatchtowerSlot.SLOTS_PER_ZONE)
+            .mapToObj(
+                slot ->
+                    signOrder(
+                        zone,
+                        new OperatorOrder.RegisterWatchtower(
+                            slot, 1, createWatchtowerKey(slot).getPublicKey())))
+            .toArray(Claim[]::new));
+  }
+
+  /** Attests the head of {@code zone} and the totals of all its exits. */
+  Claim.Attested signAttestation(ModelZone zone, int slot) {
+    return signAttestation(zone, slot, createWatchtowerKey(slot));
+  }
+
+  Claim.Attested signAttestation(ModelZone zone, int slot, SigningKey key) {
+    return new Attestation(
+            genesis.computeNetworkId(),
+            zone.index,
+            slot,
+            key.getPublicKey(),
+            zone.height,
+            zone.headHash,
+            0,
+            listTotals(zone, 0).toList())
+        .sign(key);
+  }
+
+  ZoneDisputes getDisputes(ModelZone zone) {
+    return contract.summarizeDisputes().get(zone.index);
+  }
+
+  /** Runs the countdown that a claim has started. */
+  void runUntilSealed(ModelZone zone) {
+    assertThat(getAccount(zone.index).unacknowledgedSince()).isPositive();
+    while (!getAccount(zone.index).isSealed()) {
+      runBlocks(1);
+    }
+  }
+
+  private Stream<ExitTotals> listTotals(ModelZone zone, int firstIndex) {
+    return reader.listExits(zone.index, firstIndex, ExitTotals.MAX_PER_CLAIM).exits().stream()
+        .map(
+            exit -> {
+              ModelZone.Channel channel = zone.getChannel(exit.channel());
+              return new ExitTotals(
+                  exit.channel().key(),
+                  channel.sequence,
+                  channel.totals.debitTotal(),
+                  channel.totals.creditTotal());
+            });
   }
 
   void retireKey(ModelZone zone) {

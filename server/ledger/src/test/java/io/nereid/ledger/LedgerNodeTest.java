@@ -77,8 +77,7 @@ class LedgerNodeTest {
     StateEvidence state = zone.signDebit(ALICE, toAccount(BOB), 30);
     byte[] batch =
         ClaimBatchFormat.CLAIMS.encode(
-            List.of(
-                new Claim.Withdrawal(state.debit()), new Claim.Reclaim(state.debit()), deposit));
+            List.of(new Claim.Withdrawal(state.debit()), new Claim.Close(state.debit()), deposit));
     assertThat(
             ClaimBatchFormat.RESULTS.decode(
                 cluster.send("POST", "/v1/claims/batch", Map.of(), batch).body().array()))

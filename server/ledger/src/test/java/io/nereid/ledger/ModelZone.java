@@ -16,17 +16,21 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A zone without replication that signs one block per entry. Its key also forges, on request. */
 final class ModelZone {
@@ -44,6 +48,7 @@ final class ModelZone {
   final BooksAccumulator books;
   private final Hash networkId;
   private final Map<Address, Channel> channels = new HashMap<>();
+  final Set<Integer> closedLinks = new HashSet<>();
   SigningKey key;
   int generation;
   long height;
@@ -110,11 +115,20 @@ final class ModelZone {
     return channel.credits.getLast();
   }
 
+  Receipt signReceipt(DebitEvidence debit) {
+    CreditEvidence credit = signCredit(debit);
+    return new Receipt(
+        debit, new Countersignature(credit.state().computeHash(), credit.inclusion()));
+  }
+
   /**
    * Signs a credit that raises {@code owner}'s credit total to {@code creditTotal} from nothing.
    */
   CreditEvidence forgeCredit(SigningKey owner, Int128 creditTotal) {
-    Totals totals = new Totals(Int128.ZERO, creditTotal, Int128.ZERO);
+    return forgeCredit(owner, new Totals(Int128.ZERO, creditTotal, Int128.ZERO));
+  }
+
+  CreditEvidence forgeCredit(SigningKey owner, Totals totals) {
     Entry.LedgerCredit entry =
         new Entry.LedgerCredit(
             new LedgerEvent.Credited(getAddress(owner), Hash.ZERO, 1, null),
@@ -157,6 +171,8 @@ final class ModelZone {
       channel.credits.add(new CreditEvidence(entry.toCreditState(), signEntry(entry)));
     } else if (event instanceof LedgerEvent.ExitUpdated exit) {
       getChannel(exit.channel()).exiting = true;
+    } else if (event instanceof LedgerEvent.LinkClosed closed) {
+      closedLinks.add(closed.senderZone());
     } else {
       books.apply(new Entry.LedgerNotice(event));
     }

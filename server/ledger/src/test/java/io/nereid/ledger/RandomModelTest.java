@@ -7,7 +7,6 @@ import static io.nereid.ledger.LedgerFixture.toAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ClaimResult;
-import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.channel.Transfer;
@@ -19,6 +18,7 @@ import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerSummary;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ class RandomModelTest {
   private static final List<SigningKey> USERS =
       IntStream.range(0, 5).mapToObj(user -> createKey(10L + user)).toList();
 
-  private final LedgerFixture ledger = new LedgerFixture();
+  private final LedgerFixture ledger = new LedgerFixture(3 * WINDOW, (_, _) -> List.of());
   private final Map<PublicKey, Long> expectedBalances = new HashMap<>();
   private final List<Claim> history = new ArrayList<>();
   private final List<Claim.Deposit> deposits = new ArrayList<>();
@@ -59,11 +59,12 @@ class RandomModelTest {
   @MethodSource("listSeeds")
   void moneyIsConservedAndNobodyIsPaidTwice(int seed) {
     random = new SplittableRandom(seed);
+    ledger.zones.forEach(ledger::registerWatchtowers);
     for (int block = 0; block < 4 * WINDOW; block++) {
       IntStream.range(0, 6).forEach(_ -> takeRandomStep());
       runBlock();
     }
-    for (int block = 0; block < 6 * WINDOW; block++) {
+    for (int block = 0; block < 9 * WINDOW; block++) {
       if (block % 10 == 0) {
         ledger.zones.forEach(zone -> USERS.forEach(user -> fileExit(zone, user, true)));
       }
@@ -121,12 +122,11 @@ class RandomModelTest {
     }
     DebitEvidence debit =
         zone.signDebit(sender, recipient, random.nextLong(1, balance + 1)).debit();
+    recordPayment(debit);
     if (recipient.isLedgerAccount()) {
       withdrawals.add(debit);
-      recordPayment(debit);
     } else if (recipient.zone() == zone.index) {
       zone.signCredit(debit);
-      recordPayment(debit);
     } else {
       inFlight.add(debit);
     }
@@ -138,10 +138,10 @@ class RandomModelTest {
       List<DebitEvidence> arrived =
           inFlight.stream()
               .filter(debit -> debit.terms().recipient().zone() == zone.index)
+              .filter(debit -> !zone.closedLinks.contains(debit.terms().sender().zone()))
               .toList();
       inFlight.removeAll(arrived);
       arrived.forEach(zone::signCredit);
-      arrived.forEach(this::recordPayment);
     }
   }
 
@@ -176,9 +176,17 @@ class RandomModelTest {
   }
 
   private void runWatchtower(ModelZone zone) {
-    submit(zone.signBooks());
+    if (ledger.getAccount(zone.index).isSealed()
+        && ledger.getAccount(zone.index).booksHeight() == zone.height) {
+      submit(ledger.signAttestation(zone, random.nextInt(WatchtowerSlot.SLOTS_PER_ZONE)));
+    } else {
+      submit(zone.signBooks());
+    }
+    ledger.signClosing(zone).ifPresent(this::submit);
     withdrawals.removeIf(debit -> submit(new Claim.Withdrawal(debit)).equals(ClaimResult.DONE));
-    inFlight.removeIf(debit -> debit.terms().sender().zone() == zone.index && requestReturn(debit));
+    inFlight.stream()
+        .filter(debit -> debit.terms().sender().zone() == zone.index)
+        .forEach(this::requestDelivery);
     for (ExitView exit : ledger.reader.listExits(zone.index, 0, USERS.size()).exits()) {
       ModelZone.Channel channel = zone.getChannel(exit.channel());
       submit(
@@ -191,16 +199,11 @@ class RandomModelTest {
     }
   }
 
-  /** Files the next claim that returns {@code debit}, and returns true once it has returned. */
-  private boolean requestReturn(DebitEvidence debit) {
-    CursorView cursors = ledger.reader.getCursors(debit.terms().sender().zone());
-    if (cursors.links().get(debit.terms().recipient().zone()).reclaimable()) {
-      return submit(new Claim.Reclaim(debit)).equals(ClaimResult.DONE);
-    }
+  private void requestDelivery(DebitEvidence debit) {
+    submit(new Claim.Payments(List.of(debit), List.of()));
     if (ledger.getAccount(debit.terms().recipient().zone()).unacknowledgedSince() == 0) {
       submit(new Claim.Close(debit));
     }
-    return false;
   }
 
   /** The model zones' books at one instant are a consistent cut. */

@@ -12,15 +12,11 @@ import static io.nereid.ledger.LedgerFixture.ZONE_COUNT;
 import static io.nereid.ledger.LedgerFixture.toAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.evidence.Countersignature;
-import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.OperatorOrder;
@@ -28,7 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Deposits, netting, withdrawals and reclaims. */
+/** Deposits, netting and withdrawals. */
 class TransferRulesTest {
   private static final Int128 MAX_TOTAL = new Int128((1L << 48) - 1, -1);
 
@@ -112,7 +108,6 @@ class TransferRulesTest {
 
     assertThat(ledger.getBalance(MALLORY)).isEqualTo(300 + 2 * BOND);
     assertThat(ledger.getBalance(BOB)).isEqualTo(50_000);
-    assertThat(ledger.reader.getCursors(1).links().getFirst().nextReclaimSequence()).isPositive();
   }
 
   @Test
@@ -181,126 +176,6 @@ class TransferRulesTest {
     ledger.runBlocks(WINDOW);
     assertThat(ledger.getAccount(1).isSealed()).isFalse();
     ledger.assertDone(new Claim.Close(pending));
-  }
-
-  @Test
-  void reclaimNeedsFinalCursorsAndTheSourcesBooks() {
-    ledger.fund(zoneA, ALICE, 100);
-    DebitEvidence received = zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 10).debit();
-    DebitEvidence lost = zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 25).debit();
-    zoneB.signCredit(received);
-    ledger.include(new Claim.Close(lost));
-    ledger.runBlocks(WINDOW);
-    assertThat(ledger.getAccount(1).sealedAt()).isEqualTo(ledger.contract.getHeight());
-    ledger.assertRejected(ledger.signDeposit(zoneB.getAddress(BOB), 1), "sealed");
-
-    ledger.runBlocks(WINDOW - 1);
-    ledger.assertRejected(new Claim.Reclaim(lost), "not final");
-    ledger.include(zoneB.signBooks());
-    ledger.assertRejected(new Claim.Reclaim(lost), "books cover only");
-    zoneB.signCredit(lost);
-    ledger.include(zoneA.signBooks(), zoneB.signBooks());
-    ledger.assertRejected(new Claim.Reclaim(received), "received up to 1");
-
-    ledger.include(new Claim.Reclaim(lost));
-    ledger.assertDone(new Claim.Reclaim(lost));
-    assertThat(ledger.blocks.getLast())
-        .containsExactly(
-            new LedgerEvent.Credited(
-                zoneA.getAddress(ALICE),
-                lost.transfer().id(),
-                25,
-                new LedgerEvent.LinkPosition(1, 2)));
-    assertThat(listSlices()).containsExactly(90L, 10L, 0L);
-    assertThat(ledger.reader.getCursors(0).links().get(1).nextReclaimSequence()).isEqualTo(3);
-  }
-
-  @Test
-  void lastBooksCountOnlyBeforeTheCursorsAreFinalAndRestartOpenWindows() {
-    ledger.fund(zoneA, ALICE, 100);
-    ledger.include(ledger.signExit(zoneA, ALICE, null, null));
-    ledger.assertRejected(signLastBooks(), "sealed_at is 0");
-    ledger.runBlocks(2 * WINDOW - 1);
-
-    Claim accepted = signLastBooks();
-    ledger.include(accepted);
-    assertThat(ledger.contract.getHeight()).isEqualTo(ledger.getAccount(0).sealedAt() + WINDOW);
-    ledger.assertDone(accepted);
-    ledger.assertRejected(signLastBooks(), "only for 30 blocks after its seal");
-
-    ledger.runBlocks(WINDOW - 1);
-    assertThat(ledger.getExit(zoneA, ALICE).phase()).isEqualTo(ExitView.Phase.CHALLENGE_WINDOW);
-    ledger.runBlocks(1);
-    assertThat(ledger.getExit(zoneA, ALICE).phase()).isEqualTo(ExitView.Phase.PAID);
-  }
-
-  private Claim signLastBooks() {
-    Claim.Settlement books = zoneA.signBooks();
-    return new Claim.LastBooks(books.block(), books.books());
-  }
-
-  @Test
-  void receiptStopsTheReclaimOfItsLinkUpToItselfUntilTheCursorsAreFinal() {
-    ledger.fund(zoneA, ALICE, 100);
-    List<Claim.Received> receipts = List.of(signReceipt(1), signReceipt(2), signReceipt(3));
-    ledger.include(new Claim.Close(receipts.getLast().receipt().debit()), zoneA.signBooks());
-    ledger.runBlocks(2 * WINDOW - 1);
-    ledger.include(receipts.get(1));
-    assertThat(ledger.contract.getHeight()).isEqualTo(ledger.getAccount(1).sealedAt() + WINDOW);
-    ledger.assertDone(receipts.get(0));
-    ledger.assertDone(receipts.get(1));
-    ledger.assertRejected(receipts.get(2), "only until 30 blocks after its seal");
-
-    // Late books do not raise the received cursor, so they must not replace the receipt.
-    ledger.include(zoneB.signBooks());
-    ledger.assertRejected(new Claim.Reclaim(receipts.get(0).receipt().debit()), "received up to 2");
-    ledger.assertRejected(new Claim.Reclaim(receipts.get(1).receipt().debit()), "received up to 2");
-    assertThat(ledger.reader.getCursors(0).links().get(1).nextReclaimSequence()).isEqualTo(3);
-    ledger.include(new Claim.Reclaim(receipts.get(2).receipt().debit()));
-    assertThat(listSlices()).containsExactly(98L, 2L, 0L);
-  }
-
-  @Test
-  void booksReplaceOnlyTheReceiptsThatTheyCover() {
-    Claim earlierBooks = zoneB.signBooks();
-    Claim.Received forged = signReceipt(1_000);
-    ledger.include(forged);
-    ledger.include(earlierBooks);
-    assertThat(ledger.reader.getCursors(0).links().get(1).peerReceivedCount()).isEqualTo(1_000);
-
-    ledger.include(zoneB.signBooks());
-    ledger.assertDone(forged);
-    assertThat(ledger.reader.getCursors(0).links().get(1).peerReceivedCount()).isEqualTo(1);
-  }
-
-  @Test
-  void receiptNeedsTheCountersignatureOfItsTransferUnderAUsableKey() {
-    Receipt first = signReceipt(1).receipt();
-    Receipt second = signReceipt(2).receipt();
-    ledger.assertRejected(new Claim.Received(new Receipt(second.debit(), first.credit())), "block");
-    ledger.retireKey(zoneB);
-    ledger.assertRejected(new Claim.Received(second), "retired key");
-  }
-
-  /** Signs a payment of 1 from zone A to zone B, in both zones. */
-  private Claim.Received signReceipt(long linkSequence) {
-    DebitEvidence debit = zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 1, linkSequence).debit();
-    CreditEvidence credit = zoneB.signCredit(debit);
-    return new Claim.Received(
-        new Receipt(debit, new Countersignature(credit.state().computeHash(), credit.inclusion())));
-  }
-
-  @Test
-  void forgedReclaimCannotTakeMoreThanIsInFlight() {
-    ledger.fund(zoneA, ALICE, 100);
-    ledger.fund(zoneB, BOB, 50_000);
-    ledger.include(
-        new Claim.Close(zoneA.signDebit(ALICE, zoneB.getAddress(BOB), 25).debit()),
-        zoneA.signBooks());
-    ledger.runBlocks(2 * WINDOW);
-
-    DebitEvidence forged = zoneA.signDebit(MALLORY, zoneB.getAddress(BOB), 26, 1).debit();
-    ledger.assertRejected(new Claim.Reclaim(forged), "25 in flight");
   }
 
   private List<Long> listSlices() {

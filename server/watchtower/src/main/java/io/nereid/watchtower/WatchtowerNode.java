@@ -10,7 +10,6 @@ import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.watchtower.store.WatchtowerStore;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A watchtower: it stores its zones' blocks before their release, and acts on them. */
 public final class WatchtowerNode {
@@ -22,20 +21,14 @@ public final class WatchtowerNode {
 
   /** Starts the watchtower that {@code environment} names. Call on the event loop. */
   public static WatchtowerNode start(
-      Environment environment, Genesis genesis, Topology topology, StoreOptions options) {
-    return start(environment, genesis, topology, options, null);
-  }
-
-  /** Starts a watchtower that attests with {@code credentials}, if it has any. */
-  public static WatchtowerNode start(
       Environment environment,
       Genesis genesis,
       Topology topology,
       StoreOptions options,
-      @Nullable WatchtowerCredentials credentials) {
+      WatchtowerCredentials credentials) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
     WatchtowerStore store = new WatchtowerStore(environment, genesis, topology, ledger, options);
-    WatchtowerServices.start(environment, genesis, topology, ledger, store);
+    WatchtowerServices.start(environment, genesis, topology, ledger, store, credentials);
     return new WatchtowerNode(store.listArchives());
   }
 

@@ -16,15 +16,19 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.ledger.Attestation;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ClosingTotals;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ExitOrder;
+import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
@@ -145,8 +149,12 @@ final class ServerRequests {
     claims.add(new Claim.Withdrawal(debit));
     claims.add(new ExitOrder(networkId, owner).sign(key, state, credit));
     claims.add(new Claim.Challenge(owner, null, null, debit));
-    claims.add(new Claim.Reclaim(debit));
+    claims.add(new Claim.Payments(List.of(debit), List.of()));
     claims.add(new Claim.Close(debit));
+    List<ExitTotals> totals = List.of(new ExitTotals(owner.key(), 1, Int128.ZERO, Int128.ZERO));
+    claims.add(new ClosingTotals(networkId, 0, 0, 1, 0, totals).sign(key));
+    claims.add(
+        new Attestation(networkId, 0, 0, key.getPublicKey(), 1, Hash.ZERO, 0, totals).sign(key));
     claims.add(
         new Claim.Received(
             new Receipt(debit, new Countersignature(Hash.ZERO, credit.inclusion()))));

@@ -15,6 +15,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
@@ -93,6 +94,8 @@ public final class SimulatedCluster {
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
   private final List<Map<Integer, SigningKey>> zoneKeys = new ArrayList<>();
 
+  private final Map<NodeId, WatchtowerCredentials> watchtowerCredentials = new HashMap<>();
+
   /** Starts every node, without waiting for leaders. */
   public SimulatedCluster(Simulation simulation, Options options) {
     this(simulation, options, ZoneOptions.DEFAULT, StoreOptions.DEFAULT);
@@ -129,6 +132,9 @@ public final class SimulatedCluster {
         Topologies.addGateways(
             Topologies.create(options.zoneCount, options.watchtowerCount), options.gatewayCount);
     for (Topology.Node node : topology.nodes()) {
+      if (node.name().role() == NodeId.Role.WATCHTOWER) {
+        replaceWatchtowerKey(node.name());
+      }
       simulation.addNode(
           node,
           env -> {
@@ -137,8 +143,15 @@ public final class SimulatedCluster {
               case GATEWAY ->
                   GatewayNode.start(env, genesis, topology, GatewayOptions.DEFAULT, () -> true)
                       .addFront(env.loop(), env.router());
-              case LEDGER -> LedgerNode.start(env, genesis, topology, ledgerKey);
-              case WATCHTOWER -> WatchtowerNode.start(env, genesis, topology, storeOptions);
+              case LEDGER ->
+                  LedgerNode.start(env, genesis, topology, ledgerKey, getFallbackWindow());
+              case WATCHTOWER ->
+                  WatchtowerNode.start(
+                      env,
+                      genesis,
+                      topology,
+                      storeOptions,
+                      Objects.requireNonNull(watchtowerCredentials.get(node.name())));
               case ZONE ->
                   ZoneNode.start(
                       env, genesis, topology, zoneOptions, zoneKeys.get(node.name().zone())::get);
@@ -176,6 +189,24 @@ public final class SimulatedCluster {
   /** Gives the zone's replicas the key of {@code generation}. */
   public void installZoneKey(int zone, int generation, SigningKey key) {
     zoneKeys.get(zone).put(generation, key);
+  }
+
+  /** Gives the next process of {@code watchtower} a key of the next generation. */
+  public void replaceWatchtowerKey(NodeId watchtower) {
+    WatchtowerCredentials prior = watchtowerCredentials.get(watchtower);
+    watchtowerCredentials.put(
+        watchtower,
+        WatchtowerCredentials.create(
+            genesis.computeNetworkId(),
+            operatorKey,
+            topology.getSlots(watchtower),
+            prior == null ? 1 : prior.generation() + 1,
+            simulation.getRandom()));
+  }
+
+  /** Returns how many blocks a sealed zone waits for attestations. */
+  public long getFallbackWindow() {
+    return 2L * genesis.challengeWindow();
   }
 
   public List<Host> listReplicas(int zone) {

@@ -13,6 +13,8 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ClosingTotals;
+import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -146,7 +148,7 @@ class AuditTest {
     // The money has left the zone, so its titles are negative after the payout.
     "1, false, overpaid by 600"
   })
-  void failsAfterAnExitThatNobodyChallenged(
+  void failsAfterAnExitWithFalseClosingTotals(
       int recipientZone, boolean zoneSeesPayout, String expectedMessage) {
     Account maliciousOwner = accounts.getFirst();
     Claim.Exit staleExit = ledger.signExit(maliciousOwner);
@@ -157,8 +159,13 @@ class AuditTest {
             message ->
                 message.decode(LedgerTopics.REQUESTS).orElse(null)
                         instanceof LedgerTopics.SubmitClaims submit
-                    && submit.claims().getFirst() instanceof Claim.Challenge);
+                    && (submit.claims().getFirst() instanceof Claim.Challenge
+                        || submit.claims().getFirst() instanceof Claim.Closing));
     cluster.submitClaim(staleExit);
+    ExitTotals totals = new ExitTotals(maliciousOwner.address.key(), 0, Int128.ZERO, Int128.ZERO);
+    cluster.submitClaim(
+        new ClosingTotals(cluster.getGenesis().computeNetworkId(), 0, 0, 1, 0, List.of(totals))
+            .sign(cluster.getZoneKey(0, 0)));
     ledger.runForBlocks(15);
     if (!zoneSeesPayout) {
       cluster.listReplicas(0).forEach(Host::crash);

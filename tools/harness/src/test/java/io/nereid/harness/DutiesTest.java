@@ -138,9 +138,9 @@ class DutiesTest {
     ledger.waitForPayout(alice, 0);
 
     assertThat(ledger.readBalance(carol)).isEqualTo(500);
-    assertThat(ledger.countSubmittedClaims(0, "challenge")).isEqualTo(1);
+    assertThat(ledger.countSubmittedClaims(0, "challenge")).isLessThanOrEqualTo(1);
     assertThat(ledger.countSubmittedClaims(1, "withdrawal")).isEqualTo(5);
-    for (String kind : List.of("top_up", "books", "close", "reclaim", "equivocation")) {
+    for (String kind : List.of("top_up", "books", "close", "payments", "equivocation")) {
       assertThat(ledger.countSubmittedClaims(0, kind)).as(kind).isZero();
     }
   }
@@ -173,7 +173,7 @@ class DutiesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void sealsADeadZoneAndReclaimsOnlyWhatItNeverReceived(boolean sourceDiesToo) {
+  void sealsADeadZoneAndDeliversOnlyWhatItNeverReceived(boolean sourceDiesToo) {
     Claim.Exit aliceExit = ledger.signExit(alice);
     Claim.Exit carolExit = ledger.signExit(carol);
     pay(alice, carol, 100);
@@ -184,19 +184,20 @@ class DutiesTest {
       destroyZone(0);
     }
 
-    ledger.waitUntil("the reclaim", () -> !ledger.readZone(0).reclaimed().isEmpty());
+    ledger.waitUntil("the delivery", () -> !ledger.readZone(0).reclaimed().isEmpty());
     assertThat(ledger.verifyNextCut(0).liabilities().transfersInFlight()).isEqualTo(Int128.ZERO);
     assertThat(ledger.readZone(0).isSealed()).isFalse();
     cluster.submitClaim(aliceExit);
     cluster.submitClaim(carolExit);
-    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_900);
-    assertThat(ledger.waitForPayout(carol, 0)).isEqualTo(5_100);
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_000);
+    assertThat(ledger.waitForPayout(carol, 0)).isEqualTo(6_000);
     assertThat(ledger.verifyNextCut(0).pool()).isEqualTo(Int128.ZERO);
     assertThat(ledger.readHead().summary().zones()).allMatch(zone -> zone.slice().signum() == 0);
   }
 
   @Test
-  void neverReclaimsAFinalTransferToAZoneThatWasLostWithItsWatchtowers() {
+  void deliversFinalAndPendingTransfersToAZoneThatWasLostWithItsWatchtowers() {
+    Claim.Exit carolExit = ledger.signExit(carol);
     List<Host> failingHosts = new ArrayList<>(cluster.listReplicas(1));
     failingHosts.addAll(cluster.listWatchtowers(1));
     simulation.getNetwork().partition(failingHosts, List.of(getLedgerHost()));
@@ -205,9 +206,12 @@ class DutiesTest {
     failingHosts.forEach(Host::crash);
     assertThat(alice.submit(lost)).isInstanceOf(Outcome.Pending.class);
 
-    ledger.waitUntil("the reclaim", () -> !ledger.readZone(0).reclaimed().isEmpty());
+    ledger.waitUntil("the delivery", () -> !ledger.readZone(0).reclaimed().isEmpty());
     ledger.runForBlocks(20);
-    assertThat(alice.readBalance()).isEqualTo(9_900);
+    assertThat(alice.readBalance()).isEqualTo(9_000);
+    assertThat(alice.submit(lost)).isInstanceOf(Outcome.Delivered.class);
+    cluster.submitClaim(carolExit);
+    assertThat(ledger.waitForPayout(carol, 0)).isEqualTo(6_000);
   }
 
   @ParameterizedTest

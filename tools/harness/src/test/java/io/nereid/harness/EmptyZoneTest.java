@@ -31,7 +31,8 @@ class EmptyZoneTest extends ZoneFixture {
 
     assertThat(ledger.waitForPayout(alice, 10_000)).isEqualTo(10_007);
     assertThat(ledger.readZone(0).isSealed()).isFalse();
-    ledger.waitUntil("the reclaim", () -> dave.readBalance() == 5_000);
+    assertThat(ledger.waitForPayout(alice, 10_007)).isEqualTo(10_037);
+    assertThat(dave.readBalance()).isEqualTo(4_970);
     assertThat(ledger.readZone(0).slice()).isEqualTo(Int128.ZERO);
   }
 }

@@ -35,6 +35,7 @@ import java.util.stream.Gatherers;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kinds of fault that payment channels and replicated logs are prone to (docs/known-faults.md). */
@@ -77,9 +78,9 @@ class KnownFaultsTest extends ZoneFixture {
     assertThat(carol.readBalance()).isEqualTo(120);
   }
 
-  @Test
-  void followsTheLargestLedgerBlock() {
-    int maxPayouts = 2_000;
+  @ParameterizedTest
+  @CsvSource({"false, 1024", "true, 2000"})
+  void followsTheLargestLedgerBlock(boolean inFallback, int maxPayouts) {
     Hash networkId = cluster.getGenesis().computeNetworkId();
     SigningKey treasury = cluster.getTreasuryKey();
     List<Claim> deposits = new ArrayList<>();
@@ -91,15 +92,19 @@ class KnownFaultsTest extends ZoneFixture {
               .sign(treasury));
       exits.add(new ExitOrder(networkId, owner.address).sign(owner.key, null, null));
     }
-    // One books claim then acknowledges every exit, so that all are due in one block.
-    replicas.forEach(Host::pause);
+    // One claim of closing totals, or the fallback, then makes the most exits due in one block.
+    List<Host> pausedHosts = inFallback ? watchtowers : replicas;
+    pausedHosts.forEach(Host::pause);
     submitClaims(deposits);
     submitClaims(exits);
-    replicas.forEach(Host::resume);
+    if (!inFallback) {
+      pausedHosts.forEach(Host::resume);
+    }
 
     ledger.waitUntil("the payouts", () -> ledger.readZone(0).exitPayoutsPaid().signum() > 0);
     assertThat(ledger.readZone(0).exitPayoutsPaid()).isEqualTo(Int128.of(maxPayouts));
-    Account newAccount = new Account(cluster, 0, 7);
+    pausedHosts.forEach(Host::resume);
+    Account newAccount = new Account(cluster, inFallback ? 1 : 0, 7);
     assertThat(newAccount.readBalance()).isEqualTo(7);
     assertThat(ledger.verifyNextCut(0).pool()).isEqualTo(Int128.of(10_007));
   }

@@ -50,26 +50,24 @@ class LastBlocksTest extends ZoneFixture {
     assertSettlement(true);
   }
 
-  /** The last value is the latest return at which the ledger still accepts the blocks. */
+  /** While the peers stay away, no two attestations freeze the books. */
   @ParameterizedTest
-  @ValueSource(ints = {WINDOW / 2, WINDOW - 3})
+  @ValueSource(ints = {WINDOW / 2, WINDOW - 3, 2 * WINDOW - 5})
   void blocksThatAreFiledLateAreStillChallenged(int blocksAfterSeal) {
-    long lastHeight = sealWithOneCopy(holder::pause);
+    long lastHeight = sealWithOneCopy(() -> watchtowers.forEach(Host::pause));
     waitUntilAfterSeal(blocksAfterSeal);
     holder.resume();
     ledger.waitUntil("the last books", () -> ledger.readZone(0).booksHeight() >= lastHeight);
-    // The peers stay away from the ledger for almost as long as the fault model allows.
-    network.partition(peers, ledgerHosts);
     wipeDisk(holder);
     ledger.runForBlocks(WINDOW / 2 - 1);
+    peers.forEach(Host::resume);
     network.heal();
-
     assertSettlement(true);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void blocksThatReturnAfterTheWindowAreVoid(boolean restarts) {
+  void blocksThatReturnAfterTwoAttestationsAreVoid(boolean restarts) {
     sealWithOneCopy(restarts ? holder::crash : holder::pause);
     waitUntilAfterSeal(WINDOW + 10);
     network.heal();
@@ -84,10 +82,10 @@ class LastBlocksTest extends ZoneFixture {
     }
   }
 
-  /** Whichever side of the deadline the claim reaches, all of the blocks count or none. */
+  /** Whichever side of the attestations the claim reaches, all of the blocks count or none. */
   @ParameterizedTest
-  @ValueSource(ints = {WINDOW - 2, WINDOW - 1, WINDOW, WINDOW + 1})
-  void returnAtTheDeadlinePaysNothingTwice(int blocksAfterSeal) {
+  @ValueSource(ints = {0, 1, 2, 3})
+  void returnAtTheFreezePaysNothingTwice(int blocksAfterSeal) {
     long lastHeight = sealWithOneCopy(holder::pause);
     waitUntilAfterSeal(blocksAfterSeal);
     network.heal();
@@ -166,7 +164,10 @@ class LastBlocksTest extends ZoneFixture {
     ledger.waitUntil("ledger block " + height, () -> ledger.readHead().getHeight() >= height);
   }
 
-  /** Checks that all three transfers took effect or none, and that no money is left over. */
+  /**
+   * Checks that both of zone 0's transfers took effect or neither, that the one to it did, and that
+   * no money is left over.
+   */
   private void assertSettlement(boolean transfersCount) {
     ledger.runForBlocks(2L * WINDOW);
     assertThat(
@@ -179,7 +180,7 @@ class LastBlocksTest extends ZoneFixture {
         .isEqualTo(
             transfersCount
                 ? List.of(9_100L, 1_230L, 700L, 4_970L)
-                : List.of(10_000L, 1_000L, 0L, 5_000L));
+                : List.of(10_000L, 1_030L, 0L, 4_970L));
     assertThat(ledger.readZone(0).slice()).isEqualTo(Int128.ZERO);
     AuditResult audit = ledger.verifyNextCut(peers.getFirst().getNodeId().index());
     assertThat(audit.liabilities().transfersInFlight()).isEqualTo(Int128.ZERO);

@@ -59,7 +59,7 @@ final class ExitStatusCommand implements Callable<Integer> {
   }
 
   static String describeExit(ExitView exit, Amounts amounts) {
-    String claim = "The exit of " + amounts.format(exit.totals().computeBalance());
+    String claim = "The exit of " + amounts.format(exit.balance());
     return switch (exit.phase()) {
       case QUEUED -> claim + " waits for a ledger block. File it again until it is included.";
       case AWAITING_ACKNOWLEDGEMENT ->
@@ -67,13 +67,7 @@ final class ExitStatusCommand implements Callable<Integer> {
       case CHALLENGE_WINDOW -> claim + " is due in " + exit.blocksUntilDue() + " ledger blocks.";
       case AWAITING_ATTESTATION ->
           claim + " waits for two of the sealed zone's watchtowers, or for the fallback.";
-      case DUE ->
-          exit.held()
-              ? claim
-                  + " is held: a payee proved state "
-                  + exit.provenSequence()
-                  + ". Exit again with evidence of that state."
-              : claim + " is due, and waits for funds or block space.";
+      case DUE -> claim + " is due, and waits for funds or block space.";
       case PAID ->
           "The exit has paid "
               + amounts.format(exit.paidTotal())

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -226,18 +225,12 @@ public record Deployment(Path path) {
   private void writeNextWatchtowerKey(ClientConfig network, NodeId watchtower) {
     NodeDirectory directory = getNodeDirectory(watchtower);
     WatchtowerCredentials previous = directory.findWatchtowerCredentials();
-    Topology topology = network.topology();
-    Map<Integer, Integer> slotsByZone =
-        topology.listAssignedZones(watchtower).stream()
-            .collect(
-                Collectors.toMap(
-                    zone -> zone, zone -> topology.getWatchtowers(zone).indexOf(watchtower)));
     JsonFiles.writeSecret(
         directory.getWatchtowerKeyFile(),
         WatchtowerCredentials.create(
             network.genesis().computeNetworkId(),
             KeyFiles.read(getOperatorKeyFile()),
-            slotsByZone,
+            network.topology().getSlots(watchtower),
             previous == null ? 1 : previous.generation() + 1,
             new SecureRandom()));
   }

@@ -138,6 +138,16 @@ public record NodeDirectory(Path path) {
     return Files.exists(file) ? JsonFiles.readSecret(file, WatchtowerCredentials.class) : null;
   }
 
+  /** A watchtower without a key could attest nothing, so it does not start. */
+  public WatchtowerCredentials readWatchtowerCredentials() {
+    WatchtowerCredentials credentials = findWatchtowerCredentials();
+    if (credentials == null) {
+      throw new ClusterException(
+          getWatchtowerKeyFile() + " is missing; create it with 'nereid init upgrade'");
+    }
+    return credentials;
+  }
+
   Path getWatchtowerKeyFile() {
     return path.resolve("watchtower.key");
   }

@@ -48,7 +48,7 @@ final class Servers {
             genesis,
             topology,
             settings.resolveStoreOptions(),
-            config.findWatchtowerCredentials());
+            config.readWatchtowerCredentials());
         yield Runnable::run;
       }
       // GatewayListeners starts it, with the loops that it needs.

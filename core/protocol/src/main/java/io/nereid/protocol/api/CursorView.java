@@ -15,16 +15,15 @@ public record CursorView(int zone, long height, long nextWithdrawalSequence, Lis
    * The cursors of the links to and from one peer.
    *
    * @param totals what the zone has signed as sent to the peer and as received from it
-   * @param peerReceivedCount what the peer's books, or a receipt, show as received from the zone
-   * @param reclaimable true once {@code peerReceivedCount} is final
-   * @param nextReclaimSequence the lowest transfer above {@code peerReceivedCount} that is not
-   *     reclaimed
+   * @param peerReceivedCount what the peer's books show as received from the zone
+   * @param provenCount the transfers to the peer up to this one are in its books or were filed
+   * @param peerNettedCount the transfers from the peer up to this one have become its debt
    * @param unsettled what the zone owes to the peer, but its slice and bond cannot cover yet
    */
   public record Link(
       LinkTotals totals,
       long peerReceivedCount,
-      boolean reclaimable,
-      long nextReclaimSequence,
+      long provenCount,
+      long peerNettedCount,
       Int128 unsettled) {}
 }

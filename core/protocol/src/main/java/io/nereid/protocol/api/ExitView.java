@@ -3,7 +3,6 @@ package io.nereid.protocol.api;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.evidence.DebitEvidence;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param totals the highest debit and credit totals in evidence, and the ledger's deposit record
  * @param openedSequence the latest state whose debit total the ledger knows
- * @param provenSequence the latest state that the ledger knows to exist
+ * @param deliveredTotal the payments that the ledger delivered after the zone's books froze
+ * @param balance what the exit pays in all, on the evidence so far
  * @param includedAt the ledger block of the exit claim; 0 while it is queued
  * @param blocksUntilDue absent until the window starts; congestion can lengthen it
- * @param held true while a payee's receipt proves a state that nobody has opened
- * @param unopened the evidence of that state, which the owner needs to open it
  * @param paidTotal what the owner's ledger account has received
  * @param waitingTotal what is due, but not covered by the zone's slice and bond yet
  */
@@ -24,21 +22,20 @@ public record ExitView(
     Phase phase,
     Totals totals,
     long openedSequence,
-    long provenSequence,
+    Int128 deliveredTotal,
+    Int128 balance,
     long includedAt,
     @Nullable Long blocksUntilDue,
-    boolean held,
-    @Nullable DebitEvidence unopened,
     Int128 paidTotal,
     Int128 waitingTotal) {
   /** Append-only: the binary encoding uses the ordinal. */
   public enum Phase {
     /** The claim waits for a block. A restart of the ledger forgets it. */
     QUEUED,
-    /** The zone has neither acknowledged the exit nor been sealed. */
+    /** The zone has neither signed closing totals nor been sealed. */
     AWAITING_ACKNOWLEDGEMENT,
     CHALLENGE_WINDOW,
-    /** The window has ended, and the payout is held or waits for funds or for block space. */
+    /** The window has ended, and the payout waits for funds or for block space. */
     DUE,
     /** Nothing is owed on the evidence so far. A later credit is paid too. */
     PAID,

@@ -51,7 +51,8 @@ public sealed interface Claim {
   /**
    * Later evidence about an exiting channel.
    *
-   * @param unopened a payee's evidence, which holds the payout until that state is opened
+   * @param unopened a payee's evidence, whose amount is subtracted until a state that includes it
+   *     is opened
    */
   @Variant(5)
   @JsonTypeName("challenge")
@@ -61,11 +62,6 @@ public sealed interface Claim {
       @Nullable CreditEvidence credit,
       @Nullable DebitEvidence unopened)
       implements Claim {}
-
-  /** Returns to its sender a transfer that a sealed zone never received. */
-  @Variant(6)
-  @JsonTypeName("reclaim")
-  record Reclaim(DebitEvidence debit) implements Claim {}
 
   /** Starts the seal countdown of a zone that has not acknowledged the transfer {@code pending}. */
   @Variant(7)
@@ -89,16 +85,13 @@ public sealed interface Claim {
 
   /**
    * The books of a sealed zone's block whose release is unknown. They count in full or not at all:
-   * only until the received cursors are final, and they restart the zone's open challenge windows.
+   * only until the books are frozen, and they restart the zone's open challenge windows.
    */
   @Variant(11)
   @JsonTypeName("last_books")
   record LastBooks(SignedHeader block, Books books) implements Claim {}
 
-  /**
-   * Proves that the recipient's zone received this transfer, and so every earlier one on its link.
-   * None of them can be reclaimed afterwards, even if that zone never files books again.
-   */
+  /** The same as {@link Payments} with one receipt. */
   @Variant(12)
   @JsonTypeName("receipt")
   record Received(Receipt receipt) implements Claim {}

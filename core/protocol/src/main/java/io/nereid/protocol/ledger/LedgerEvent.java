@@ -17,9 +17,10 @@ public sealed interface LedgerEvent {
   record LinkPosition(int recipientZone, long linkSequence) {}
 
   /**
-   * A deposit, or the reclaim of the transfer at {@code reclaimed}.
+   * A deposit or a delivery; under version 1 of the rules, also the reclaim of the transfer at
+   * {@code reclaimed}.
    *
-   * @param sourceId the id of the deposit or of the reclaimed transfer
+   * @param sourceId the id of the deposit or of the transfer
    */
   @Variant(1)
   @JsonTypeName("credited")
@@ -35,7 +36,7 @@ public sealed interface LedgerEvent {
    * An exit was filed, or a challenge changed it. The zone never debits the channel again.
    *
    * @param openedSequence the latest state whose debit total the ledger knows
-   * @param provenSequence the latest state that the ledger knows to exist
+   * @param provenSequence higher than {@code openedSequence} only under version 1 of the rules
    */
   @Variant(2)
   @JsonTypeName("exit_updated")
@@ -56,7 +57,7 @@ public sealed interface LedgerEvent {
    * {@code amount} left the pool for the channel's owner.
    *
    * @param paidTotal all the channel's payouts, including this one
-   * @param depositTotal the ledger's record of the channel's deposits and reclaims
+   * @param depositTotal the ledger's record of the channel's deposits and deliveries
    */
   @Variant(3)
   @JsonTypeName("exit_paid")

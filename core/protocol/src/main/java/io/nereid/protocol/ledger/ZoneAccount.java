@@ -15,10 +15,11 @@ import java.util.List;
  * @param unacknowledgedSince the ledger block of the oldest exit, close request or key retirement
  *     that the zone has not answered; 0 if there is none
  * @param sealedAt the ledger block that sealed the zone; 0 if it is not sealed
- * @param depositsTotal deposits and reclaims to the zone's channels
+ * @param depositsTotal deposits and cross-zone deliveries to the zone's channels
  * @param payoutsWaiting withdrawals and exit payouts that are due but not paid yet
- * @param openExitCount the exits that are not due yet, are held, or wait for their payout
- * @param reclaimed by recipient zone, what was reclaimed of this zone's transfers
+ * @param openExitCount the exits that wait for their window, their approval or their payout
+ * @param reclaimed by recipient zone, this zone's transfers that the ledger delivered, or returned
+ *     under version 1 of its rules
  */
 public record ZoneAccount(
     List<ZoneKey> keys,
@@ -35,7 +36,7 @@ public record ZoneAccount(
     Int128 payoutsWaiting,
     long openExitCount,
     List<Reclaimed> reclaimed) {
-  /** The transfers to one sealed zone that came back. */
+  /** The transfers that the ledger took off one link and added to a {@code depositsTotal}. */
   public record Reclaimed(int recipientZone, long count, Int128 amount) {}
 
   public boolean isSealed() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,12 @@ public record Topology(
         .filter(zone -> getWatchtowers(zone).contains(watchtower))
         .boxed()
         .toList();
+  }
+
+  /** Returns, by zone, the position of {@code watchtower} among that zone's watchtowers. */
+  public Map<Integer, Integer> getSlots(NodeId watchtower) {
+    return listAssignedZones(watchtower).stream()
+        .collect(Collectors.toMap(zone -> zone, zone -> getWatchtowers(zone).indexOf(watchtower)));
   }
 
   /**

@@ -186,7 +186,7 @@ public final class ExitChallenger implements AutoCloseable {
   private void storeExits(int zone, ExitPage page) {
     for (ExitView exit : page.exits()) {
       if (exit.phase() != ExitView.Phase.PAID) {
-        store.put(TrieKey.ofName("exit/" + exit.channel()), Long.class, exit.provenSequence());
+        store.put(TrieKey.ofName("exit/" + exit.channel()), Long.class, exit.openedSequence());
         checkPayer(exit.channel());
       }
       changed = true;

@@ -17,15 +17,12 @@ import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
-import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
-import io.nereid.protocol.evidence.StateEvidence;
-import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ExitOrder;
@@ -38,7 +35,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** A wallet's claims on the ledger: deposits, withdrawals and its exit. Each can be repeated. */
 final class LedgerOperations {
@@ -109,45 +105,10 @@ final class LedgerOperations {
         .refreshFromAnySource(Deadline.after(network.getLoop(), evidenceWait))
         .thenCompose(
             source ->
-                openChallengedState(deadline)
-                    .thenCompose(_ -> fileExitWithReceipts(deadline))
-                    .thenApply(exit -> new ExitResult(exit, source)));
+                fileExitWithReceipts(deadline).thenApply(exit -> new ExitResult(exit, source)));
   }
 
-  /**
-   * If the zone was lost before it answered a transfer, only the payee has the zone's signature and
-   * only this wallet has the opening. The payee's challenge brings the two together.
-   */
-  private CompletableFuture<Void> openChallengedState(Deadline deadline) {
-    return ledger
-        .findExit(owner.channel(), deadline.getRemaining())
-        .thenCompose(
-            exit -> {
-              StateRecord state = exit.map(ExitView::unopened).map(this::findOpening).orElse(null);
-              return state == null
-                  ? CompletableFuture.completedFuture(null)
-                  : refresher.storeEvidence(
-                      refresher
-                          .getZoneReader()
-                          .verifyEvidence(
-                              new ChannelEvidence(state, null), deadline.getRemaining()));
-            });
-  }
-
-  private @Nullable StateRecord findOpening(DebitEvidence debit) {
-    long sequence = debit.terms().sequence();
-    if (sequence <= store.getLatestSequence() || sequence > store.getSignedSequence()) {
-      return null;
-    }
-    StateOpening opening = store.getSignedTransfer(sequence).opening();
-    StateRecord.Status status =
-        debit.terms().isWithdrawal() ? StateRecord.Status.WITHDRAWAL : StateRecord.Status.PENDING;
-    return debit.terms().isOpenedBy(opening)
-        ? new StateRecord(new StateEvidence(debit, opening), status, null)
-        : null;
-  }
-
-  /** The exit collects credits that a lost zone's books may lack, which payers could reclaim. */
+  /** The exit collects credits that a lost zone's books may lack. */
   private CompletableFuture<ExitView> fileExitWithReceipts(Deadline deadline) {
     List<Receipt> receipts = store.listReceipts(network.getGenesis().zones().size());
     return ledger

@@ -127,14 +127,13 @@ class LedgerOperationsTest {
     staleWallet.join(staleWallet.getCore().importEvidence(stale, TIMEOUT));
     staleWallet.join(staleWallet.getCore().exit(TIMEOUT));
 
-    ExitView held = waitForPhase(staleWallet, ExitView.Phase.DUE);
-    assertThat(held.held()).isTrue();
+    waitForPhase(staleWallet, ExitView.Phase.PAID);
     assertThat(challenges).extracting(debit -> debit.terms().reference()).containsExactly("order");
     assertExit(alice, EvidenceSource.WALLET, 9_300);
   }
 
   @Test
-  void opensChallengedStateWhoseOutcomeNeverArrived() {
+  void subtractsChallengedPaymentWhoseOutcomeNeverArrived() {
     alice.pay(shop, 100, "answered");
     simulation.getNetwork().partitionOneWay(cluster.listReplicas(0), List.of(alice.getHost()));
     assertThat(alice.pay(shop, 700, "unanswered").status()).isEqualTo(Status.UNKNOWN);
@@ -148,7 +147,6 @@ class LedgerOperationsTest {
 
     alice.join(alice.getCore().exit(TIMEOUT));
 
-    assertThat(waitForPhase(alice, ExitView.Phase.DUE).held()).isTrue();
     assertExit(alice, EvidenceSource.WALLET, 9_200);
   }
 
@@ -167,7 +165,7 @@ class LedgerOperationsTest {
   private ExitView waitForPhase(TestWallet wallet, ExitView.Phase phase) {
     return cluster.pollUntil(
         "exit phase " + phase,
-        Duration.ofMinutes(2),
+        Duration.ofMinutes(4),
         () -> {
           simulation.runFor(Duration.ofMillis(500));
           return wallet

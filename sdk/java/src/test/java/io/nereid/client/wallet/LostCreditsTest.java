@@ -2,14 +2,12 @@ package io.nereid.client.wallet;
 
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -41,49 +39,43 @@ class LostCreditsTest {
   private final TestWallet bob = new TestWallet(cluster, 2).fund(1_000);
 
   @Test
-  void exitStopsTheReclaimOfEveryCreditThatItCollects() {
+  void exitCollectsEveryCreditAndDeliveryOnce() {
     payAndLoseCountersignatures(shop::getBalance);
     shop.getHost().losePower();
     shop.getHost().start();
     exitShop();
-    runUntilAfterReclaims();
-    assertBalances(1_000 - 300 - 40, 1_000 - 5, 345, 0);
+    runUntilAfterDeliveries();
+    assertBalances(1_000 - 300 - 40, 1_000 - 5 - 77, 422, 0);
   }
 
   @Test
-  void challengerStopsTheReclaimsWithoutAnExit() {
+  void payeesMoneyStaysInTheSliceUntilItsExit() {
     startChallenger();
     payAndLoseCountersignatures(() -> simulation.runFor(Duration.ofMillis(BLOCK_MILLIS + 50)));
     shop.getHost().losePower();
     shop.getHost().start();
     startChallenger();
-    runUntilAfterReclaims();
-    assertBalances(1_000 - 300 - 40, 1_000 - 5, 0, 345);
+    runUntilAfterDeliveries();
+    assertBalances(1_000 - 300 - 40, 1_000 - 5 - 77, 0, 422);
   }
 
-  /** Nobody who was online held a receipt, so this is the loss that the bond covers. */
   @Test
-  void bondPaysThePayeeWhoReturnsAfterTheReclaims() {
+  void paysThePayeeWhoReturnsAfterTheDeliveries() {
     payAndLoseCountersignatures(shop::getBalance);
-    runUntilAfterReclaims();
+    runUntilAfterDeliveries();
     exitShop();
     runBlocks(WINDOW + 2);
-    assertBalances(1_000, 1_000, 345, -345);
+    assertBalances(1_000 - 300 - 40, 1_000 - 5 - 77, 422, 0);
   }
 
   @Test
-  void payerCannotReclaimWhatItsOwnZoneKnowsToBeFinal() {
+  void finalPaymentsAboveTheBooksStayWithTheirPayee() {
     blockBooks();
     List<PaymentResult> payments = alice.joinAll(alice.startPayments(shop, "order", 6));
     assertThat(payments).extracting(PaymentResult::status).containsOnly(Status.FINAL);
     destroyZone();
-    runUntilAfterReclaims();
-    for (PaymentResult payment : payments) {
-      Claim reclaim = new Claim.Reclaim(payment.debit());
-      assertThatThrownBy(() -> alice.join(alice.getNetwork().getLedger().submit(reclaim, TIMEOUT)))
-          .hasMessageContaining("received up to 6");
-    }
-    assertBalances(1_000 - 6, 1_000, 0, 6);
+    runUntilAfterDeliveries();
+    assertBalances(1_000 - 6, 1_000 - 77, 0, 83);
   }
 
   /** The shop can read three credits whose countersignatures never reach the payers' zones. */
@@ -99,7 +91,7 @@ class LostCreditsTest {
     destroyZone();
   }
 
-  /** Also signs a transfer that zone 0 never receives, which must come back in every case. */
+  /** Also signs a transfer that zone 0 never receives, which the ledger delivers. */
   private void destroyZone() {
     for (Host host : lostHosts) {
       host.losePower();
@@ -138,9 +130,9 @@ class LostCreditsTest {
         .isEqualTo(EvidenceSource.WALLET);
   }
 
-  /** A close request, the seal and the final cursors take two and a half windows. */
-  private void runUntilAfterReclaims() {
-    runBlocks(3 * WINDOW);
+  /** A close request, the seal and the fallback take three and a half windows. */
+  private void runUntilAfterDeliveries() {
+    runBlocks(4 * WINDOW);
   }
 
   private void runBlocks(long blockCount) {

@@ -3,15 +3,16 @@ package io.nereid.ledger.contract;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** What the ledger knows about one zone's channels from the money that it has moved itself. */
+/** What the ledger knows about one zone's channels apart from their exits. */
 final class ChannelRecords {
-  /** A withdrawn or reclaimed transfer, which is the state {@code sequence} of its channel. */
+  /** A transfer that a claim has proved, which is the state {@code sequence} of its channel. */
   record KnownDebit(PublicKey owner, long sequence, long amount) {}
 
   record Snapshot(List<KnownDebit> debits) {
@@ -43,7 +44,15 @@ final class ChannelRecords {
     deposits.putRow(key.word0(), key.word1(), key.word2(), key.word3(), total.high(), total.low());
   }
 
-  void addDebit(KnownDebit debit) {
+  void addDebit(Instruction.Debit debit) {
+    addDebit(new KnownDebit(debit.sender().key(), debit.sequence(), debit.amount()));
+  }
+
+  boolean hasDebit(Instruction.Debit debit) {
+    return getDebits(debit.sender().key()).containsKey(debit.sequence());
+  }
+
+  private void addDebit(KnownDebit debit) {
     debits.computeIfAbsent(debit.owner, _ -> new TreeMap<>()).put(debit.sequence, debit);
   }
 
@@ -53,19 +62,16 @@ final class ChannelRecords {
     return row < 0 ? Int128.ZERO : new Int128(deposits.getValue(row, 0), deposits.getValue(row, 1));
   }
 
-  /**
-   * Returns the balance that {@code evidence} shows. Known debits of later states are subtracted,
-   * so an unchallenged stale exit cannot collect a withdrawal or a reclaim a second time.
-   */
-  Int128 computeBalance(PublicKey owner, ExitEvidence evidence) {
-    Int128 balance =
-        getDepositTotal(owner).add(evidence.creditTotal()).subtract(evidence.debitTotal());
-    NavigableMap<Long, KnownDebit> known = debits.get(owner);
-    if (known != null) {
-      for (KnownDebit debit : known.tailMap(evidence.openedSequence(), false).values()) {
-        balance = balance.subtract(debit.amount);
-      }
+  /** Returns the known debits after state {@code sequence}, which a stale exit must not collect. */
+  Int128 sumDebitsAfter(PublicKey owner, long sequence) {
+    Int128 total = Int128.ZERO;
+    for (KnownDebit debit : getDebits(owner).tailMap(sequence, false).values()) {
+      total = total.add(debit.amount);
     }
-    return balance;
+    return total;
+  }
+
+  private NavigableMap<Long, KnownDebit> getDebits(PublicKey owner) {
+    return debits.getOrDefault(owner, Collections.emptyNavigableMap());
   }
 }

@@ -4,7 +4,6 @@ import static io.nereid.protocol.core.VerificationException.require;
 
 import io.nereid.ledger.contract.Instruction.Debit;
 import io.nereid.ledger.contract.Instruction.Dispute;
-import io.nereid.ledger.contract.Instruction.Observation;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.LinkTotals;
@@ -14,7 +13,6 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
-import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.Signature;
@@ -25,14 +23,17 @@ import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.ledger.Attestation;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ClosingTotals;
 import io.nereid.protocol.ledger.DepositBatch;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.protocol.ledger.WatchtowerSlot;
+import io.nereid.protocol.ledger.ZoneKey;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Makes the checks of a claim that need no contract state but the zones' keys. Thread-safe. */
 public final class ClaimVerifier {
@@ -64,16 +65,17 @@ public final class ClaimVerifier {
       case Claim.LastBooks(SignedHeader block, Books books) ->
           new Instruction.LastBooks(verifySettlement(new Claim.Settlement(block, books)));
       case Claim.Withdrawal(DebitEvidence debit) -> verifyWithdrawal(debit);
-      case Claim.Reclaim(DebitEvidence debit) -> new Instruction.Reclaim(verifyCrossZone(debit));
+
       case Claim.Close(DebitEvidence debit) -> new Instruction.Close(verifyCrossZone(debit));
-      case Claim.Received(Receipt receipt) -> verifyReceipt(receipt);
+      case Claim.Received(Receipt receipt) -> verifyPayments(List.of(), List.of(receipt));
       case Claim.Exit exit -> verifyExit(exit);
       case Claim.Challenge challenge -> verifyChallenge(challenge);
       case Claim.HeaderEquivocation proof -> verifyHeaderEquivocation(proof);
       case Claim.StateEquivocation proof -> verifyStateEquivocation(proof);
       case Claim.Operator operator -> verifyOperatorOrder(operator);
-      case Claim.Closing _, Claim.Attested _, Claim.Payments _ ->
-          throw new VerificationException("the claim needs version 2 of the rules");
+      case Claim.Closing closing -> verifyClosing(closing);
+      case Claim.Attested attested -> verifyAttestation(attested);
+      case Claim.Payments payments -> verifyPayments(payments.debits(), payments.receipts());
     };
   }
 
@@ -118,13 +120,44 @@ public final class ClaimVerifier {
     return new Instruction.Withdrawal(verifyLinkDebit(debit));
   }
 
-  private Instruction verifyReceipt(Receipt receipt) {
-    Debit debit = verifyCrossZone(receipt.debit());
-    verifier.verifyCountersignature(receipt.debit().transfer(), receipt.credit());
-    return new Instruction.Received(
-        Provenance.of(receipt.credit().inclusion().header()),
-        debit.sender().zone(),
-        debit.linkSequence());
+  private Instruction verifyPayments(List<DebitEvidence> debits, List<Receipt> receipts) {
+    verifier.verifyAll(debits, EvidenceVerifier::verifyDebit);
+    verifier.verifyAll(receipts, EvidenceVerifier::verifyReceipt);
+    List<Instruction.Payment> payments = new ArrayList<>();
+    debits.forEach(debit -> payments.add(new Instruction.Payment(toDebit(debit), null, 0)));
+    for (Receipt receipt : receipts) {
+      Inclusion credit = receipt.credit().inclusion();
+      payments.add(
+          new Instruction.Payment(
+              toDebit(receipt.debit()), Provenance.of(credit.header()), credit.index()));
+    }
+    for (Instruction.Payment payment : payments) {
+      Address recipient = payment.debit().recipient();
+      require(!recipient.isLedgerAccount(), "recipient is %s, expected a channel", recipient);
+    }
+    return new Instruction.Payments(List.copyOf(payments));
+  }
+
+  private Instruction verifyClosing(Claim.Closing claim) {
+    ClosingTotals totals = claim.totals();
+    registry.requireNetwork(totals.networkId());
+    requireZone(totals.zone());
+    List<ZoneKey> keys = registry.zones().get(totals.zone());
+    Ranges.require("generation", totals.generation(), 0, keys.size() - 1L);
+    requireSignature(
+        keys.get(totals.generation()).key(), Domain.CLOSING_TOTALS, totals, claim.signature());
+    return new Instruction.Closing(
+        new Provenance(totals.zone(), totals.generation(), totals.height()),
+        totals.firstExitIndex(),
+        totals.exits());
+  }
+
+  private Instruction verifyAttestation(Claim.Attested claim) {
+    Attestation attestation = claim.attestation();
+    registry.requireNetwork(attestation.networkId());
+    requireZone(attestation.zone());
+    requireSignature(attestation.key(), Domain.ATTESTATION, attestation, claim.signature());
+    return new Instruction.Attested(attestation);
   }
 
   private Debit verifyCrossZone(DebitEvidence debit) {
@@ -133,73 +166,73 @@ public final class ClaimVerifier {
         !terms.isWithdrawal() && !terms.isSameZone(),
         "recipient is %s, expected a channel of another zone",
         terms.recipient());
-    requireZone(terms.recipient().zone());
     return verifyLinkDebit(debit);
   }
 
   private Debit verifyLinkDebit(DebitEvidence debit) {
-    require(
-        debit.linkSequence() > 0, "link_sequence is %d, expected 1 or more", debit.linkSequence());
+    Debit checked = toDebit(debit);
     verifier.verifyDebit(debit);
+    return checked;
+  }
+
+  /** Checks the fields that only a stolen key signs out of range, but no signature. */
+  private Debit toDebit(DebitEvidence debit) {
     Transfer terms = debit.terms();
-    return new Debit(
-        Provenance.of(debit.inclusion().header()),
-        debit.transfer().id(),
-        terms.sender(),
-        terms.sequence(),
-        terms.recipient(),
-        terms.amount(),
-        debit.linkSequence());
+    if (!terms.isWithdrawal()) {
+      requireZone(terms.recipient().zone());
+    }
+    require(
+        terms.isSameZone() ? debit.linkSequence() == 0 : debit.linkSequence() > 0,
+        "link_sequence is %d, expected %s",
+        debit.linkSequence(),
+        terms.isSameZone() ? "0" : "1 or more");
+    return Debit.of(debit);
   }
 
   private Instruction verifyExit(Claim.Exit exit) {
     Address channel = exit.order().channel();
     registry.requireNetwork(exit.order().networkId());
     requireSignature(channel.key(), Domain.EXIT_ORDER, exit.order(), exit.signature());
-    return new Dispute(
-        channel, true, verifyObservations(channel, exit.state(), exit.credit(), null));
+    return verifyDispute(new Claim.Challenge(channel, exit.state(), exit.credit(), null), true);
   }
 
   private Instruction verifyChallenge(Claim.Challenge claim) {
-    List<Observation> observations =
-        verifyObservations(claim.channel(), claim.state(), claim.credit(), claim.unopened());
-    require(!observations.isEmpty(), "state, credit and unopened are all absent");
-    return new Dispute(claim.channel(), false, observations);
+    require(
+        claim.state() != null || claim.credit() != null || claim.unopened() != null,
+        "state, credit and unopened are all absent");
+    return verifyDispute(claim, false);
   }
 
-  private List<Observation> verifyObservations(
-      Address channel,
-      @Nullable StateEvidence state,
-      @Nullable CreditEvidence credit,
-      @Nullable DebitEvidence unopened) {
+  private Dispute verifyDispute(Claim.Challenge claim, boolean signedByOwner) {
+    Address channel = claim.channel();
     requireZone(channel.zone());
     List<Observation> observations = new ArrayList<>();
+    List<Debit> debits = new ArrayList<>();
+    StateEvidence state = claim.state();
     if (state != null) {
       Transfer terms = state.debit().terms();
       requireChannel("state", terms.sender(), channel);
       verifier.verifyState(state);
-      ExitEvidence evidence = ExitEvidence.of(state.opening().totals(), terms.sequence());
-      observations.add(createObservation(state.debit().inclusion(), evidence));
+      observations.add(
+          Observation.of(
+              state.debit().inclusion(), true, terms.sequence(), state.opening().totals()));
+      debits.add(toDebit(state.debit()));
     }
+    CreditEvidence credit = claim.credit();
     if (credit != null) {
       CreditOpening opening = credit.state().opening();
       requireChannel("credit", credit.state().channel(), channel);
       verifier.verifyCredit(credit);
-      ExitEvidence evidence = ExitEvidence.of(opening.totals(), opening.stateSequence());
-      observations.add(createObservation(credit.inclusion(), evidence));
+      observations.add(
+          Observation.of(
+              credit.inclusion(), signedByOwner, opening.stateSequence(), opening.totals()));
     }
+    DebitEvidence unopened = claim.unopened();
     if (unopened != null) {
       requireChannel("unopened", unopened.terms().sender(), channel);
-      Ranges.requireNonNegative("link_sequence", unopened.linkSequence());
-      verifier.verifyDebit(unopened);
-      ExitEvidence evidence = new ExitEvidence(Int128.ZERO, Int128.ZERO, 0, unopened);
-      observations.add(createObservation(unopened.inclusion(), evidence));
+      debits.add(verifyLinkDebit(unopened));
     }
-    return List.copyOf(observations);
-  }
-
-  private static Observation createObservation(Inclusion inclusion, ExitEvidence evidence) {
-    return new Observation(Provenance.of(inclusion.header()), evidence);
+    return new Dispute(channel, signedByOwner, List.copyOf(observations), List.copyOf(debits));
   }
 
   private Instruction verifyHeaderEquivocation(Claim.HeaderEquivocation proof) {
@@ -248,8 +281,13 @@ public final class ClaimVerifier {
         require(register.key().isValid(), "key %s is not a valid Ed25519 key", register.key());
         yield new Instruction.RegisterKey(order.zone(), register);
       }
-      case OperatorOrder.RegisterWatchtower _, OperatorOrder.DeclareSlotLost _ ->
-          throw new VerificationException("the order needs version 2 of the rules");
+      case OperatorOrder.RegisterWatchtower(int slot, int generation, PublicKey key) -> {
+        require(key.isValid(), "key %s is not a valid Ed25519 key", key);
+        yield new Instruction.SetSlot(
+            order.zone(), slot, new WatchtowerSlot(generation, key, false));
+      }
+      case OperatorOrder.DeclareSlotLost(int slot, int generation) ->
+          new Instruction.SetSlot(order.zone(), slot, new WatchtowerSlot(generation, null, true));
       case OperatorOrder.TopUpBond topUp ->
           new Instruction.TopUpBond(
               order.zone(), Domain.OPERATOR_ORDER.hash(order), topUp.amount());

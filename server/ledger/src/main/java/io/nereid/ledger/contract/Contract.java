@@ -4,19 +4,23 @@ import io.nereid.ledger.contract.Instruction.Debit;
 import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
-import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.codec.NewerVersionException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.Attestation;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerSummary;
+import io.nereid.protocol.ledger.ZoneDisputes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's rules, as a deterministic state machine with no clock and no I/O. A block is any
@@ -26,16 +30,21 @@ public final class Contract {
   /** Bounds a block's events, so that a mass exit falls due over many blocks of ordinary size. */
   public static final int MAX_PAYOUTS_PER_BLOCK = 2_000;
 
+  /** The version of the rules for new blocks. A chain starts at 1, and its log raises that. */
+  public static final int RULES_VERSION = 2;
+
   /**
    * With {@link Tables}, the state between two blocks. It is immutable, so any thread may encode
    * it.
    */
   public record Snapshot(
       long height,
-      long windowClock,
+      long pausedBlockCount,
+      Instruction.ActivateRules rules,
       Accounts.Snapshot accounts,
       List<Pool.Snapshot> pool,
-      List<ZoneState.Snapshot> zones) {}
+      List<ZoneState.Snapshot> zones,
+      Deliveries.Snapshot deliveries) {}
 
   /** The part of the state that is too large to encode in one piece. It is immutable. */
   public record Tables(RowTable.Snapshot executedOrders, List<RowTable.Snapshot> depositsByZone) {}
@@ -44,12 +53,17 @@ public final class Contract {
   final Pool pool;
   final List<ZoneState> zones;
   private final Genesis genesis;
+  private final Deliveries deliveries;
   private final List<LedgerEvent> events = new ArrayList<>();
 
   /** The height of the block that instructions now enter. */
   private long openHeight;
 
-  private long windowClock;
+  private long pausedBlockCount;
+  private Instruction.ActivateRules rules;
+
+  /** Present until the log activates version 2 of the rules. */
+  private @Nullable RulesV1 rulesV1;
 
   public Contract(Genesis genesis) {
     this(
@@ -63,7 +77,8 @@ public final class Contract {
   public Contract(Genesis genesis, Snapshot snapshot, Tables tables) {
     this.genesis = genesis;
     this.openHeight = snapshot.height + 1;
-    this.windowClock = snapshot.windowClock;
+    this.pausedBlockCount = snapshot.pausedBlockCount;
+    this.rules = snapshot.rules;
     this.accounts = new Accounts(snapshot.accounts, tables.executedOrders);
     this.pool = new Pool(snapshot.pool);
     this.zones =
@@ -72,6 +87,8 @@ public final class Contract {
                 zone ->
                     new ZoneState(zone, snapshot.zones.get(zone), tables.depositsByZone.get(zone)))
             .toList();
+    this.deliveries = new Deliveries(zones, pool, events, snapshot.deliveries);
+    this.rulesV1 = rules.version() == 1 ? new RulesV1(zones, pool, events) : null;
   }
 
   private static Snapshot createInitialSnapshot(Genesis genesis) {
@@ -80,22 +97,26 @@ public final class Contract {
     return new Snapshot(
         0,
         0,
+        new Instruction.ActivateRules(1, 0),
         new Accounts.Snapshot(genesis.accounts()),
         genesis.zones().stream()
             .map(zone -> new Pool.Snapshot(Int128.ZERO, Int128.of(zone.bond()), debts))
             .toList(),
         KeyRegistry.fromGenesis(genesis).zones().stream()
             .map(keys -> ZoneState.Snapshot.createInitial(keys, zoneCount))
-            .toList());
+            .toList(),
+        Deliveries.Snapshot.INITIAL);
   }
 
   public Snapshot takeSnapshot() {
     return new Snapshot(
         getHeight(),
-        windowClock,
+        pausedBlockCount,
+        rules,
         accounts.takeSnapshot(),
         pool.takeSnapshot(),
-        zones.stream().map(ZoneState::takeSnapshot).toList());
+        zones.stream().map(ZoneState::takeSnapshot).toList(),
+        deliveries.takeSnapshot());
   }
 
   public Tables takeTables() {
@@ -108,8 +129,12 @@ public final class Contract {
     return openHeight - 1;
   }
 
-  long getWindowClock() {
-    return windowClock;
+  long getPausedBlockCount() {
+    return pausedBlockCount;
+  }
+
+  public long getFallbackWindow() {
+    return rules.fallbackWindow();
   }
 
   /**
@@ -126,9 +151,15 @@ public final class Contract {
           zones.get(zone).authority.checkBooks(books.header(), getHeight());
       case Instruction.LastBooks last -> checkLastBooks(zones.get(zone), last.settlement());
       case Instruction.Withdrawal(Debit debit) -> checkWithdrawal(zones.get(zone), debit);
-      case Instruction.Reclaim(Debit debit) -> checkReclaim(zones.get(zone), debit);
+      case Instruction.ActivateRules activation -> checkActivation(activation);
+      case Instruction.ReclaimV1 _, Instruction.ReceiptV1 _, Instruction.DisputeV1 _ ->
+          rulesV1 != null;
       case Instruction.Close(Debit debit) -> checkClose(zones.get(zone), debit);
-      case Instruction.Received received -> checkReceipt(zones.get(zone), received);
+      case Instruction.Closing closing -> zones.get(zone).approvals.checkClosing(closing);
+      case Instruction.Attested(Attestation attestation) -> checkAttestation(attestation);
+      case Instruction.SetSlot change -> zones.get(zone).approvals.checkSlotChange(change);
+      case Instruction.Payments(List<Instruction.Payment> payments) ->
+          payments.stream().anyMatch(deliveries::checkPayment);
       case Dispute dispute -> checkDispute(zones.get(zone), dispute);
       case Instruction.RetireKey retire ->
           zones.get(zone).authority.checkRetirement(retire.generation());
@@ -161,15 +192,29 @@ public final class Contract {
       case Instruction.Settlement(BlockHeader header, Books books) -> applyBooks(header, books);
       case Instruction.LastBooks last -> applyLastBooks(last.settlement());
       case Instruction.Withdrawal(Debit debit) -> applyWithdrawal(debit);
-      case Instruction.Reclaim(Debit debit) -> applyReclaim(debit);
+      case Instruction.ActivateRules activation -> activateRules(activation);
+      case Instruction.ReclaimV1(Debit debit) ->
+          Objects.requireNonNull(rulesV1).applyReclaim(debit);
+      case Instruction.DisputeV1 dispute ->
+          Objects.requireNonNull(rulesV1).applyDispute(dispute, openHeight);
+      case Instruction.ReceiptV1 _ -> {}
       case Instruction.Close close -> zones.get(close.zone()).authority.requestClose(openHeight);
-      case Instruction.Received(Provenance block, int senderZone, long linkSequence) ->
-          zones.get(block.zone()).links.get(senderZone).addReceipt(linkSequence, block.height());
-      case Dispute dispute ->
-          events.add(zones.get(dispute.zone()).exits.apply(retainUsable(dispute), openHeight));
-      case Instruction.RetireKey retire -> zones.get(retire.zone()).authority.retireKey(openHeight);
-      case Instruction.RegisterKey register ->
-          zones.get(register.zone()).authority.registerKey(register.order());
+      case Instruction.Closing closing ->
+          zones.get(closing.zone()).approvals.applyClosing(closing, openHeight, events);
+      case Instruction.Attested(Attestation attestation) ->
+          zones.get(attestation.zone()).approvals.applyAttestation(attestation, openHeight, events);
+      case Instruction.SetSlot change -> zones.get(change.zone()).approvals.applySlotChange(change);
+      case Instruction.Payments(List<Instruction.Payment> payments) ->
+          payments.forEach(payment -> deliveries.addPayment(payment, openHeight));
+      case Dispute dispute -> applyDispute(retainUsable(dispute));
+      case Instruction.RetireKey retire -> {
+        zones.get(retire.zone()).authority.retireKey(openHeight);
+        revokeApprovals(zones.get(retire.zone()));
+      }
+      case Instruction.RegisterKey register -> {
+        zones.get(register.zone()).authority.registerKey(register.order());
+        revokeApprovals(zones.get(register.zone()));
+      }
       case Instruction.TopUpBond topUp -> {
         accounts.executeOrder(topUp.id(), genesis.operatorKey(), topUp.amount(), openHeight);
         pool.addBond(topUp.zone(), topUp.amount());
@@ -181,17 +226,24 @@ public final class Contract {
   /**
    * Ends the open block and returns its events.
    *
-   * @param windowsPaused true if challenges took all the room of the block
+   * @param congested true if challenges took all the room of the block
    */
-  public List<LedgerEvent> finishBlock(boolean windowsPaused) {
-    if (!windowsPaused) {
-      windowClock++;
-    }
+  public List<LedgerEvent> finishBlock(boolean congested) {
+    pausedBlockCount += congested ? 1 : 0;
     for (ZoneState zone : zones) {
-      zone.advanceTime(openHeight, windowClock, genesis.challengeWindow());
+      advanceTime(zone, congested);
     }
-    pool.settleDebts();
-    makePayouts();
+    List<Integer> fallbackZones =
+        zones.stream()
+            .filter(zone -> zone.authority.isInFallback())
+            .map(zone -> zone.zone)
+            .toList();
+    deliveries.recordDeferredPayments();
+    pool.settleDebts(fallbackZones);
+    if (rulesV1 == null) {
+      deliveries.deliverPayments(openHeight);
+    }
+    makePayouts(fallbackZones);
     openHeight++;
     List<LedgerEvent> blockEvents = List.copyOf(events);
     events.clear();
@@ -203,7 +255,11 @@ public final class Contract {
         pool.computeTotal(), zones.stream().map(zone -> zone.summarize(pool)).toList());
   }
 
-  /** Returns {@code dispute} without the observations that a retired key cannot back. */
+  public List<ZoneDisputes> summarizeDisputes() {
+    return zones.stream().map(ZoneState::summarizeDisputes).toList();
+  }
+
+  /** Returns {@code dispute} without the evidence that a retired key cannot back. */
   public Dispute retainUsable(Dispute dispute) {
     ZoneAuthority authority = zones.get(dispute.zone()).authority;
     return new Dispute(
@@ -211,13 +267,64 @@ public final class Contract {
         dispute.signedByOwner(),
         dispute.observations().stream()
             .filter(item -> authority.isUsable(item.provenance()))
-            .toList());
+            .toList(),
+        dispute.debits().stream().filter(debit -> authority.isUsable(debit.provenance())).toList());
   }
 
-  /** Returns whether the next block can no longer raise the received cursors of {@code zone}. */
-  boolean hasFinalReceivedCursors(ZoneState zone) {
-    return zone.authority.isSealed()
-        && openHeight - zone.authority.getSealedAt() > genesis.challengeWindow();
+  private void advanceTime(ZoneState zone, boolean congested) {
+    int window = genesis.challengeWindow();
+    if (rulesV1 != null) {
+      zone.exits.replayAcknowledgement(zone.authority.getBooks().ledgerHeight());
+      zone.sealIfDue(openHeight, window);
+      zone.exits.replayAcknowledgement(zone.authority.isSealed() ? openHeight : 0);
+      zone.exits.advanceWindows(congested, window);
+      return;
+    }
+    zone.sealIfDue(openHeight, window);
+    zone.beginFallbackIfDue(openHeight, rules.fallbackWindow());
+    // Only in the fallback does a payout rest on the absence of a challenge.
+    zone.exits.advanceWindows(congested && zone.authority.isInFallback(), window);
+  }
+
+  private boolean checkActivation(Instruction.ActivateRules activation) {
+    if (activation.version() > RULES_VERSION) {
+      throw new NewerVersionException(
+          "the ledger's rules version is "
+              + activation.version()
+              + ", expected at most "
+              + RULES_VERSION);
+    }
+    return !activation.equals(rules);
+  }
+
+  /** Exits that version 1 had not paid need an approval like any other. */
+  private void activateRules(Instruction.ActivateRules activation) {
+    rules = activation;
+    if (rulesV1 != null) {
+      List<Debit> unopened = rulesV1.listUnopenedDebits();
+      rulesV1 = null;
+      unopened.forEach(debit -> zones.get(debit.sender().zone()).records.addDebit(debit));
+      zones.forEach(this::revokeApprovals);
+      unopened.forEach(debit -> deliveries.addDebitIfUnsettled(debit, openHeight));
+    }
+  }
+
+  /** A retired key may have signed false closing totals, or evidence that they must override. */
+  private void revokeApprovals(ZoneState zone) {
+    if (rulesV1 == null) {
+      zone.approvals.revokeApprovals(openHeight);
+    }
+  }
+
+  private boolean checkAttestation(Attestation attestation) {
+    boolean effective = zones.get(attestation.zone()).approvals.checkAttestation(attestation);
+    deliveries.requireNettedCredits(attestation.zone());
+    return effective;
+  }
+
+  private void applyDispute(Dispute dispute) {
+    events.add(zones.get(dispute.zone()).exits.apply(dispute, openHeight));
+    dispute.debits().forEach(debit -> deliveries.addDebitIfUnsettled(debit, openHeight));
   }
 
   private boolean checkDeposit(Instruction.Deposit deposit) {
@@ -255,12 +362,10 @@ public final class Contract {
   private void applyBooks(BlockHeader header, Books books) {
     ZoneState zone = zones.get(header.zone());
     for (int peer = 0; peer < zones.size(); peer++) {
-      Link link = zone.links.get(peer);
-      pool.addDebt(zone.zone, peer, link.raiseSent(books.peers().get(peer)));
-      if (!hasFinalReceivedCursors(zone)) {
-        link.raiseReceived(books.peers().get(peer), header.height());
-      }
+      pool.addDebt(zone.zone, peer, zone.links.get(peer).raiseSent(books.peers().get(peer)));
+      zones.get(peer).links.get(zone.zone).raiseReceived(books.peers().get(peer));
     }
+    zone.approvals.discardAttestations();
     zone.authority.settleBooks(header, books, openHeight);
     events.add(new LedgerEvent.BooksSettled(zone.zone, header.height()));
   }
@@ -269,10 +374,8 @@ public final class Contract {
     if (!check(settlement)) {
       return false;
     }
-    if (!zone.authority.isSealed() || hasFinalReceivedCursors(zone)) {
-      throw new ClaimRejectedException(
-          "zone %d accepts last books only for %d blocks after its seal; sealed_at is %d",
-          zone.zone, genesis.challengeWindow(), zone.authority.getSealedAt());
+    if (!zone.authority.isSealed()) {
+      throw new ClaimRejectedException("zone %d accepts last books only after its seal", zone.zone);
     }
     return true;
   }
@@ -280,7 +383,7 @@ public final class Contract {
   /** The other watchtowers learn of these blocks only now, and need a whole window to challenge. */
   private void applyLastBooks(Instruction.Settlement settlement) {
     applyBooks(settlement.header(), settlement.books());
-    zones.get(settlement.zone()).exits.extendWindows(windowClock + 1 + genesis.challengeWindow());
+    zones.get(settlement.zone()).exits.extendWindows(genesis.challengeWindow());
   }
 
   private static boolean checkWithdrawal(ZoneState zone, Debit debit) {
@@ -296,49 +399,9 @@ public final class Contract {
     events.add(new LedgerEvent.WithdrawalAccepted(debit.sender().zone(), debit.linkSequence()));
   }
 
-  private boolean checkReclaim(ZoneState source, Debit debit) {
-    ZoneState destination = zones.get(debit.recipient().zone());
-    if (!hasFinalReceivedCursors(destination)) {
-      throw new ClaimRejectedException(
-          "the received cursors of zone %d are not final until %d blocks after its seal",
-          destination.zone, genesis.challengeWindow());
-    }
-    if (!source.links.get(destination.zone).checkReclaim(debit, getRecipientCursors(debit))) {
-      return false;
-    }
-    source.authority.requireUsable(debit.provenance());
-    return true;
-  }
-
-  private void applyReclaim(Debit debit) {
-    ZoneState source = zones.get(debit.sender().zone());
-    int destination = debit.recipient().zone();
-    source.links.get(destination).addReclaim(debit, getRecipientCursors(debit));
-    pool.addDebt(destination, source.zone, Int128.of(debit.amount()));
-    source.recordDebit(debit);
-    source.recordDeposit(debit.sender().key(), debit.amount());
-    LedgerEvent.LinkPosition position =
-        new LedgerEvent.LinkPosition(destination, debit.linkSequence());
-    events.add(new LedgerEvent.Credited(debit.sender(), debit.id(), debit.amount(), position));
-  }
-
-  /** A receipt counts only while the books of its block could raise the same cursor. */
-  private boolean checkReceipt(ZoneState zone, Instruction.Received received) {
-    LinkTotals cursors = zone.links.get(received.senderZone()).getProvenTotals();
-    if (received.linkSequence() <= cursors.receivedCount()) {
-      return false;
-    }
-    if (hasFinalReceivedCursors(zone)) {
-      throw new ClaimRejectedException(
-          "zone %d accepts receipts only until %d blocks after its seal; sealed_at is %d",
-          zone.zone, genesis.challengeWindow(), zone.authority.getSealedAt());
-    }
-    zone.authority.requireUsable(received.provenance());
-    return received.provenance().height() > zone.authority.getBooks().height();
-  }
-
   private boolean checkClose(ZoneState destination, Debit debit) {
-    if (debit.linkSequence() <= getRecipientCursors(debit).receivedCount()
+    Link link = zones.get(debit.sender().zone()).links.get(destination.zone);
+    if (debit.linkSequence() <= link.getTotals().receivedCount()
         || !destination.authority.acceptsCloseRequest()) {
       return false;
     }
@@ -352,21 +415,18 @@ public final class Contract {
       return true;
     }
     dispute.observations().forEach(item -> zone.authority.requireUsable(item.provenance()));
+    dispute.debits().forEach(debit -> zone.authority.requireUsable(debit.provenance()));
     return zone.exits.check(dispute);
   }
 
-  private LinkTotals getRecipientCursors(Debit debit) {
-    return zones.get(debit.recipient().zone()).links.get(debit.sender().zone()).getProvenTotals();
-  }
-
   /** Pays round-robin by zone, so that one zone's mass exit delays no other zone's payouts. */
-  private void makePayouts() {
+  private void makePayouts(List<Integer> fallbackZones) {
     Deque<ZoneState> candidates = new ArrayDeque<>(zones);
     int payoutCount = 0;
     while (!candidates.isEmpty() && payoutCount < MAX_PAYOUTS_PER_BLOCK) {
       ZoneState zone = candidates.removeFirst();
       PayoutQueue.Payout payout = zone.payouts.peek();
-      if (payout != null && pool.tryPayOut(zone.zone, payout.amount())) {
+      if (payout != null && pool.tryPayOut(zone.zone, payout.amount(), fallbackZones)) {
         accounts.credit(payout.id().account(), payout.amount());
         zone.recordPayout(payout, events);
         payoutCount++;

@@ -36,7 +36,7 @@ public final class ContractReader {
   }
 
   public long getPausedBlockCount() {
-    return contract.getHeight() - contract.getWindowClock();
+    return contract.getPausedBlockCount();
   }
 
   public boolean isSilentOrSealed(int zone) {
@@ -69,9 +69,7 @@ public final class ContractReader {
 
   public @Nullable ExitView findExit(Address channel) {
     Exits exits = getZone(channel.zone()).exits;
-    return hasExit(channel)
-        ? exits.getView(exits.getIndex(channel.key()), contract.getWindowClock())
-        : null;
+    return hasExit(channel) ? exits.getView(exits.getIndex(channel.key())) : null;
   }
 
   public ExitView getQueuedExit(Dispute exit) {
@@ -80,7 +78,7 @@ public final class ContractReader {
 
   /** Returns the balance that {@code exit}, which is not on the ledger yet, shows. */
   public Int128 computeBalance(Dispute exit) {
-    return getZone(exit.zone()).exits.computeBalance(exit);
+    return getZone(exit.zone()).exits.evaluateQueued(exit).computeBalance();
   }
 
   /** Returns whether {@code challenge}, whose exit is on the ledger, must land inside a window. */
@@ -92,10 +90,7 @@ public final class ContractReader {
     Exits exits = getZone(zone).exits;
     int start = (int) Math.min(fromIndex, exits.getCount());
     int end = Math.min(start + Math.min(limit, ExitPage.MAX_EXITS), exits.getCount());
-    List<ExitView> views =
-        IntStream.range(start, end)
-            .mapToObj(index -> exits.getView(index, contract.getWindowClock()))
-            .toList();
+    List<ExitView> views = IntStream.range(start, end).mapToObj(exits::getView).toList();
     return new ExitPage(views, exits.getCount(), contract.getHeight());
   }
 
@@ -103,14 +98,20 @@ public final class ContractReader {
     ZoneState state = getZone(zone);
     List<CursorView.Link> links = new ArrayList<>();
     for (ZoneState peer : contract.zones) {
-      Link link = state.links.get(peer.zone);
-      LinkTotals peerTotals = peer.links.get(zone).getProvenTotals();
+      Link outgoing = state.links.get(peer.zone);
+      Link incoming = peer.links.get(zone);
+      LinkTotals sent = outgoing.getTotals();
+      LinkTotals received = incoming.getTotals();
       links.add(
           new CursorView.Link(
-              link.getTotals(),
-              peerTotals.receivedCount(),
-              contract.hasFinalReceivedCursors(peer),
-              link.getNextReclaimSequence(peerTotals),
+              new LinkTotals(
+                  sent.sentCount(),
+                  sent.sentAmount(),
+                  received.receivedCount(),
+                  received.receivedAmount()),
+              sent.receivedCount(),
+              outgoing.getProvenCount(),
+              incoming.getNettedCount(),
               contract.pool.getDebt(zone, peer.zone)));
     }
     return new CursorView(zone, contract.getHeight(), state.withdrawals.getNextSequence(), links);

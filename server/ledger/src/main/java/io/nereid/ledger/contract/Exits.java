@@ -6,6 +6,7 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,46 +14,75 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One zone's exits, in the order of inclusion. Their windows start and end in that order too, so
- * two cursors divide the list into due exits, open windows and unacknowledged exits.
- *
- * <p>Windows run on the window clock, which counts the blocks that challenges did not fill.
+ * One zone's exits, in the order of inclusion. They are approved in that order, and their windows
+ * start and end in it, so three cursors give each one's phase. Silence pays nothing: a payout needs
+ * the end of its window, and an approval or the fallback.
  */
 final class Exits {
-  /** {@code dueAt} is a time on the window clock, or 0 until the window starts. */
+  /**
+   * @param approval the newest closing or attested totals
+   * @param dueAt a time on the window clock, or 0 until the window starts
+   */
   record Exit(
-      PublicKey owner, ExitEvidence evidence, long includedAt, long dueAt, Int128 paidTotal) {}
+      PublicKey owner,
+      List<Observation> observations,
+      @Nullable Observation approval,
+      long includedAt,
+      long dueAt,
+      Int128 paidTotal) {
+    Exit withEvidence(List<Observation> newObservations, @Nullable Observation newApproval) {
+      return new Exit(owner, newObservations, newApproval, includedAt, dueAt, paidTotal);
+    }
 
-  record Snapshot(List<Exit> exits, int startedCount, int dueCount, long minDueAt) {
-    static final Snapshot INITIAL = new Snapshot(List.of(), 0, 0, 0);
+    Exit withProgress(long newDueAt, Int128 newPaidTotal) {
+      return new Exit(owner, observations, approval, includedAt, newDueAt, newPaidTotal);
+    }
+  }
+
+  record Snapshot(
+      List<Exit> exits,
+      int approvedCount,
+      int startedCount,
+      int dueCount,
+      long windowClock,
+      long minDueAt) {
+    static final Snapshot INITIAL = new Snapshot(List.of(), 0, 0, 0, 0, 0);
   }
 
   private static final Int128 MAX_PAYOUT = Int128.of(Long.MAX_VALUE);
 
-  private final int zone;
-  private final ChannelRecords records;
-  private final PayoutQueue payouts;
+  private final ZoneState zone;
   private final List<Exit> exits;
   private final Map<PublicKey, Integer> indices = new HashMap<>();
 
-  /** The indices of the due exits that are held or wait for a payout. */
+  /** The indices of the exits that wait for a payout or an approval after their windows. */
   private final BitSet unpaid = new BitSet();
 
+  /** The indices of the exits that an unopened state withheld under version 1 of the rules. */
+  private final BitSet withheld = new BitSet();
+
+  private int approvedCount;
   private int startedCount;
   private int dueCount;
 
-  /** No open window ends before this time on the window clock. */
+  /** Counts the blocks in which this zone's windows were not paused. */
+  private long windowClock;
+
+  /** No open window ends, and the fallback pays nothing, before this time on the window clock. */
   private long minDueAt;
 
-  Exits(int zone, ChannelRecords records, PayoutQueue payouts, Snapshot snapshot) {
+  /** All other parts of {@code zone} must be initialized. */
+  Exits(ZoneState zone, Snapshot snapshot) {
     this.zone = zone;
-    this.records = records;
-    this.payouts = payouts;
     this.exits = new ArrayList<>(snapshot.exits);
+    this.approvedCount = snapshot.approvedCount;
     this.startedCount = snapshot.startedCount;
     this.dueCount = snapshot.dueCount;
+    this.windowClock = snapshot.windowClock;
     this.minDueAt = snapshot.minDueAt;
     for (int index = 0; index < exits.size(); index++) {
       indices.put(exits.get(index).owner, index);
@@ -61,24 +91,27 @@ final class Exits {
   }
 
   Snapshot takeSnapshot() {
-    return new Snapshot(List.copyOf(exits), startedCount, dueCount, minDueAt);
+    return new Snapshot(
+        List.copyOf(exits), approvedCount, startedCount, dueCount, windowClock, minDueAt);
   }
 
   boolean contains(PublicKey owner) {
     return indices.containsKey(owner);
   }
 
-  /** Returns whether {@code dispute} files an exit or raises the evidence of one. */
+  /** Returns whether {@code dispute} files an exit or improves the evidence of one. */
   boolean check(Dispute dispute) {
     Integer index = indices.get(dispute.channel().key());
     if (index != null) {
-      ExitEvidence known = exits.get(index).evidence;
-      return !dispute.mergeInto(known).equals(known);
+      return provesLaterDebit(dispute)
+          || !evaluate(index, dispute.observations())
+              .listMaxima()
+              .equals(evaluate(index, List.of()).listMaxima());
     }
     if (!dispute.signedByOwner()) {
       throw new ClaimRejectedException("channel %s has no exit to challenge", dispute.channel());
     }
-    Int128 balance = computeBalance(dispute);
+    Int128 balance = evaluateQueued(dispute).computeBalance();
     if (balance.signum() <= 0) {
       throw new ClaimRejectedException(
           "the balance of channel %s is %s, expected more than 0", dispute.channel(), balance);
@@ -86,36 +119,83 @@ final class Exits {
     return true;
   }
 
-  Int128 computeBalance(Dispute exit) {
-    return records.computeBalance(exit.channel().key(), exit.mergeInto(ExitEvidence.NONE));
+  ExitValuation evaluateQueued(Dispute exit) {
+    return new ExitValuation(zone, exit.channel().key(), exit.observations(), null, false);
   }
 
-  /** Returns whether {@code challenge} lowers or holds a payout whose window has not ended. */
+  /** Returns whether {@code challenge} lowers a payout that is not due yet. */
   boolean hasDeadline(Dispute challenge) {
-    int index = getIndex(challenge.channel().key());
-    ExitEvidence known = exits.get(index).evidence;
-    ExitEvidence merged = challenge.mergeInto(known);
-    return index >= dueCount
-        && (merged.debitTotal().isGreaterThan(known.debitTotal())
-            || merged.getProvenSequence() > known.getProvenSequence());
+    return !isPayable(getIndex(challenge.channel().key())) && provesLaterDebit(challenge);
   }
 
   LedgerEvent apply(Dispute dispute, long height) {
-    PublicKey owner = dispute.channel().key();
-    if (indices.putIfAbsent(owner, exits.size()) == null) {
-      exits.add(new Exit(owner, ExitEvidence.NONE, height, 0, Int128.ZERO));
-    }
-    int index = getIndex(owner);
+    int index = addIfAbsent(dispute.channel().key(), height);
     Exit exit = exits.get(index);
-    ExitEvidence merged = dispute.mergeInto(exit.evidence);
-    exits.set(index, new Exit(owner, merged, exit.includedAt, exit.dueAt, exit.paidTotal));
+    ExitValuation merged = evaluate(index, dispute.observations());
+    listNewDebits(index, dispute, merged.getDebits()).forEach(zone.records::addDebit);
+    List<Observation> retained = new ArrayList<>(merged.selectObservations());
+    retained.remove(exit.approval);
+    exits.set(index, exit.withEvidence(List.copyOf(retained), exit.approval));
     updatePayout(index);
-    return new LedgerEvent.ExitUpdated(
-        dispute.channel(),
-        merged.debitTotal(),
-        merged.creditTotal(),
-        merged.openedSequence(),
-        merged.getProvenSequence());
+    return createEvent(index);
+  }
+
+  /** Sets the evidence of an exit as version 1 of the rules did. */
+  void replayEvidence(PublicKey owner, Observation evidence, boolean unopened, long height) {
+    int index = addIfAbsent(owner, height);
+    exits.set(index, exits.get(index).withEvidence(List.of(evidence), null));
+    withheld.set(index, unopened);
+    updatePayout(index);
+  }
+
+  /**
+   * Approves the exits up to block {@code height} with no totals, as version 1 of the rules did.
+   */
+  void replayAcknowledgement(long height) {
+    while (approvedCount < exits.size() && exits.get(approvedCount).includedAt <= height) {
+      approvedCount++;
+    }
+  }
+
+  /** Requires that {@code totals} are of the exits from {@code firstIndex}. */
+  void requireOwners(int firstIndex, List<ExitTotals> totals) {
+    if ((long) firstIndex + totals.size() > exits.size()) {
+      throw new ClaimRejectedException(
+          "first_exit_index is %d with %d exits, but zone %d has %d",
+          firstIndex, totals.size(), zone.zone, exits.size());
+    }
+    for (int offset = 0; offset < totals.size(); offset++) {
+      PublicKey expected = exits.get(firstIndex + offset).owner;
+      if (!totals.get(offset).owner().equals(expected)) {
+        throw new ClaimRejectedException(
+            "the owner of exit %d is %s, expected %s",
+            firstIndex + offset, totals.get(offset).owner(), expected);
+      }
+    }
+  }
+
+  /** Approves the oldest unapproved exit, and reports it in {@code events} if its totals change. */
+  void approveNext(Observation approval, List<LedgerEvent> events) {
+    int index = approvedCount;
+    LedgerEvent prior = createEvent(index);
+    exits.set(index, exits.get(index).withEvidence(exits.get(index).observations, approval));
+    approvedCount++;
+    updatePayout(index);
+    LedgerEvent current = createEvent(index);
+    if (!current.equals(prior)) {
+      events.add(current);
+    }
+  }
+
+  /** Stops every payout until its exit is approved again. */
+  void revokeApprovals() {
+    approvedCount = 0;
+    withheld.clear();
+    updatePayouts();
+  }
+
+  void updatePayouts() {
+    IntStream.range(0, dueCount).forEach(this::updatePayout);
   }
 
   /** Recomputes the payout of {@code owner}'s exit, if there is one, after its records changed. */
@@ -125,48 +205,49 @@ final class Exits {
     }
   }
 
-  /** Returns the block of the oldest exit included after block {@code height}, or 0. */
-  long findUnacknowledged(long height) {
-    return exits.subList(startedCount, exits.size()).stream()
-        .mapToLong(Exit::includedAt)
-        .filter(includedAt -> includedAt > height)
-        .findFirst()
-        .orElse(0);
+  /** Returns the block of the oldest exit that is not approved, or 0. */
+  long findOldestUnapproved() {
+    return approvedCount < exits.size() ? exits.get(approvedCount).includedAt : 0;
   }
 
-  /** Starts the windows of the exits that were included up to block {@code height}. */
-  void startWindows(long height, long dueAt) {
-    while (startedCount < exits.size() && exits.get(startedCount).includedAt <= height) {
+  /** Ends a block. A window of length {@code window} starts at the approval or at the seal. */
+  void advanceWindows(boolean paused, int window) {
+    windowClock += paused ? 0 : 1;
+    int acknowledgedCount = zone.authority.isSealed() ? exits.size() : approvedCount;
+    for (; startedCount < acknowledgedCount; startedCount++) {
       Exit exit = exits.get(startedCount);
-      exits.set(
-          startedCount++,
-          new Exit(exit.owner, exit.evidence, exit.includedAt, dueAt, exit.paidTotal));
+      exits.set(startedCount, exit.withProgress(windowClock + window, exit.paidTotal));
     }
-  }
-
-  /** Keeps every open window open until {@code dueAt}. */
-  void extendWindows(long dueAt) {
-    minDueAt = dueAt;
-  }
-
-  void endWindows(long windowClock) {
+    if (!paused && windowClock == minDueAt) {
+      updatePayouts();
+    }
     while (dueCount < startedCount && getDueAt(exits.get(dueCount)) <= windowClock) {
       updatePayout(dueCount++);
     }
+  }
+
+  /** Gives challenges {@code window} blocks after the open one. */
+  void extendWindows(int window) {
+    minDueAt = windowClock + 1 + window;
   }
 
   LedgerEvent recordPayout(PublicKey owner, long amount) {
     int index = getIndex(owner);
     Exit exit = exits.get(index);
     Int128 paidTotal = exit.paidTotal.add(amount);
-    exits.set(index, new Exit(owner, exit.evidence, exit.includedAt, exit.dueAt, paidTotal));
+    exits.set(index, exit.withProgress(exit.dueAt, paidTotal));
     updatePayout(index);
+    Int128 fromLedger = zone.records.getDepositTotal(owner).add(zone.incomes.sumDeliveries(owner));
     return new LedgerEvent.ExitPaid(
-        new Address(zone, owner), Int128.of(amount), paidTotal, records.getDepositTotal(owner));
+        new Address(zone.zone, owner), Int128.of(amount), paidTotal, fromLedger);
   }
 
   int getCount() {
     return exits.size();
+  }
+
+  int getApprovedCount() {
+    return approvedCount;
   }
 
   int countOpen() {
@@ -177,44 +258,99 @@ final class Exits {
     return Objects.requireNonNull(indices.get(owner));
   }
 
-  ExitView getView(int index, long windowClock) {
-    ExitView.Phase phase;
-    if (index >= startedCount) {
-      phase = ExitView.Phase.AWAITING_ACKNOWLEDGEMENT;
-    } else if (index >= dueCount) {
-      phase = ExitView.Phase.CHALLENGE_WINDOW;
-    } else {
-      phase = unpaid.get(index) ? ExitView.Phase.DUE : ExitView.Phase.PAID;
-    }
-    return createView(exits.get(index), phase, windowClock);
+  ExitView getView(int index) {
+    return createView(exits.get(index), evaluate(index, List.of()), getPhase(index));
   }
 
   ExitView getQueuedView(Dispute dispute) {
-    ExitEvidence evidence = dispute.mergeInto(ExitEvidence.NONE);
-    Exit exit = new Exit(dispute.channel().key(), evidence, 0, 0, Int128.ZERO);
-    return createView(exit, ExitView.Phase.QUEUED, 0);
+    Exit exit = new Exit(dispute.channel().key(), List.of(), null, 0, 0, Int128.ZERO);
+    return createView(exit, evaluateQueued(dispute), ExitView.Phase.QUEUED);
   }
 
-  private ExitView createView(Exit exit, ExitView.Phase phase, long windowClock) {
-    ExitEvidence evidence = exit.evidence;
+  private ExitView.Phase getPhase(int index) {
+    if (index < dueCount && !unpaid.get(index)) {
+      return ExitView.Phase.PAID;
+    } else if (isPayable(index)) {
+      return ExitView.Phase.DUE;
+    } else if (index >= dueCount && index < startedCount) {
+      return ExitView.Phase.CHALLENGE_WINDOW;
+    }
+    return zone.authority.isSealed()
+        ? ExitView.Phase.AWAITING_ATTESTATION
+        : ExitView.Phase.AWAITING_ACKNOWLEDGEMENT;
+  }
+
+  private ExitView createView(Exit exit, ExitValuation valuation, ExitView.Phase phase) {
     boolean isOpen = phase == ExitView.Phase.CHALLENGE_WINDOW;
     return new ExitView(
-        new Address(zone, exit.owner),
+        new Address(zone.zone, exit.owner),
         phase,
         new Totals(
-            evidence.debitTotal(), evidence.creditTotal(), records.getDepositTotal(exit.owner)),
-        evidence.openedSequence(),
-        evidence.getProvenSequence(),
+            valuation.getDebits().debitTotal(),
+            valuation.getCreditTotal(),
+            zone.records.getDepositTotal(exit.owner)),
+        valuation.getDebits().sequence(),
+        zone.incomes.sumDeliveries(exit.owner),
+        valuation.computeBalance().max(Int128.ZERO),
         exit.includedAt,
         exit.dueAt == 0 ? null : (isOpen ? getDueAt(exit) - windowClock : 0),
-        evidence.isHeld(),
-        evidence.unopened(),
         exit.paidTotal,
-        Int128.of(payouts.getAmount(PayoutQueue.Id.ofExit(exit.owner))));
+        Int128.of(zone.payouts.getAmount(PayoutQueue.Id.ofExit(exit.owner))));
+  }
+
+  private LedgerEvent createEvent(int index) {
+    ExitValuation valuation = evaluate(index, List.of());
+    Observation debits = valuation.getDebits();
+    return new LedgerEvent.ExitUpdated(
+        new Address(zone.zone, exits.get(index).owner),
+        debits.debitTotal(),
+        valuation.getCreditTotal(),
+        debits.sequence(),
+        debits.sequence());
+  }
+
+  private int addIfAbsent(PublicKey owner, long height) {
+    if (indices.putIfAbsent(owner, exits.size()) == null) {
+      exits.add(new Exit(owner, List.of(), null, height, 0, Int128.ZERO));
+    }
+    return getIndex(owner);
+  }
+
+  private boolean provesLaterDebit(Dispute challenge) {
+    int index = getIndex(challenge.channel().key());
+    Observation known = evaluate(index, List.of()).getDebits();
+    return !evaluate(index, challenge.observations()).getDebits().equals(known)
+        || !listNewDebits(index, challenge, known).isEmpty();
+  }
+
+  /**
+   * Returns the debits of {@code dispute} after state {@code known} that are not subtracted yet.
+   */
+  private List<Instruction.Debit> listNewDebits(int index, Dispute dispute, Observation known) {
+    return dispute.debits().stream()
+        .filter(debit -> debit.sequence() > known.sequence() && !zone.records.hasDebit(debit))
+        .filter(
+            debit ->
+                index >= approvedCount
+                    || !zone.authority.isRetired(debit.provenance().generation()))
+        .toList();
+  }
+
+  private ExitValuation evaluate(int index, List<Observation> additional) {
+    Exit exit = exits.get(index);
+    List<Observation> observations = new ArrayList<>(exit.observations);
+    observations.addAll(additional);
+    return new ExitValuation(zone, exit.owner, observations, exit.approval, index < approvedCount);
   }
 
   private long getDueAt(Exit exit) {
     return Math.max(exit.dueAt, minDueAt);
+  }
+
+  private boolean isPayable(int index) {
+    return index < dueCount
+        && !withheld.get(index)
+        && (index < approvedCount || (zone.authority.isInFallback() && windowClock >= minDueAt));
   }
 
   /** Keeps a waiting payout equal to what is owed, so a late challenge still lowers it. */
@@ -223,11 +359,13 @@ final class Exits {
       return;
     }
     Exit exit = exits.get(index);
-    boolean held = exit.evidence.isHeld();
-    Int128 owed = records.computeBalance(exit.owner, exit.evidence).subtract(exit.paidTotal);
+    Int128 owed = evaluate(index, List.of()).computeBalance().subtract(exit.paidTotal);
+    boolean payable = isPayable(index);
     // Only a stolen key signs a total above the supply. The cap keeps sums of payouts in range.
-    long amount = held ? 0 : owed.max(Int128.ZERO).min(MAX_PAYOUT).toLongExact();
-    payouts.setAmount(PayoutQueue.Id.ofExit(exit.owner), amount);
-    unpaid.set(index, held || amount > 0);
+    long amount = payable ? owed.max(Int128.ZERO).min(MAX_PAYOUT).toLongExact() : 0;
+    zone.payouts.setAmount(PayoutQueue.Id.ofExit(exit.owner), amount);
+    unpaid.set(
+        index,
+        owed.signum() > 0 || withheld.get(index) || (!payable && exit.paidTotal.signum() == 0));
   }
 }

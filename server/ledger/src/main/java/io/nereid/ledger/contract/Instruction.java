@@ -2,17 +2,22 @@ package io.nereid.ledger.contract;
 
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.ledger.Attestation;
+import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.OperatorOrder;
-import java.util.ArrayList;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A claim whose signatures {@link ClaimVerifier} has checked, reduced to what the contract uses.
@@ -35,10 +40,29 @@ public sealed interface Instruction {
       long sequence,
       Address recipient,
       long amount,
-      long linkSequence) {}
+      long linkSequence) {
+    static Debit of(DebitEvidence debit) {
+      Transfer terms = debit.terms();
+      return new Debit(
+          Provenance.of(debit.inclusion().header()),
+          debit.transfer().id(),
+          terms.sender(),
+          terms.sequence(),
+          terms.recipient(),
+          terms.amount(),
+          debit.linkSequence());
+    }
 
-  /** One signed state or credit of a channel. */
-  record Observation(Provenance provenance, ExitEvidence evidence) {}
+    boolean isSameZone() {
+      return sender.zone() == recipient.zone();
+    }
+  }
+
+  /** A debit, with the entry of its countersignature if a receipt proved it. */
+  record Payment(Debit debit, @Nullable Provenance creditBlock, int creditIndex) {}
+
+  /** Part of a {@link DisputeV1}. */
+  record ObservationV1(Provenance provenance, EvidenceV1 evidence) {}
 
   @Variant(1)
   record Deposit(Hash id, PublicKey account, Address recipient, long amount)
@@ -78,8 +102,9 @@ public sealed interface Instruction {
     }
   }
 
+  /** Only logs of version 1 of the rules hold it. */
   @Variant(4)
-  record Reclaim(Debit debit) implements Instruction {
+  record ReclaimV1(Debit debit) implements Instruction {
     @Override
     public int zone() {
       return debit.sender().zone();
@@ -94,34 +119,13 @@ public sealed interface Instruction {
     }
   }
 
-  /** An exit if {@code signedByOwner}, otherwise a challenge. */
+  /** Only logs of version 1 of the rules hold it. */
   @Variant(6)
-  record Dispute(Address channel, boolean signedByOwner, List<Observation> observations)
+  record DisputeV1(Address channel, boolean signedByOwner, List<ObservationV1> observations)
       implements Instruction {
     @Override
     public int zone() {
       return channel.zone();
-    }
-
-    /** Returns both disputes as one, with only the observations that hold a maximum. */
-    public Dispute merge(Dispute other) {
-      List<Observation> all = new ArrayList<>(observations);
-      all.addAll(other.observations);
-      List<Observation> maxima =
-          Stream.<Comparator<ExitEvidence>>of(
-                  Comparator.comparing(ExitEvidence::debitTotal),
-                  Comparator.comparing(ExitEvidence::creditTotal),
-                  Comparator.comparingLong(ExitEvidence::getProvenSequence))
-              .flatMap(
-                  order ->
-                      all.stream().max(Comparator.comparing(Observation::evidence, order)).stream())
-              .distinct()
-              .toList();
-      return new Dispute(channel, signedByOwner || other.signedByOwner, maxima);
-    }
-
-    ExitEvidence mergeInto(ExitEvidence known) {
-      return observations.stream().map(Observation::evidence).reduce(known, ExitEvidence::merge);
     }
   }
 
@@ -143,12 +147,87 @@ public sealed interface Instruction {
     }
   }
 
-  /** The block {@code provenance} countersigned the transfer at {@code linkSequence}. */
+  /** Only logs of version 1 of the rules hold it. It prevented reclaims. */
   @Variant(11)
-  record Received(Provenance provenance, int senderZone, long linkSequence) implements Instruction {
+  record ReceiptV1(Provenance provenance, int senderZone, long linkSequence)
+      implements Instruction {
     @Override
     public int zone() {
       return provenance.zone();
     }
   }
+
+  /** From here on, blocks follow {@code version} of the rules. The ledger issues it itself. */
+  @Variant(12)
+  record ActivateRules(int version, long fallbackWindow) implements Instruction {
+    @Override
+    public int zone() {
+      return Address.LEDGER_ZONE;
+    }
+  }
+
+  /**
+   * An exit if {@code signedByOwner}, otherwise a challenge.
+   *
+   * @param debits of the channel, whether or not an observation opens their states
+   */
+  @Variant(13)
+  record Dispute(
+      Address channel, boolean signedByOwner, List<Observation> observations, List<Debit> debits)
+      implements Instruction {
+    private static final int MAX_MERGED_DEBITS = 4;
+
+    @Override
+    public int zone() {
+      return channel.zone();
+    }
+
+    /** Returns all of {@code later}, with those of this dispute's parts that hold a maximum. */
+    public Dispute merge(Dispute later) {
+      Stream<Observation> maxima =
+          Stream.of(
+                  Comparator.comparing(Observation::getFixedDebitTotal),
+                  Comparator.comparing(Observation::creditTotal))
+              .flatMap(order -> observations.stream().max(order).stream());
+      return new Dispute(
+          channel,
+          signedByOwner || later.signedByOwner,
+          Stream.concat(maxima, later.observations.stream()).distinct().toList(),
+          Stream.concat(debits.stream(), later.debits.stream())
+              .distinct()
+              .sorted(Comparator.comparingLong(Debit::sequence).reversed())
+              .limit(MAX_MERGED_DEBITS)
+              .toList());
+    }
+  }
+
+  @Variant(14)
+  record Closing(Provenance provenance, int firstExitIndex, List<ExitTotals> exits)
+      implements Instruction {
+    @Override
+    public int zone() {
+      return provenance.zone();
+    }
+  }
+
+  /** Its own key has signed it. Whether that key holds the slot depends on the block. */
+  @Variant(15)
+  record Attested(Attestation attestation) implements Instruction {
+    @Override
+    public int zone() {
+      return attestation.zone();
+    }
+  }
+
+  @Variant(16)
+  record Payments(List<Payment> payments) implements Instruction {
+    @Override
+    public int zone() {
+      return payments.getFirst().debit.sender.zone();
+    }
+  }
+
+  /** Registers a watchtower's key, or declares its slot lost. */
+  @Variant(17)
+  record SetSlot(int zone, int slot, WatchtowerSlot value) implements Instruction {}
 }

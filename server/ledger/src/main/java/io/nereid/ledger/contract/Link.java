@@ -3,133 +3,206 @@ package io.nereid.ledger.contract;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.ZoneAccount;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** The cursors that one zone has signed about one peer, and the transfers that it has reclaimed. */
+/**
+ * The transfers from one zone to another: what each zone's books show, and what claims prove beyond
+ * them. Each link sequence is netted once, and is received or delivered once.
+ */
 final class Link {
-  /** A receipt: the zone's block {@code height} received the transfer at {@code linkSequence}. */
-  record ProvenCredit(long linkSequence, long height) {
-    static final ProvenCredit NONE = new ProvenCredit(0, 0);
-  }
+  record NettedDebit(long linkSequence, long amount) {}
 
   record Snapshot(
       LinkTotals totals,
-      ProvenCredit provenCredit,
-      List<Long> reclaimedSequences,
-      Int128 reclaimedAmount,
-      long reclaimCursor) {
+      Int128 nettedAmount,
+      SequenceSet.Snapshot netted,
+      List<NettedDebit> aboveBooks,
+      SequenceSet.Snapshot proven,
+      List<Instruction.Debit> undelivered,
+      long deliveredCount,
+      Int128 deliveredAmount,
+      long announcedSequence,
+      long closeRequestedAt) {
     static final Snapshot INITIAL =
-        new Snapshot(LinkTotals.ZERO, ProvenCredit.NONE, List.of(), Int128.ZERO, 0);
+        new Snapshot(
+            LinkTotals.ZERO,
+            Int128.ZERO,
+            SequenceSet.Snapshot.EMPTY,
+            List.of(),
+            SequenceSet.Snapshot.EMPTY,
+            List.of(),
+            0,
+            Int128.ZERO,
+            0,
+            0);
   }
 
-  private final Set<Long> reclaimedSequences;
-  private LinkTotals totals;
-  private ProvenCredit provenCredit;
-  private Int128 reclaimedAmount;
+  private final SequenceSet netted;
 
-  /** Every transfer up to this one is received or reclaimed. */
-  private long reclaimCursor;
+  /** The amounts of the netted debits that the sender's books do not cover, and their sum. */
+  private final NavigableMap<Long, Long> aboveBooks = new TreeMap<>();
+
+  private Int128 aboveBooksAmount = Int128.ZERO;
+
+  /** The transfers that are received, reclaimed, delivered or in {@code undelivered}. */
+  private final SequenceSet proven;
+
+  private final NavigableMap<Long, Instruction.Debit> undelivered = new TreeMap<>();
+
+  /** The sent cursor of the sender's books, and the received cursor of the recipient's. */
+  private LinkTotals totals;
+
+  /** What has become a debt. It never falls, whatever a stolen key signs. */
+  private Int128 nettedAmount;
+
+  // Both include the reclaims of version 1 of the rules.
+  private long deliveredCount;
+  private Int128 deliveredAmount;
+
+  private long announcedSequence;
+
+  /** The ledger block that told the recipient to close the link, or 0. */
+  long closeRequestedAt;
 
   Link(Snapshot snapshot) {
     totals = snapshot.totals;
-    provenCredit = snapshot.provenCredit;
-    reclaimedSequences = new TreeSet<>(snapshot.reclaimedSequences);
-    reclaimedAmount = snapshot.reclaimedAmount;
-    reclaimCursor = snapshot.reclaimCursor;
+    nettedAmount = snapshot.nettedAmount;
+    netted = new SequenceSet(snapshot.netted);
+    for (NettedDebit debit : snapshot.aboveBooks) {
+      aboveBooks.put(debit.linkSequence, debit.amount);
+      aboveBooksAmount = aboveBooksAmount.add(debit.amount);
+    }
+    proven = new SequenceSet(snapshot.proven);
+    snapshot.undelivered.forEach(debit -> undelivered.put(debit.linkSequence(), debit));
+    deliveredCount = snapshot.deliveredCount;
+    deliveredAmount = snapshot.deliveredAmount;
+    announcedSequence = snapshot.announcedSequence;
+    closeRequestedAt = snapshot.closeRequestedAt;
   }
 
   Snapshot takeSnapshot() {
     return new Snapshot(
-        totals, provenCredit, List.copyOf(reclaimedSequences), reclaimedAmount, reclaimCursor);
+        totals,
+        nettedAmount,
+        netted.takeSnapshot(),
+        aboveBooks.entrySet().stream()
+            .map(it -> new NettedDebit(it.getKey(), it.getValue()))
+            .toList(),
+        proven.takeSnapshot(),
+        List.copyOf(undelivered.values()),
+        deliveredCount,
+        deliveredAmount,
+        announcedSequence,
+        closeRequestedAt);
   }
 
   LinkTotals getTotals() {
     return totals;
   }
 
-  /** Returns the signed totals, with the received count that receipts prove if that is higher. */
-  LinkTotals getProvenTotals() {
-    return new LinkTotals(
-        totals.sentCount(),
-        totals.sentAmount(),
-        Math.max(totals.receivedCount(), provenCredit.linkSequence),
-        totals.receivedAmount());
+  long getNettedCount() {
+    return netted.getPrefixLength();
   }
 
-  void addReceipt(long linkSequence, long height) {
-    provenCredit = new ProvenCredit(linkSequence, Math.max(height, provenCredit.height));
+  long getProvenCount() {
+    return proven.getPrefixLength();
   }
 
-  /** Raises the sent cursor to that of {@code signed}, and returns the newly sent amount. */
+  boolean isNetted(long linkSequence) {
+    return netted.contains(linkSequence);
+  }
+
+  /** Applies the sender's books, and returns the new debt. */
   Int128 raiseSent(LinkTotals signed) {
-    Int128 priorAmount = totals.sentAmount();
     totals =
         new LinkTotals(
             Math.max(totals.sentCount(), signed.sentCount()),
-            priorAmount.max(signed.sentAmount()),
+            totals.sentAmount().max(signed.sentAmount()),
             totals.receivedCount(),
             totals.receivedAmount());
-    return totals.sentAmount().subtract(priorAmount);
+    netted.addPrefix(totals.sentCount());
+    Map<Long, Long> covered = aboveBooks.headMap(totals.sentCount(), true);
+    covered.values().forEach(amount -> aboveBooksAmount = aboveBooksAmount.subtract(amount));
+    covered.clear();
+    return takeNewDebt();
   }
 
-  /**
-   * Applies the books of block {@code height}. They replace a receipt that they cover, whose link
-   * sequence only the sender's zone signed.
-   */
-  void raiseReceived(LinkTotals signed, long height) {
-    if (height >= provenCredit.height) {
-      provenCredit = ProvenCredit.NONE;
-    }
+  /** Applies the recipient's books. */
+  void raiseReceived(LinkTotals signed) {
     totals =
         new LinkTotals(
             totals.sentCount(),
             totals.sentAmount(),
             Math.max(totals.receivedCount(), signed.receivedCount()),
             totals.receivedAmount().max(signed.receivedAmount()));
+    proven.addPrefix(totals.receivedCount());
+    undelivered.headMap(totals.receivedCount(), true).clear();
   }
 
-  /** Returns false if {@code debit} was reclaimed. {@code peer} holds the peer's final cursors. */
-  boolean checkReclaim(Instruction.Debit debit, LinkTotals peer) {
-    long sequence = debit.linkSequence();
-    if (reclaimedSequences.contains(sequence)) {
-      return false;
+  /** Records a proven debit, and returns the new debt. */
+  Int128 addDebit(Instruction.Debit debit) {
+    if (netted.add(debit.linkSequence())) {
+      aboveBooks.put(debit.linkSequence(), debit.amount());
+      aboveBooksAmount = aboveBooksAmount.add(debit.amount());
     }
-    if (sequence <= peer.receivedCount()) {
-      throw new ClaimRejectedException(
-          "link_sequence is %d, but the recipient's zone received up to %d",
-          sequence, peer.receivedCount());
+    if (proven.add(debit.linkSequence())) {
+      undelivered.put(debit.linkSequence(), debit);
     }
-    if (sequence > totals.sentCount()) {
-      throw new ClaimRejectedException(
-          "link_sequence is %d, but the sender zone's books cover only up to %d",
-          sequence, totals.sentCount());
-    }
-    // Without this bound, a stolen key of the sender's zone could empty the sealed zone's slice.
-    Int128 inFlight = totals.sentAmount().subtract(peer.receivedAmount()).subtract(reclaimedAmount);
-    if (Int128.of(debit.amount()).isGreaterThan(inFlight)) {
-      throw new ClaimRejectedException(
-          "amount is %d, but the link has %s in flight", debit.amount(), inFlight);
-    }
-    return true;
+    return takeNewDebt();
   }
 
-  void addReclaim(Instruction.Debit debit, LinkTotals peer) {
-    reclaimedSequences.add(debit.linkSequence());
-    reclaimedAmount = reclaimedAmount.add(debit.amount());
-    reclaimCursor = Math.max(reclaimCursor, peer.receivedCount());
-    while (reclaimedSequences.contains(reclaimCursor + 1)) {
-      reclaimCursor++;
+  /** Removes and returns up to {@code limit} debits, once the received cursor is final. */
+  List<Instruction.Debit> takeDeliveries(int limit) {
+    List<Instruction.Debit> deliveries = new ArrayList<>();
+    Iterator<Instruction.Debit> debits = undelivered.values().iterator();
+    while (debits.hasNext() && deliveries.size() < limit) {
+      Instruction.Debit debit = debits.next();
+      // Without this bound, a retired key could deliver money that its zone never sent.
+      Int128 inFlight = nettedAmount.subtract(totals.receivedAmount()).subtract(deliveredAmount);
+      if (!Int128.of(debit.amount()).isGreaterThan(inFlight)) {
+        debits.remove();
+        countDelivery(debit);
+        deliveries.add(debit);
+      }
     }
+    return deliveries;
   }
 
-  long getNextReclaimSequence(LinkTotals peer) {
-    // A stolen key can sign any count, and the result must not overflow.
-    return Math.min(Math.max(reclaimCursor, peer.receivedCount()), Long.MAX_VALUE - 1) + 1;
+  /**
+   * Returns the end of the received or delivered prefix if it has grown since the last call, or 0.
+   */
+  long takeAnnouncement() {
+    long sequence = Math.min(proven.getPrefixLength(), netted.getPrefixLength());
+    sequence = undelivered.isEmpty() ? sequence : Math.min(sequence, undelivered.firstKey() - 1);
+    if (sequence <= announcedSequence) {
+      return 0;
+    }
+    announcedSequence = sequence;
+    return sequence;
   }
 
-  ZoneAccount.Reclaimed getReclaimed(int peerZone) {
-    return new ZoneAccount.Reclaimed(peerZone, reclaimedSequences.size(), reclaimedAmount);
+  void recordReclaim(Instruction.Debit debit) {
+    proven.add(debit.linkSequence());
+    countDelivery(debit);
+  }
+
+  ZoneAccount.Reclaimed summarizeDeliveries(int recipientZone) {
+    return new ZoneAccount.Reclaimed(recipientZone, deliveredCount, deliveredAmount);
+  }
+
+  private void countDelivery(Instruction.Debit debit) {
+    deliveredCount++;
+    deliveredAmount = deliveredAmount.add(debit.amount());
+  }
+
+  private Int128 takeNewDebt() {
+    Int128 priorAmount = nettedAmount;
+    nettedAmount = priorAmount.max(totals.sentAmount().add(aboveBooksAmount));
+    return nettedAmount.subtract(priorAmount);
   }
 }

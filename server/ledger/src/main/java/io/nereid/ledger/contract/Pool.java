@@ -73,20 +73,49 @@ final class Pool {
     }
   }
 
-  /** Takes {@code amount} out of the pool, if the zone's slice and bond cover all of it. */
-  boolean tryPayOut(int zone, long amount) {
-    if (Int128.of(amount).isGreaterThan(getFunds(zone))) {
+  /**
+   * Takes {@code amount} out of the pool, if the zone's slice and bond cover all of it, or those of
+   * all {@code sharingZones} if it is one of them.
+   */
+  boolean tryPayOut(int zone, long amount, List<Integer> sharingZones) {
+    List<Integer> sources = sharingZones.contains(zone) ? sharingZones : List.of(zone);
+    if (Int128.of(amount)
+        .isGreaterThan(sources.stream().map(this::getFunds).reduce(Int128.ZERO, Int128::add))) {
       return false;
     }
+    gatherFunds(zone, Int128.of(amount), sources);
     slices[zone] = slices[zone].subtract(amount);
     return true;
   }
 
   /**
-   * Settles every debt that can be covered. Cycles of debts cancel without funds. Then debtors pay
-   * before their creditors do, so money passes through any number of zones in one call.
+   * Settles every debt that can be covered. {@code sharingZones} are in the fallback, where nobody
+   * can tell which of them holds the money for an unnetted transfer, so they settle as one zone.
    */
-  void settleDebts() {
+  void settleDebts(List<Integer> sharingZones) {
+    sharingZones.forEach(zone -> sharingZones.forEach(debts.get(zone)::remove));
+    settleFromOwnFunds();
+    for (int zone : sharingZones) {
+      gatherFunds(
+          zone, debts.get(zone).values().stream().reduce(Int128.ZERO, Int128::add), sharingZones);
+      settleFromOwnFunds();
+    }
+  }
+
+  /** Moves funds from {@code sources} to {@code zone} until it has {@code amount}, or they none. */
+  private void gatherFunds(int zone, Int128 amount, List<Integer> sources) {
+    for (int source : sources) {
+      Int128 moved = amount.subtract(getFunds(zone)).min(getFunds(source)).max(Int128.ZERO);
+      slices[source] = slices[source].subtract(moved);
+      slices[zone] = slices[zone].add(moved);
+    }
+  }
+
+  /**
+   * Cycles of debts cancel without funds. Then debtors pay before their creditors do, so money
+   * passes through any number of zones in one call.
+   */
+  private void settleFromOwnFunds() {
     LinkedHashSet<Integer> creditorsFirst = new LinkedHashSet<>();
     for (int zone = 0; zone < slices.length; zone++) {
       boolean sorted = false;

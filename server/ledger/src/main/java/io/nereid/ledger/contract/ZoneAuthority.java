@@ -32,9 +32,11 @@ final class ZoneAuthority {
       long retiredKeyWithdrawalCount,
       long retiredAt,
       long closeRequestedAt,
-      long sealedAt) {
+      long sealedAt,
+      long frozenAt,
+      long fallbackAt) {
     static Snapshot createInitial(List<ZoneKey> keys) {
-      return new Snapshot(keys, SettledBooks.NONE, 0, 0, 0, 0);
+      return new Snapshot(keys, SettledBooks.NONE, 0, 0, 0, 0, 0, 0);
     }
   }
 
@@ -49,6 +51,8 @@ final class ZoneAuthority {
   private long retiredAt;
   private long closeRequestedAt;
   private long sealedAt;
+  private long frozenAt;
+  private long fallbackAt;
 
   ZoneAuthority(int zone, Snapshot snapshot) {
     this.zone = zone;
@@ -58,11 +62,20 @@ final class ZoneAuthority {
     this.retiredAt = snapshot.retiredAt;
     this.closeRequestedAt = snapshot.closeRequestedAt;
     this.sealedAt = snapshot.sealedAt;
+    this.frozenAt = snapshot.frozenAt;
+    this.fallbackAt = snapshot.fallbackAt;
   }
 
   Snapshot takeSnapshot() {
     return new Snapshot(
-        getKeys(), books, retiredKeyWithdrawalCount, retiredAt, closeRequestedAt, sealedAt);
+        getKeys(),
+        books,
+        retiredKeyWithdrawalCount,
+        retiredAt,
+        closeRequestedAt,
+        sealedAt,
+        frozenAt,
+        fallbackAt);
   }
 
   /**
@@ -98,6 +111,10 @@ final class ZoneAuthority {
   boolean checkBooks(BlockHeader header, long ledgerHeight) {
     if (header.height() <= books.height) {
       return false;
+    }
+    if (isFrozen()) {
+      throw new ClaimRejectedException(
+          "the books of zone %d were frozen at block %d", zone, frozenAt);
     }
     if (isStopped(header.generation())) {
       throw new ClaimRejectedException(
@@ -135,7 +152,7 @@ final class ZoneAuthority {
       throw new ClaimRejectedException(
           "generation is %d, but zone %d is at generation %d", generation, zone, getGeneration());
     }
-    return !keys.get(generation).retired();
+    return !isRetired(generation);
   }
 
   void retireKey(long height) {
@@ -204,6 +221,35 @@ final class ZoneAuthority {
     return sealedAt;
   }
 
+  void freezeBooks(long height) {
+    frozenAt = isFrozen() ? frozenAt : height;
+  }
+
+  boolean isFrozen() {
+    return frozenAt > 0;
+  }
+
+  long getFrozenAt() {
+    return frozenAt;
+  }
+
+  void beginFallback(long height) {
+    freezeBooks(height);
+    fallbackAt = height;
+  }
+
+  boolean isInFallback() {
+    return fallbackAt > 0;
+  }
+
+  long getFallbackAt() {
+    return fallbackAt;
+  }
+
+  boolean isRetired(int generation) {
+    return keys.get(generation).retired();
+  }
+
   SettledBooks getBooks() {
     return books;
   }
@@ -218,7 +264,7 @@ final class ZoneAuthority {
 
   /** A seal ends the wait for a rebuild: owners then need all that the key has signed. */
   private boolean isStopped(int generation) {
-    return keys.get(generation).retired() && !isSealed();
+    return isRetired(generation) && !isSealed();
   }
 
   private static void requireCut(

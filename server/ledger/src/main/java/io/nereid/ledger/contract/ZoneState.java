@@ -4,6 +4,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.protocol.ledger.ZoneKey;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,8 @@ final class ZoneState {
       ZoneAuthority.Snapshot authority,
       List<Link.Snapshot> links,
       ChannelRecords.Snapshot records,
+      List<Incomes.Income> incomes,
+      Approvals.Snapshot approvals,
       Exits.Snapshot exits,
       List<Withdrawals.Accepted> withdrawals,
       List<PayoutQueue.Payout> payouts,
@@ -26,6 +29,8 @@ final class ZoneState {
           ZoneAuthority.Snapshot.createInitial(keys),
           Collections.nCopies(zoneCount, Link.Snapshot.INITIAL),
           ChannelRecords.Snapshot.INITIAL,
+          List.of(),
+          Approvals.Snapshot.INITIAL,
           Exits.Snapshot.INITIAL,
           List.of(),
           List.of(),
@@ -37,7 +42,12 @@ final class ZoneState {
 
   final int zone;
   final ZoneAuthority authority;
+
+  /** The links from this zone, by recipient zone. */
   final List<Link> links;
+
+  final Incomes incomes;
+  final Approvals approvals;
   final Exits exits;
   final Withdrawals withdrawals;
   final PayoutQueue payouts;
@@ -52,7 +62,9 @@ final class ZoneState {
     links = snapshot.links.stream().map(Link::new).toList();
     records = new ChannelRecords(snapshot.records, deposits);
     payouts = new PayoutQueue(snapshot.payouts);
-    exits = new Exits(zone, records, payouts, snapshot.exits);
+    incomes = new Incomes(snapshot.incomes);
+    approvals = new Approvals(this, snapshot.approvals);
+    exits = new Exits(this, snapshot.exits);
     withdrawals = new Withdrawals(snapshot.withdrawals);
     depositsTotal = snapshot.depositsTotal;
     withdrawalsPaid = snapshot.withdrawalsPaid;
@@ -64,6 +76,8 @@ final class ZoneState {
         authority.takeSnapshot(),
         links.stream().map(Link::takeSnapshot).toList(),
         records.takeSnapshot(),
+        incomes.takeSnapshot(),
+        approvals.takeSnapshot(),
         exits.takeSnapshot(),
         withdrawals.takeSnapshot(),
         payouts.takeSnapshot(),
@@ -72,17 +86,22 @@ final class ZoneState {
         exitPayoutsPaid);
   }
 
-  /** Records a deposit or a reclaim to the channel of {@code owner}. */
+  /** Records money that counts in the deposit total of {@code owner}'s channel. */
   void recordDeposit(PublicKey owner, long amount) {
     depositsTotal = depositsTotal.add(amount);
     records.addDeposit(owner, amount);
     exits.updatePayout(owner);
   }
 
+  /** Records a delivery after the books froze. A same-zone one leaves the zone's sum unchanged. */
+  void recordDelivery(Instruction.Debit debit) {
+    depositsTotal = debit.isSameZone() ? depositsTotal : depositsTotal.add(debit.amount());
+    incomes.markDelivered(debit);
+  }
+
   void recordDebit(Instruction.Debit debit) {
-    PublicKey owner = debit.sender().key();
-    records.addDebit(new ChannelRecords.KnownDebit(owner, debit.sequence(), debit.amount()));
-    exits.updatePayout(owner);
+    records.addDebit(debit);
+    exits.updatePayout(debit.sender().key());
   }
 
   void acceptWithdrawal(Instruction.Debit debit, long height) {
@@ -103,17 +122,36 @@ final class ZoneState {
   }
 
   /**
-   * Seals the zone, and starts and ends windows, at the end of block {@code height}. The seal
-   * countdown never pauses, since the books that answer it have their own lane.
+   * Seals the zone at the end of block {@code height}, if its countdown has run for {@code window}.
    */
-  void advanceTime(long height, long windowClock, int window) {
+  void sealIfDue(long height, int window) {
     long since = getUnacknowledgedSince();
     if (since > 0 && height - since >= window) {
       authority.seal(height);
     }
-    long acknowledged = authority.isSealed() ? height : authority.getBooks().ledgerHeight();
-    exits.startWindows(acknowledged, windowClock + window);
-    exits.endWindows(windowClock);
+  }
+
+  void beginFallbackIfDue(long height, long fallbackWindow) {
+    long since = approvals.getUnattestedSince();
+    if (since > 0 && height - since >= fallbackWindow) {
+      authority.beginFallback(height);
+      exits.updatePayouts();
+    }
+  }
+
+  boolean isSealedOrCountingDown() {
+    return authority.isSealed() || getUnacknowledgedSince() > 0;
+  }
+
+  ZoneDisputes summarizeDisputes() {
+    return new ZoneDisputes(
+        approvals.getSlots(),
+        authority.getBooks().headerHash(),
+        authority.getFrozenAt(),
+        authority.getFallbackAt(),
+        approvals.getUnattestedSince(),
+        exits.getCount(),
+        exits.getApprovedCount());
   }
 
   ZoneAccount summarize(Pool pool) {
@@ -133,13 +171,12 @@ final class ZoneState {
         payouts.getTotal(),
         exits.countOpen(),
         IntStream.range(0, links.size())
-            .mapToObj(peer -> links.get(peer).getReclaimed(peer))
+            .mapToObj(peer -> links.get(peer).summarizeDeliveries(peer))
             .filter(reclaimed -> reclaimed.count() > 0)
             .toList());
   }
 
   private long getUnacknowledgedSince() {
-    return authority.getUnacknowledgedSince(
-        exits.findUnacknowledged(authority.getBooks().ledgerHeight()));
+    return authority.getUnacknowledgedSince(approvals.getUnapprovedSince());
   }
 }

@@ -32,6 +32,10 @@ public final class ClaimQueue {
   /** Books, last books, a close request, a retirement and a registration for each zone. */
   private static final int BOOKS_CAPACITY = 5 * Genesis.MAX_ZONES;
 
+  /** Closing totals, and an attestation and a change for each slot, of each zone. */
+  private static final int APPROVAL_CAPACITY = 7 * Genesis.MAX_ZONES;
+
+  private static final int PAYMENT_CAPACITY = 4_096;
   private static final int DEPOSIT_CAPACITY = 65_536;
   private static final int DEPOSIT_BATCH_CAPACITY = 10 * MAX_DEPOSIT_BATCHES_PER_BLOCK;
   private static final int BOND_CAPACITY = 4_096;
@@ -56,11 +60,10 @@ public final class ClaimQueue {
   private final ContractReader reader;
   private final FairLane<Class<?>, Instruction> books =
       new FairLane<>(Instruction::zone, Instruction::getClass, BOOKS_CAPACITY);
-  private final FairLane<Integer, Instruction.Received> receipts =
-      new FairLane<>(
-          Instruction::zone,
-          Instruction.Received::senderZone,
-          Genesis.MAX_ZONES * Genesis.MAX_ZONES);
+  private final FairLane<Object, Instruction> approvals =
+      new FairLane<>(Instruction::zone, ClaimQueue::getApprover, APPROVAL_CAPACITY);
+  private final FairLane<Instruction, Instruction> payments =
+      new FairLane<>(Instruction::zone, claim -> claim, PAYMENT_CAPACITY);
   private final FairLane<Instruction, Instruction> withdrawals =
       new FairLane<>(Instruction::zone, withdrawal -> withdrawal, WITHDRAWAL_CAPACITY);
   private final FairLane<Hash, Instruction.Deposit> deposits =
@@ -75,7 +78,15 @@ public final class ClaimQueue {
   private final List<Allocation> allocations;
   private final Map<Lane, Long> includedCounts = new HashMap<>();
 
-  public ClaimQueue(Contract contract, int disputeCapacity) {
+  /** The instructions that are applied to the open block. */
+  private final List<Instruction> openBlock = new ArrayList<>();
+
+  /** Activates the current rules at once, so that they judge every claim that is offered. */
+  public ClaimQueue(Contract contract, int disputeCapacity, long fallbackWindow) {
+    Instruction activation = new Instruction.ActivateRules(Contract.RULES_VERSION, fallbackWindow);
+    if (contract.tryApply(activation)) {
+      openBlock.add(activation);
+    }
     this.contract = contract;
     this.reader = new ContractReader(contract);
     this.challenges = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
@@ -84,7 +95,8 @@ public final class ClaimQueue {
     this.allocations =
         List.of(
             new Allocation("books", books, 10, Priority.SHARED),
-            new Allocation("receipts", receipts, 10, Priority.SHARED),
+            new Allocation("approvals", approvals, 10, Priority.SHARED),
+            new Allocation("payments", payments, 10, Priority.SHARED),
             new Allocation("withdrawals", withdrawals, 10, Priority.SHARED),
             new Allocation("challenges", challenges, 0, Priority.CHALLENGE),
             new Allocation("exits", exits, 16, Priority.EXIT),
@@ -109,7 +121,8 @@ public final class ClaimQueue {
 
   /** Applies the next block's instructions to the contract. The caller finishes the block. */
   public Selection fillBlock() {
-    List<Instruction> block = new ArrayList<>();
+    List<Instruction> block = new ArrayList<>(openBlock);
+    openBlock.clear();
     for (Allocation allocation : allocations) {
       takeFrom(allocation.lane, block, allocation.reservedRoom);
     }
@@ -151,8 +164,15 @@ public final class ClaimQueue {
       case Instruction.Deposit deposit -> deposits.offer(deposit);
       case Instruction.Deposits batch -> depositBatches.offer(batch);
       case Instruction.TopUpBond topUp -> bonds.offer(topUp);
-      case Instruction.Withdrawal _, Instruction.Reclaim _ -> withdrawals.offer(instruction);
-      case Instruction.Received received -> enqueueReceipt(received);
+      case Instruction.Withdrawal _ -> withdrawals.offer(instruction);
+      case Instruction.Closing _, Instruction.Attested _, Instruction.SetSlot _ ->
+          approvals.offer(instruction);
+      case Instruction.Payments _ -> payments.offer(instruction);
+      case Instruction.ActivateRules _,
+          Instruction.ReclaimV1 _,
+          Instruction.ReceiptV1 _,
+          Instruction.DisputeV1 _ ->
+          throw new IllegalArgumentException("no claim yields " + instruction);
       case Dispute challenge -> enqueueChallenge(challenge);
       case Instruction.Settlement _,
           Instruction.LastBooks _,
@@ -183,14 +203,13 @@ public final class ClaimQueue {
     };
   }
 
-  private boolean enqueueReceipt(Instruction.Received received) {
-    Instruction.Received queued = receipts.find(received);
-    if (queued != null
-        && queued.linkSequence() >= received.linkSequence()
-        && contract.isEffective(queued)) {
-      return true;
-    }
-    return receipts.offer(received);
+  /** Returns the key of the one claim that each signer has in a zone's part of its lane. */
+  private static Object getApprover(Instruction instruction) {
+    return switch (instruction) {
+      case Instruction.Attested attested -> attested.attestation().key();
+      case Instruction.SetSlot change -> change.slot();
+      default -> instruction.getClass();
+    };
   }
 
   private boolean enqueueChallenge(Dispute challenge) {

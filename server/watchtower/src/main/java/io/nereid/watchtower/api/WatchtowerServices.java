@@ -4,6 +4,7 @@ import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.FinalityResolver;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.audit.AuditService;
@@ -22,9 +23,10 @@ public final class WatchtowerServices {
       Genesis genesis,
       Topology topology,
       LedgerClient ledger,
-      WatchtowerStore store) {
+      WatchtowerStore store,
+      WatchtowerCredentials credentials) {
     List<ZoneArchive> archives = store.listArchives();
-    Duties duties = new Duties(env, genesis, topology, ledger, archives);
+    Duties duties = new Duties(env, genesis, topology, ledger, archives, credentials);
     AuditService audit =
         new AuditService(env, genesis, topology, ledger, new ReportSource(archives, duties));
     env.router().addRoute("GET", "/v1/audit", new AuditRoute(env.loop(), audit));

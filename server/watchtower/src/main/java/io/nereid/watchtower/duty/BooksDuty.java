@@ -54,7 +54,9 @@ final class BooksDuty {
   private @Nullable ZoneHead findDueHead() {
     ZoneHead head = context.archive().getHead();
     ZoneAccount account = context.getAccount();
-    if (head == null || head.getHeight() <= account.booksHeight()) {
+    if (head == null
+        || head.getHeight() <= account.booksHeight()
+        || context.getDisputes().isFrozen()) {
       return null;
     } else if (account.isSealed()) {
       return head;

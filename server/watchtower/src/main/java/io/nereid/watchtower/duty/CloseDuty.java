@@ -1,30 +1,29 @@
 package io.nereid.watchtower.duty;
 
 import io.nereid.protocol.api.CursorView;
-import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.ledger.Claim;
-import io.nereid.protocol.ledger.LedgerEvent.LinkPosition;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the ledger to close a peer zone that has left this zone's transfers pending and has posted
- * no books for half a challenge window. The peer then has a whole window more to answer.
+ * Starts the seal countdown of a peer zone that has posted no books for half a challenge window,
+ * while this zone's transfers to it are pending or its transfers to this zone are not netted. The
+ * peer then has a whole window more to answer.
  */
 final class CloseDuty {
-  /** The peer's received cursor has been {@code receivedCount}, too low, since {@code height}. */
-  private record Stall(long receivedCount, long height) {}
+  /** The ledger has known only {@code settledCount} of a link's transfers since {@code height}. */
+  private record Stall(long settledCount, long height) {}
 
   private final DutyContext context;
-  private final ClaimQueue<Integer> queue;
-  private final Map<Integer, Stall> stalls = new HashMap<>();
+  private final ClaimQueue<LinkSide> queue;
+  private final Map<LinkSide, Stall> stalls = new HashMap<>();
 
   CloseDuty(DutyContext context) {
     this.context = context;
@@ -33,23 +32,23 @@ final class CloseDuty {
   }
 
   void updateCursors(CursorView cursors) {
-    for (int peer = 0; peer < cursors.links().size(); peer++) {
-      long receivedCount = cursors.links().get(peer).peerReceivedCount();
-      Stall stall = stalls.get(peer);
-      if (context.getLink(peer).sentCount() <= receivedCount) {
-        stalls.remove(peer);
-      } else if (stall == null || stall.receivedCount != receivedCount) {
-        stalls.put(peer, new Stall(receivedCount, cursors.height()));
-      } else if (isSilent(peer)) {
-        queue.addOnce(peer, context.schedule().getDelay(peer));
+    for (LinkSide side : LinkSide.listAll(cursors.links().size())) {
+      long settledCount = side.countSettled(cursors);
+      Stall stall = stalls.get(side);
+      if (side.countTransfers(context) <= settledCount) {
+        stalls.remove(side);
+      } else if (stall == null || stall.settledCount != settledCount) {
+        stalls.put(side, new Stall(settledCount, cursors.height()));
+      } else if (isSilent(side)) {
+        queue.addOnce(side, context.schedule().getDelay(side.peer()));
       }
     }
   }
 
-  private boolean isSilent(int peer) {
+  private boolean isSilent(LinkSide side) {
     LedgerHead head = context.getLedgerHead();
-    ZoneAccount account = head.getZone(peer);
-    Stall stall = stalls.get(peer);
+    ZoneAccount account = head.getZone(side.peer());
+    Stall stall = stalls.get(side);
     return stall != null
         && !account.isSealed()
         && account.unacknowledgedSince() == 0
@@ -57,20 +56,22 @@ final class CloseDuty {
             >= context.genesis().challengeWindow() / 2;
   }
 
-  private void buildClaims(List<Integer> peers, Consumer<@Nullable Map<Integer, Claim>> callback) {
-    // A link is received in order, so its last debit is pending if any is.
-    Map<Integer, LinkPosition> lastDebits = new TreeMap<>();
-    for (int peer : peers) {
-      if (isSilent(peer)) {
-        lastDebits.put(peer, new LinkPosition(peer, context.getLink(peer).sentCount()));
-      }
-    }
+  private void buildClaims(
+      List<LinkSide> sides, Consumer<@Nullable Map<LinkSide, Claim>> callback) {
+    // A link is received and netted in order, so its last transfer is unsettled if any is.
+    Map<LinkSide, Long> lastSequences = new LinkedHashMap<>();
+    sides.stream()
+        .filter(this::isSilent)
+        .forEach(side -> lastSequences.put(side, side.countTransfers(context)));
     context.readClaims(
-        List.copyOf(lastDebits.keySet()),
-        (history, peer) -> {
-          DebitEvidence pending =
-              DebitDuty.findPendingDebit(history, Objects.requireNonNull(lastDebits.get(peer)));
-          return pending == null ? null : new Claim.Close(pending);
+        List.copyOf(lastSequences.keySet()),
+        (history, side) -> {
+          Claim.Payments last =
+              side.readPayments(history, Objects.requireNonNull(lastSequences.get(side)), 1);
+          if (side.incoming()) {
+            return last;
+          }
+          return last.debits().isEmpty() ? null : new Claim.Close(last.debits().getFirst());
         },
         callback);
   }

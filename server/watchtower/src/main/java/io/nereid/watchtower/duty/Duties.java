@@ -8,8 +8,10 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,14 +37,17 @@ public final class Duties {
       Genesis genesis,
       Topology topology,
       LedgerClient ledger,
-      List<ZoneArchive> archives) {
+      List<ZoneArchive> archives,
+      WatchtowerCredentials credentials) {
     this.ledger = ledger;
     for (ZoneArchive archive : archives) {
-      int index = topology.getWatchtowers(archive.getZone()).indexOf(env.network().getLocalNode());
+      List<NodeId> watchtowers = topology.getWatchtowers(archive.getZone());
+      int index = watchtowers.indexOf(env.network().getLocalNode());
       Schedule schedule = new Schedule(index, genesis.blockIntervalMillis());
       zones.put(
           archive.getZone(),
-          new ZoneDuties(new DutyContext(env, genesis, ledger, archive, schedule)));
+          new ZoneDuties(
+              new DutyContext(env, genesis, ledger, archive, watchtowers, schedule), credentials));
       archive.addBlockListener(this::checkConflicts);
     }
     env.metrics()

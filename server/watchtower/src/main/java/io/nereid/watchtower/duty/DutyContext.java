@@ -7,7 +7,9 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
@@ -21,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What every duty of one zone needs. */
 record DutyContext(
-    Environment env, Genesis genesis, LedgerClient ledger, ZoneArchive archive, Schedule schedule) {
+    Environment env,
+    Genesis genesis,
+    LedgerClient ledger,
+    ZoneArchive archive,
+    List<NodeId> watchtowers,
+    Schedule schedule) {
   int zone() {
     return archive.getZone();
   }
@@ -33,6 +40,10 @@ record DutyContext(
 
   ZoneAccount getAccount() {
     return getLedgerHead().getZone(zone());
+  }
+
+  ZoneDisputes getDisputes() {
+    return getLedgerHead().getDisputes(zone());
   }
 
   /** Returns the totals of the link with {@code peer} after the newest actionable block. */

@@ -14,7 +14,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Challenges exits that omit a debit, and tops up those that omit a credit. */
+/**
+ * Tops up exits that omit a credit, and challenges those that omit a debit, which protects the zone
+ * even if no second watchtower attests and the fallback begins.
+ */
 final class ExitDuty {
   /** What the ledger knows of a channel's chains, or what a claim would tell it. */
   private record Knowledge(long openedSequence, Int128 creditTotal) {
@@ -57,10 +60,10 @@ final class ExitDuty {
   }
 
   void updateExit(Address channel, long openedSequence, Int128 creditTotal) {
-    boolean isNew = !exits.containsKey(channel);
-    Knowledge known =
-        exits.merge(channel, new Knowledge(openedSequence, creditTotal), Knowledge::merge);
-    if (isNew) {
+    Knowledge known = new Knowledge(openedSequence, creditTotal);
+    Knowledge prior = exits.put(channel, known);
+    // The ledger's totals fall when an approval overrides what a retired key signed.
+    if (prior == null || !known.merge(prior).equals(known)) {
       challenges.add(channel, getDelay(channel));
       addTopUp(channel);
       return;

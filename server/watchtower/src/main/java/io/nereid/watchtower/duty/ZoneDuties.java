@@ -6,9 +6,9 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Totals;
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the ledger's state and events, and one zone's blocks, to each duty that needs them. */
@@ -17,20 +17,20 @@ final class ZoneDuties {
   private final ExitDuty exits;
   private final PayoutComparison payouts;
   private final BooksDuty books;
-  private final DebitDuty withdrawals;
-  private final DebitDuty reclaims;
-  private final ReceiptDuty receipts;
+  private final WithdrawalDuty withdrawals;
+  private final PaymentDuty payments;
+  private final AttestationDuty attestations;
   private final CloseDuty closeRequests;
   private final ConflictDetector conflicts;
 
-  ZoneDuties(DutyContext context) {
+  ZoneDuties(DutyContext context, WatchtowerCredentials credentials) {
     this.context = context;
     this.exits = new ExitDuty(context);
     this.payouts = new PayoutComparison(context.env().loop(), context.archive());
     this.books = new BooksDuty(context);
-    this.withdrawals = DebitDuty.ofWithdrawals(context);
-    this.reclaims = DebitDuty.ofReclaims(context);
-    this.receipts = new ReceiptDuty(context);
+    this.withdrawals = new WithdrawalDuty(context);
+    this.payments = new PaymentDuty(context);
+    this.attestations = new AttestationDuty(context, credentials);
     this.closeRequests = new CloseDuty(context);
     EquivocationDuty equivocations = new EquivocationDuty(context);
     this.conflicts = new ConflictDetector(context, equivocations);
@@ -44,6 +44,7 @@ final class ZoneDuties {
 
   void handleHead() {
     books.checkDue();
+    attestations.checkDue();
   }
 
   void loadExits(Runnable callback) {
@@ -61,7 +62,10 @@ final class ZoneDuties {
               for (ExitView exit : page.exits()) {
                 Totals totals = exit.totals();
                 exits.updateExit(exit.channel(), exit.openedSequence(), totals.creditTotal());
-                payouts.addPayout(exit.channel(), exit.paidTotal(), totals.depositTotal());
+                payouts.addPayout(
+                    exit.channel(),
+                    exit.paidTotal(),
+                    totals.depositTotal().add(exit.deliveredTotal()));
               }
               long nextIndex = fromIndex + page.exits().size();
               if (nextIndex < page.exitCount()) {
@@ -79,13 +83,7 @@ final class ZoneDuties {
       case LedgerEvent.ExitPaid paid ->
           payouts.addPayout(paid.channel(), paid.paidTotal(), paid.depositTotal());
       case LedgerEvent.WithdrawalAccepted accepted ->
-          withdrawals.markSettled(
-              new LedgerEvent.LinkPosition(Address.LEDGER_ZONE, accepted.linkSequence()));
-      case LedgerEvent.Credited credited -> {
-        if (credited.reclaimed() != null) {
-          reclaims.markSettled(credited.reclaimed());
-        }
-      }
+          withdrawals.markAccepted(accepted.linkSequence());
       case LedgerEvent.BooksSettled _ -> books.confirmClaim();
       default -> {}
     }
@@ -133,13 +131,7 @@ final class ZoneDuties {
   private void applyCursors(CursorView cursors) {
     books.updateCursors(cursors);
     closeRequests.updateCursors(cursors);
-    receipts.updateCursors(cursors);
-    withdrawals.updateRange(Address.LEDGER_ZONE, cursors.nextWithdrawalSequence(), Long.MAX_VALUE);
-    for (int peer = 0; peer < cursors.links().size(); peer++) {
-      CursorView.Link link = cursors.links().get(peer);
-      if (link.reclaimable()) {
-        reclaims.updateRange(peer, link.nextReclaimSequence(), link.totals().sentCount());
-      }
-    }
+    payments.updateCursors(cursors);
+    withdrawals.updateCursors(cursors);
   }
 }

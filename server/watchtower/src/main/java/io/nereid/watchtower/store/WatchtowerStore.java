@@ -49,7 +49,6 @@ public final class WatchtowerStore {
       LastBlockExchange lastBlocks) {}
 
   private final StoreContext context;
-  private final int challengeWindow;
   private final Network network;
   private final WatchtowerClient watchtowers;
   private final StoreRepair storeRepair;
@@ -78,7 +77,6 @@ public final class WatchtowerStore {
             genesis,
             options);
     scheduleArchiving(loop, logDirectory, options.localSegments());
-    this.challengeWindow = genesis.challengeWindow();
     this.context =
         new StoreContext(
             environment,
@@ -230,7 +228,7 @@ public final class WatchtowerStore {
     zones.forEach(
         (zone, assigned) ->
             assigned.store.applyFence(
-                new ZoneFence(registry, head.getZone(zone), head.getHeight(), challengeWindow)));
+                new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone).isFrozen())));
   }
 
   private void repairCorruptBlock(int zone, long height) {

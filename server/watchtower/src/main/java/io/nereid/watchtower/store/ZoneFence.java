@@ -12,19 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the ledger says about one zone: which blocks are valid, and whether new ones may count.
  *
- * @param ledgerHeight the height of the head that holds {@code account}
- * @param challengeWindow in ledger blocks
+ * @param hasFinalBooks true once the books are frozen. The ledger pays exits and delivers transfers
+ *     without the blocks above them, so those are void unless their release is known
  */
-record ZoneFence(
-    KeyRegistry registry, ZoneAccount account, long ledgerHeight, int challengeWindow) {
-  /**
-   * Returns whether the ledger accepts no more last books. It may have paid exits and reclaims
-   * without the blocks above its books, so those are void unless their release is known.
-   */
-  boolean hasFinalBooks() {
-    return account.isSealed() && ledgerHeight - account.sealedAt() >= challengeWindow;
-  }
-
+record ZoneFence(KeyRegistry registry, ZoneAccount account, boolean hasFinalBooks) {
   int getGeneration() {
     return account.getGeneration();
   }

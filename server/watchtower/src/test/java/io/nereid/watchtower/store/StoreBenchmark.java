@@ -10,6 +10,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
@@ -92,7 +93,17 @@ final class StoreBenchmark {
           node,
           environment ->
               archives.add(
-                  WatchtowerNode.start(environment, genesis, topology, StoreOptions.DEFAULT)
+                  WatchtowerNode.start(
+                          environment,
+                          genesis,
+                          topology,
+                          StoreOptions.DEFAULT,
+                          WatchtowerCredentials.create(
+                              genesis.computeNetworkId(),
+                              ledgerKey,
+                              topology.getSlots(node),
+                              1,
+                              new SplittableRandom(node.index())))
                       .listArchives()
                       .getFirst()));
     }

@@ -45,6 +45,7 @@ public final class Leader {
   private final LedgerFollower ledger;
   private final BooksPublisher books;
   private final ReleaseQueue releases;
+  private final ClosingPublisher closings;
   private final OutcomeSender outcomes;
   private final Links links;
   private final Admission admission;
@@ -77,6 +78,7 @@ public final class Leader {
             machine.getReleasedHeight(),
             this::onReleased,
             this::confirmLeadership);
+    closings = new ClosingPublisher(context, loop, state, generation, key, releases);
     outcomes = new OutcomeSender(context, loop, releases, recent, this::resolveTakenSequence);
     links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes);
     admission =
@@ -237,6 +239,7 @@ public final class Leader {
   private void onReleased(ProvenBlock block, Books blockBooks) {
     links.onReleased(block, blockBooks);
     books.onReleased(block.getBlock().signedHeader(), blockBooks);
+    closings.onReleased(block.getHeader());
     watchers.onReleased(block);
     sequencer.wake();
   }

@@ -226,7 +226,9 @@ final class Link {
   /** Returns the next debits, unless they belong to an epoch that this zone cannot enter yet. */
   @Nullable DebitSegment peekArrival() {
     DebitSegment segment = debits.peek();
-    return segment != null && segment.block().header().epoch() <= ledger.getNewestEpoch()
+    return segment != null
+            && !state.isLinkClosed(peer)
+            && segment.block().header().epoch() <= ledger.getNewestEpoch()
         ? segment
         : null;
   }

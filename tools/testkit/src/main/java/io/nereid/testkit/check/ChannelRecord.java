@@ -28,7 +28,12 @@ final class ChannelRecord {
   // Sums over distinct transfers and ledger events. They do not depend on the zone's arithmetic.
   Int128 spent = Int128.ZERO;
   Int128 debitedIncome = Int128.ZERO;
+
   Int128 finalIncome = Int128.ZERO;
+
+  /** The payments that the ledger delivered in a frozen zone, and that are not final. */
+  Int128 deliveredIncome = Int128.ZERO;
+
   Int128 deposited = Int128.ZERO;
   Int128 exitPayouts = Int128.ZERO;
 
@@ -52,6 +57,7 @@ final class ChannelRecord {
   Int128 computeTitle() {
     return deposited
         .add(totals.creditTotal().max(finalIncome))
+        .add(deliveredIncome)
         .subtract(totals.debitTotal().max(spent));
   }
 }

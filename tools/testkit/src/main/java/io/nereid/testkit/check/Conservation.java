@@ -6,6 +6,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,17 +17,17 @@ import java.util.Map;
  * the sums of the individual debits and ledger events that the history holds.
  */
 final class Conservation extends Invariant {
-  /** The debits that have no countersignature yet. Only these can be reclaimed. */
+  /** The debits that have no countersignature yet. */
   private final Map<Hash, Transfer> unmatchedDebits = new LinkedHashMap<>();
 
   Conservation(History history) {
     super("P3", history);
   }
 
-  /** Returns the recipients of the debits of {@code zone} that are neither final nor reclaimed. */
+  /** Returns the recipients of the debits of {@code zone} that are neither final nor delivered. */
   List<Address> listPendingRecipients(int zone) {
     return unmatchedDebits.entrySet().stream()
-        .filter(it -> !history.transfers.hasFlag(it.getKey(), TransferTable.Flag.RECLAIMED))
+        .filter(it -> !history.deliveries.containsKey(it.getKey()))
         .map(Map.Entry::getValue)
         .filter(terms -> terms.sender().zone() == zone)
         .map(Transfer::recipient)
@@ -54,20 +55,26 @@ final class Conservation extends Invariant {
 
   @Override
   void onFinished() {
-    Map<Address, Int128> reclaimedIncome = new HashMap<>();
+    Map<Address, Int128> deliveredIncome = new HashMap<>();
     unmatchedDebits.forEach(
         (id, terms) -> {
-          if (history.transfers.hasFlag(id, TransferTable.Flag.RECLAIMED)) {
-            reclaimedIncome.merge(terms.recipient(), Int128.of(terms.amount()), Int128::add);
+          LedgerEvent.PaymentDelivered delivery = history.deliveries.get(id);
+          if (delivery != null) {
+            require(
+                delivery.channel().equals(terms.recipient()) && delivery.amount() == terms.amount(),
+                "%s does not match %s",
+                delivery,
+                terms);
+            deliveredIncome.merge(terms.recipient(), Int128.of(terms.amount()), Int128::add);
           }
         });
     for (ChannelRecord channel : history.channels.values()) {
       Totals totals = channel.totals;
-      Int128 reclaimed = reclaimedIncome.getOrDefault(channel.address, Int128.ZERO);
+      Int128 delivered = deliveredIncome.getOrDefault(channel.address, Int128.ZERO);
       requireTotal(channel, "debit_total", totals.debitTotal(), channel.spent);
       requireTotal(
-          channel, "credit_total", totals.creditTotal(), channel.debitedIncome.subtract(reclaimed));
-      // A sealed zone never credits the deposits and reclaims that it missed.
+          channel, "credit_total", totals.creditTotal(), channel.debitedIncome.subtract(delivered));
+      // A sealed zone never credits the deposits that it missed.
       if (!history.isSealed(channel.address.zone())
           || totals.depositTotal().isGreaterThan(channel.deposited)) {
         requireTotal(channel, "deposit_total", totals.depositTotal(), channel.deposited);

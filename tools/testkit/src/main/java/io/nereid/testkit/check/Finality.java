@@ -2,17 +2,22 @@ package io.nereid.testkit.check;
 
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.LedgerHeader;
 import io.nereid.testkit.check.TransferTable.Flag;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
-/** P1: a final transfer is never reclaimed, and neither a rebuild nor the ledger drops a block. */
+/** P1: a transfer reaches its payee once, and neither a rebuild nor the ledger drops a block. */
 final class Finality extends Invariant {
   private record Generation(int zone, int number) {}
 
   private final Map<Generation, Long> releasedHeights = new LinkedHashMap<>();
+  private final Set<Hash> deliveredIds = new HashSet<>();
   private final FingerprintArray ledgerHashes = new FingerprintArray();
 
   Finality(History history) {
@@ -21,11 +26,23 @@ final class Finality extends Invariant {
 
   @Override
   void onTransferChanged(Hash id) {
+    LedgerEvent.PaymentDelivered delivery = history.deliveries.get(id);
     require(
-        !history.transfers.hasFlag(id, Flag.FINAL)
-            || !history.transfers.hasFlag(id, Flag.RECLAIMED),
-        "transfer %s is both final and reclaimed",
+        delivery == null || !delivery.asDeposit() || !history.transfers.hasFlag(id, Flag.FINAL),
+        "transfer %s is both final and delivered as a deposit",
         id);
+  }
+
+  @Override
+  void onLedgerBlock(LedgerBlock block) {
+    for (LedgerEvent event : block.events()) {
+      if (event instanceof LedgerEvent.PaymentDelivered delivery) {
+        require(
+            deliveredIds.add(delivery.transferId()),
+            "transfer %s was delivered twice",
+            delivery.transferId());
+      }
+    }
   }
 
   @Override

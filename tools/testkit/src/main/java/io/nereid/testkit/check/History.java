@@ -20,6 +20,7 @@ import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.testkit.check.TransferTable.Flag;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,10 @@ final class History {
   final Hash networkId;
   final LongSupplier clockMillis;
   final Violations violations = new Violations();
+
+  /** By transfer id. */
+  final Map<Hash, LedgerEvent.PaymentDelivered> deliveries = new HashMap<>();
+
   final TransferTable transfers = new TransferTable();
   final Map<Address, ChannelRecord> channels = new LinkedHashMap<>();
   final long[] releasedHeights;
@@ -143,6 +148,9 @@ final class History {
       finalCount++;
       ChannelRecord recipient = getChannel(transfer.terms().recipient());
       recipient.finalIncome = recipient.finalIncome.add(transfer.terms().amount());
+      if (deliveries.containsKey(transfer.id())) {
+        recipient.deliveredIncome = recipient.deliveredIncome.subtract(transfer.terms().amount());
+      }
     }
     notifyInvariants(it -> it.onCountersigned(transfer.id(), credit.creditStateHash()));
   }
@@ -214,10 +222,8 @@ final class History {
         case LedgerEvent.Credited credited -> {
           ChannelRecord channel = getChannel(credited.channel());
           channel.deposited = channel.deposited.add(credited.amount());
-          if (credited.reclaimed() != null) {
-            addFlag(credited.sourceId(), Flag.RECLAIMED);
-          }
         }
+        case LedgerEvent.PaymentDelivered delivery -> addDelivery(delivery);
         case LedgerEvent.ExitUpdated exit -> getChannel(exit.channel()).exiting = true;
         case LedgerEvent.ExitPaid payout -> {
           ChannelRecord channel = getChannel(payout.channel());
@@ -227,6 +233,18 @@ final class History {
       }
     }
     notifyInvariants(it -> it.onLedgerBlock(block));
+  }
+
+  /** A delivery as a deposit has a {@link LedgerEvent.Credited} event too, which counts it. */
+  private void addDelivery(LedgerEvent.PaymentDelivered delivery) {
+    Hash id = delivery.transferId();
+    deliveries.put(id, delivery);
+    if (!delivery.asDeposit() && !transfers.hasFlag(id, Flag.FINAL)) {
+      ChannelRecord payee = getChannel(delivery.channel());
+      payee.deliveredIncome = payee.deliveredIncome.add(delivery.amount());
+    }
+    transfers.addFlag(id, Flag.DELIVERED);
+    notifyInvariants(it -> it.onTransferChanged(id));
   }
 
   /** Returns true if the flag is new. */

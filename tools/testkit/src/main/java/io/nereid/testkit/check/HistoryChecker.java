@@ -31,11 +31,7 @@ import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.testkit.check.TransferTable.Flag;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 
 /**
@@ -48,9 +44,6 @@ import java.util.function.LongSupplier;
 public final class HistoryChecker {
   private final History history;
   private final ValidEvidence evidence;
-
-  /** By recipient zone and sender zone, the latest receipt that a payee has read. */
-  private final Map<Integer, Map<Integer, Receipt>> payeeReceipts = new TreeMap<>();
 
   public HistoryChecker(Genesis genesis, LongSupplier clockMillis) {
     this.history = new History(genesis, clockMillis);
@@ -79,11 +72,8 @@ public final class HistoryChecker {
       }
       case Outcome.Pending(DebitEvidence debit) -> recordOwnDebit(submission, debit);
       case Outcome.Withdrawal(DebitEvidence debit) -> recordOwnDebit(submission, debit);
-      case Outcome.Reclaimed(DebitEvidence debit) -> {
-        if (recordOwnDebit(submission, debit)) {
-          history.addFlag(transfer.id(), Flag.RECLAIMED);
-        }
-      }
+      case Outcome.Reclaimed _ ->
+          reportViolation("P1", "Finality", "transfer " + transfer.id() + " was reclaimed");
       case Outcome.Delivered(DebitEvidence debit) -> {
         if (recordOwnDebit(submission, debit)) {
           history.addFlag(transfer.id(), Flag.DELIVERED);
@@ -190,8 +180,8 @@ public final class HistoryChecker {
         history.addOpening(terms, record.state().opening().totals());
         if (credit != null) {
           history.addCountersignature(debit.transfer(), credit);
-        } else if (record.status() == StateRecord.Status.RECLAIMED) {
-          history.addFlag(debit.transfer().id(), Flag.RECLAIMED);
+        } else if (record.status() == StateRecord.Status.DELIVERED) {
+          history.addFlag(debit.transfer().id(), Flag.DELIVERED);
         }
       }
     }
@@ -216,7 +206,6 @@ public final class HistoryChecker {
         if (receipt != null) {
           history.addDebit(receipt.debit());
           history.addCountersignature(receipt.debit().transfer(), receipt.credit());
-          keepIfLatest(receipt);
         }
         history.addCredit(credit);
       }
@@ -284,11 +273,6 @@ public final class HistoryChecker {
     return history.conservation.listPendingRecipients(zone);
   }
 
-  /** Returns, from each other zone, the latest receipt that a payee in {@code zone} has read. */
-  public synchronized List<Receipt> listPayeeReceipts(int zone) {
-    return List.copyOf(payeeReceipts.getOrDefault(zone, Map.of()).values());
-  }
-
   /** Suspends the 30 s bound of P4 until {@link #recordHeal}. */
   public synchronized void recordFault() {
     history.notifyInvariants(Invariant::onFaultStarted);
@@ -350,18 +334,6 @@ public final class HistoryChecker {
     return history.channels.values().stream()
         .filter(channel -> channel.exiting && ExactExits.isPaidExactly(channel))
         .count();
-  }
-
-  private void keepIfLatest(Receipt receipt) {
-    Transfer terms = receipt.terms();
-    if (!terms.isSameZone()) {
-      payeeReceipts
-          .computeIfAbsent(terms.recipient().zone(), _ -> new TreeMap<>())
-          .merge(
-              terms.sender().zone(),
-              receipt,
-              BinaryOperator.maxBy(Comparator.comparingLong(it -> it.debit().linkSequence())));
-    }
   }
 
   private boolean recordOwnDebit(Submission submission, DebitEvidence debit) {

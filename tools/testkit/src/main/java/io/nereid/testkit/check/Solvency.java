@@ -46,8 +46,10 @@ final class Solvency extends Invariant {
   @Override
   void onLedgerBlock(LedgerBlock block) {
     for (LedgerEvent event : block.events()) {
-      if (event instanceof LedgerEvent.Credited credited && credited.reclaimed() == null) {
+      if (event instanceof LedgerEvent.Credited credited) {
         depositsLessExits = depositsLessExits.add(credited.amount());
+      } else if (event instanceof LedgerEvent.PaymentDelivered delivery && delivery.asDeposit()) {
+        depositsLessExits = depositsLessExits.subtract(delivery.amount());
       } else if (event instanceof LedgerEvent.ExitPaid payout) {
         depositsLessExits = depositsLessExits.subtract(payout.amount());
       }

@@ -10,7 +10,7 @@ import java.util.Map;
 final class TimelyResolution extends Invariant {
   private static final long LIMIT_MILLIS = 30_000;
   private static final List<Flag> VERDICTS =
-      List.of(Flag.FINAL, Flag.RECLAIMED, Flag.ABANDONED, Flag.REJECTED);
+      List.of(Flag.FINAL, Flag.DELIVERED, Flag.ABANDONED, Flag.REJECTED);
 
   private final Map<Hash, Long> submissionTimes = new LinkedHashMap<>();
 

@@ -9,8 +9,7 @@ final class TransferTable {
     SUBMITTED,
     DEBITED,
     FINAL,
-    RECLAIMED,
-    /** The payee of a sealed zone has the amount, possibly with no countersignature. */
+    /** After a seal, the payee has the amount, possibly with no countersignature. */
     DELIVERED,
     ABANDONED,
     /** A valid submission of it got an error with {@code outcome_known}. */

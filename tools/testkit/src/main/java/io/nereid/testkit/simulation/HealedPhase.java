@@ -36,12 +36,12 @@ import java.util.stream.IntStream;
 /** Checks, once all faults have ended, that the network makes progress and has lost no money. */
 final class HealedPhase {
   private static final Duration PROGRESS_BOUND = Duration.ofSeconds(30);
-  private static final Duration RECLAIM_BOUND = Duration.ofSeconds(8);
+  private static final Duration DELIVERY_BOUND = Duration.ofSeconds(8);
   private static final Duration POLL_PERIOD = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** A close request, a seal, a reclaim and the exit that pays it follow each other. */
-  private static final int SETTLEMENT_WINDOWS = 5;
+  /** A close request, a seal, the fallback and the exit that pays it follow each other. */
+  private static final int SETTLEMENT_WINDOWS = 6;
 
   /** What is not done yet, and by when after the heal it must be. */
   private record Problem(String description, Duration deadline) {}
@@ -54,7 +54,7 @@ final class HealedPhase {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Duration healTime;
-  private final Map<Integer, Duration> reclaimDeadlines = new HashMap<>();
+  private final Map<Integer, Duration> deliveryDeadlines = new HashMap<>();
 
   /** By wallet, the payment that shows that it can still pay. */
   private final Map<HonestWallet, Payment> trialPayments = new HashMap<>();
@@ -77,8 +77,8 @@ final class HealedPhase {
 
   /**
    * P4: within 30 s, every wallet has made a new payment, and every payment has a verdict. Only one
-   * that is pending to a destroyed or sealed zone may take longer: until soon after the ledger
-   * allows its reclaim.
+   * that is pending to a destroyed or sealed zone may take longer: until soon after the ledger has
+   * frozen that zone's books.
    */
   void checkProgress() {
     pollUntilNoProblem("P4", "Progress", _ -> findStall());
@@ -159,10 +159,10 @@ final class HealedPhase {
       ZoneAccount account = head.getZone(zone);
       if (account.isSealed()) {
         wallets.exitZone(zone);
-        if (head.getHeight() > account.sealedAt() + cluster.getGenesis().challengeWindow()) {
-          reclaimDeadlines.putIfAbsent(
+        if (head.getDisputes(zone).isFrozen()) {
+          deliveryDeadlines.putIfAbsent(
               zone,
-              Collections.max(List.of(PROGRESS_BOUND, getTimeSinceHeal().plus(RECLAIM_BOUND))));
+              Collections.max(List.of(PROGRESS_BOUND, getTimeSinceHeal().plus(DELIVERY_BOUND))));
         }
       }
     }
@@ -188,7 +188,7 @@ final class HealedPhase {
         int zone = payment.recipient().zone();
         Duration deadline =
             wallet.isPending(payment) && wallets.isExiting(zone)
-                ? reclaimDeadlines.getOrDefault(zone, getSettlementDeadline())
+                ? deliveryDeadlines.getOrDefault(zone, getSettlementDeadline())
                 : PROGRESS_BOUND;
         problems.add(new Problem(payment + " has no verdict", deadline));
       }

@@ -51,7 +51,7 @@ final class MaliciousWallet {
     OVERDRAFT,
     INFLATED_TOTALS,
     EXPIRED_TRANSFER,
-    /** Claims on the ledger that reuse a debit: a second payout, a reclaim, an equivocation. */
+    /** Claims on the ledger that reuse a debit: a second payout, a delivery, an equivocation. */
     FALSE_CLAIM
   }
 
@@ -178,7 +178,7 @@ final class MaliciousWallet {
     List<Claim> claims =
         List.of(
             new Claim.Withdrawal(debit),
-            new Claim.Reclaim(debit),
+            new Claim.Payments(List.of(debit, other), List.of()),
             new Claim.Challenge(debit.terms().sender(), null, null, debit),
             new Claim.StateEquivocation(debit, other),
             new Claim.HeaderEquivocation(header, traffic.findVoidHeader(header).orElse(header)));

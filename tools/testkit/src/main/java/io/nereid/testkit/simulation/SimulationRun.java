@@ -196,7 +196,7 @@ public final class SimulationRun {
       ZoneAccount account = head.getZone(zone);
       context.coverage().add("ledger.seals", account.isSealed() ? 1 : 0);
       context.coverage().add("zone.rebuilds", account.isSealed() ? 0 : account.getGeneration());
-      account.reclaimed().forEach(it -> context.coverage().add("ledger.reclaims", it.count()));
+      account.reclaimed().forEach(it -> context.coverage().add("ledger.deliveries", it.count()));
       long retiredCount = account.keys().stream().filter(ZoneKey::retired).count();
       if (retiredCount > incidents.get(zone).getRetirementCount()) {
         context.reportViolation(

@@ -125,8 +125,8 @@ class HistoryCheckerTest {
             }),
         new Case(
             "Finality",
-            "a final payment is reclaimed",
-            it -> it.reclaimTransfer(it.completePayment())),
+            "a final payment is delivered as a deposit too",
+            it -> it.depositTransfer(it.completePayment())),
         new Case(
             "Finality",
             "a rebuild drops a released block",

@@ -191,13 +191,12 @@ final class HistoryFixture {
         new LedgerEvent.ExitPaid(channel, Int128.of(amount), Int128.of(amount), Int128.ZERO));
   }
 
-  void reclaimTransfer(Submission submission) {
+  void depositTransfer(Submission submission) {
+    Transfer terms = submission.terms();
+    Hash id = submission.transfer().id();
     addLedgerBlock(
-        new LedgerEvent.Credited(
-            alice,
-            submission.transfer().id(),
-            submission.terms().amount(),
-            new LedgerEvent.LinkPosition(1, 1)));
+        new LedgerEvent.Credited(terms.recipient(), id, terms.amount(), null),
+        new LedgerEvent.PaymentDelivered(terms.recipient(), id, terms.amount(), true));
   }
 
   LedgerHead addLedgerBlock(LedgerEvent... events) {

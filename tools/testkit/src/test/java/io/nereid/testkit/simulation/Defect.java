@@ -20,10 +20,11 @@ enum Defect {
   NO_STARTUP_GUARD,
   LINK_ENTRY_APPLIED_TWICE,
   READ_FROM_DEPOSED_LEADER,
-  NO_CHALLENGE,
+  APPROVAL_WITHOUT_TOTALS,
   NO_ACKNOWLEDGEMENT;
 
   private static final String REPLICATION = "io.nereid.replication.";
+  private static final String LEDGER = "io.nereid.ledger.contract.";
   private static final String ZONE = "io.nereid.zone.";
   private static final String WATCHTOWER = "io.nereid.watchtower.";
 
@@ -88,25 +89,21 @@ enum Defect {
                   ZONE + "leader.ZoneReads", "read", "addBarrier", Defect::runCallbackAtOnce));
       case NO_ACKNOWLEDGEMENT ->
           List.of(
-              // The ledger ignores which of its blocks a zone has consumed, so any exit seals it.
+              // No leader signs closing totals, so any exit seals its zone.
               new CodePatch(
-                  "io.nereid.ledger.contract.ZoneAuthority",
-                  "settleBooks",
-                  "ledgerHeight",
-                  (code, _) -> code.pop().lconst_0()));
-      case NO_CHALLENGE ->
+                  ZONE + "leader.ClosingPublisher",
+                  "onReleased",
+                  "exitCount",
+                  (code, _) -> code.pop().iconst_0()));
+      case APPROVAL_WITHOUT_TOTALS ->
           List.of(
               new CodePatch(
-                  WATCHTOWER + "duty.ExitDuty",
-                  "buildChallenge",
-                  "findStateHead",
-                  (code, _) -> code.pop2().lconst_0()),
-              // A top-up is a challenge too, and its credit state carries the debit total.
+                  LEDGER + "Exits", "evaluate", "addAll", (code, _) -> code.pop2().iconst_0()),
               new CodePatch(
-                  WATCHTOWER + "duty.ExitDuty",
-                  "buildTopUp",
-                  "findHigherCredit",
-                  (code, _) -> code.pop2().pop().aconst_null()));
+                  LEDGER + "Approvals",
+                  "applyClosing",
+                  "ofApproval",
+                  (code, _) -> code.pop2().aconst_null()));
     };
   }
 
@@ -123,7 +120,7 @@ enum Defect {
                   && !scenario.hasExits();
           case READ_FROM_DEPOSED_LEADER ->
               faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
-          case NO_CHALLENGE, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
+          case APPROVAL_WITHOUT_TOTALS, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
           default -> !scenario.hasExits();
         };
   }

@@ -29,7 +29,7 @@ class DefectTest {
     "NO_STARTUP_GUARD,                     NoEquivocation|NoException.*zone-.*IndexOutOfBounds, 38261",
     "LINK_ENTRY_APPLIED_TWICE,             Conservation,      2",
     "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 8941",
-    "NO_CHALLENGE,                         ExactExits,        58",
+    "APPROVAL_WITHOUT_TOTALS,              ExactExits,        58",
     "NO_ACKNOWLEDGEMENT,                   NoAvoidableSeal,   58"
   })
   void catchesTheDefect(Defect defect, String violationRegex, long knownSeed) throws Exception {

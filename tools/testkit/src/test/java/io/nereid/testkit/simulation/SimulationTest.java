@@ -37,7 +37,7 @@ class SimulationTest {
             "claim.lastbooks",
             "claim.withdrawal",
             "ledger.exits_paid",
-            "ledger.reclaims",
+            "ledger.deliveries",
             "ledger.seals",
             "outcome.conflict",
             "payment.final",

@@ -48,6 +48,12 @@ public record ExitOptions(
         .withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount());
   }
 
+  /** For a zone that is lost with its watchtowers, whose exits wait for the fallback. */
+  ClusterOptions configureLostWatchtowers(ClusterOptions cluster) {
+    ClusterOptions separate = configureSeparateWatchtowers(cluster);
+    return separate.withFallbackWindow(separate.challengeWindow());
+  }
+
   ClusterOptions configureLedger(ClusterOptions cluster, int defaultMillis, int defaultWindow) {
     return cluster
         .withBlockInterval(getBlockInterval(defaultMillis))

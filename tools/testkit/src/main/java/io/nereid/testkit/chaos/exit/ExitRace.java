@@ -75,7 +75,7 @@ final class ExitRace extends CrowdScenario {
     ledger.waitForPayouts();
     Zones.requireNoPayment(run, SEALED_ZONE, sealTime, "after it learned of its seal");
     silenceZone(SEALED_ZONE);
-    ledger.waitForReclaims(SEALED_ZONE);
+    ledger.waitForDeliveries(SEALED_ZONE);
     Zones.waitForOtherZones(run, ledger, SEALED_ZONE);
     waitForTopUps(run, exitCount);
     ledger.waitForWholeBonds();
@@ -99,7 +99,7 @@ final class ExitRace extends CrowdScenario {
   }
 
   private static void recordRaces(ChaosRun run, LedgerTally ledger) {
-    run.recordMeasurement("reclaims", ledger.getReclaimCount());
+    run.recordMeasurement("deliveries", ledger.getDeliveryCount());
     for (int zone : List.of(LIVE_ZONE, CUT_OFF_ZONE, SEALED_ZONE)) {
       long raceCount = ledger.countChallengedExits(channel -> channel.zone() == zone);
       run.recordMeasurement("races_in_" + ZONE_NAMES.get(zone) + "_zone", raceCount);

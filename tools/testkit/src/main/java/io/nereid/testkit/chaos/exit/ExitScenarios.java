@@ -23,7 +23,7 @@ public final class ExitScenarios {
             new WalletExit(options)),
         new Definition(
             "lost-credits",
-            "A lost zone's last credit reached only its payee, whose exit stops the reclaim.",
+            "A lost zone's last credit reached only its payee, whose exit is paid it once.",
             new LostCredits(options)),
         new Definition(
             "last-books",

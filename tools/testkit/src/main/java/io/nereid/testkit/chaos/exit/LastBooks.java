@@ -78,7 +78,7 @@ final class LastBooks extends CrowdScenario {
     run.getProxies().healAll();
 
     ledger.waitForPayouts();
-    ledger.waitForReclaims(ZONE);
+    ledger.waitForDeliveries(ZONE);
     Zones.waitForOtherZones(run, ledger, ZONE);
     ledger.waitForWholeBonds();
     run.recordMeasurement("challenges", ledger.getChallengeCount());

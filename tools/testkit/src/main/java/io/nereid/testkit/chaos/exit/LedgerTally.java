@@ -42,7 +42,7 @@ final class LedgerTally {
   private LedgerHead head;
   private long booksCount;
   private long challengeCount;
-  private long reclaimCount;
+  private long deliveryCount;
 
   /** Counts the blocks after the current head. */
   LedgerTally(ChaosRun run) {
@@ -92,17 +92,27 @@ final class LedgerTally {
         it -> it.summary().zones().stream().allMatch(zone -> zone.openExitCount() == 0));
   }
 
-  /** Waits until every transfer that the sealed {@code zone} never received has come back. */
-  void waitForReclaims(int zone) {
-    waitForHeight(head.getZone(zone).sealedAt() + getWindow() + 1);
+  /**
+   * Waits until the ledger has delivered every transfer that the sealed {@code zone} never booked.
+   */
+  void waitForDeliveries(int zone) {
+    waitUntil(
+        "the freeze of zone " + zone, getFallbackWindow(), it -> it.getDisputes(zone).isFrozen());
     Waits.waitUntil(
-        "the reclaim of every transfer pending to zone " + zone,
+        "the delivery of every transfer pending to zone " + zone,
         () ->
             IntStream.range(0, genesis.zones().size())
                 .filter(source -> source != zone)
                 .mapToObj(source -> readCursors(source).links().get(zone))
-                .allMatch(link -> link.nextReclaimSequence() > link.totals().sentCount()));
+                .allMatch(
+                    link ->
+                        link.provenCount() >= link.totals().sentCount()
+                            && link.unsettled().signum() == 0));
     update();
+  }
+
+  private long getFallbackWindow() {
+    return Objects.requireNonNull(head.disputes()).summary().fallbackWindow();
   }
 
   /** Waits until no slice is negative and no payout waits, which needs the debtors' books. */
@@ -148,8 +158,8 @@ final class LedgerTally {
     return challengeCount;
   }
 
-  long getReclaimCount() {
-    return reclaimCount;
+  long getDeliveryCount() {
+    return deliveryCount;
   }
 
   CursorView readCursors(int zone) {
@@ -165,7 +175,7 @@ final class LedgerTally {
         Exit exit = Objects.requireNonNull(exits.get(payout.channel()));
         exit.paidAt = exit.paidAt == 0 ? head.getHeight() : exit.paidAt;
       }
-      case LedgerEvent.Credited credited -> reclaimCount += credited.reclaimed() == null ? 0 : 1;
+      case LedgerEvent.PaymentDelivered _ -> deliveryCount++;
       case LedgerEvent.BooksSettled _ -> booksCount++;
       default -> {}
     }

@@ -22,8 +22,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Destroys a zone and all its watchtowers after it has shown a payee a credit whose
- * countersignature reached neither the payer's zone nor the ledger. The payee's exit must stop the
- * reclaim.
+ * countersignature reached neither the payer's zone nor the ledger. The ledger delivers that
+ * transfer too, and the payee's exit must pay it once.
  */
 final class LostCredits extends CrowdScenario {
   private static final int PAYER_ZONE = ZONE + 1;
@@ -41,7 +41,7 @@ final class LostCredits extends CrowdScenario {
 
   @Override
   public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
-    return options.configureSeparateWatchtowers(cluster);
+    return options.configureLostWatchtowers(cluster);
   }
 
   @Override
@@ -74,18 +74,11 @@ final class LostCredits extends CrowdScenario {
       CreditRecord credit = Objects.requireNonNull(payee.exportEvidence().evidence().credit());
       run.getChecker().recordCredits(payee.getAddress(), paidAmount / PAYMENT, List.of(credit));
       long linkSequence = Objects.requireNonNull(credit.debit()).linkSequence();
-      long booksCount = readReceivedCount(ledger);
+      run.recordMeasurement("credits_above_books", linkSequence - readReceivedCount(ledger));
       payee.exit();
-      run.recordMeasurement("received_by_exit", readReceivedCount(ledger) - booksCount);
-      run.require(
-          booksCount < linkSequence && readReceivedCount(ledger) == linkSequence,
-          "ReceivedCursor",
-          "the exit raised the cursor from %d to %d, expected %d"
-              .formatted(booksCount, readReceivedCount(ledger), linkSequence));
-      Zones.filePayeeReceipts(run, ZONE);
 
       ledger.waitForPayouts();
-      ledger.waitForReclaims(ZONE);
+      ledger.waitForDeliveries(ZONE);
       Zones.waitForOtherZones(run, ledger, ZONE);
       List<Long> balances = List.of(payer.getBalance().balance(), payee.getLedgerBalance());
       List<Long> expected = List.of(DEPOSIT - paidAmount, paidAmount);
@@ -93,7 +86,7 @@ final class LostCredits extends CrowdScenario {
           balances.equals(expected),
           "ExactExits",
           "the payer and the payee have " + balances + ", expected " + expected);
-      run.recordMeasurement("reclaims", ledger.getReclaimCount());
+      run.recordMeasurement("deliveries", ledger.getDeliveryCount());
     }
   }
 

@@ -81,10 +81,10 @@ final class MassExit extends CrowdScenario {
 
     run.printProgress("Waiting for the seal and the window");
     ledger.waitForPayouts();
-    ledger.waitForReclaims(ZONE);
+    ledger.waitForDeliveries(ZONE);
     Zones.waitForOtherZones(run, ledger, ZONE);
     ledger.waitForWholeBonds();
-    run.recordMeasurement("reclaims", ledger.getReclaimCount());
+    run.recordMeasurement("deliveries", ledger.getDeliveryCount());
     run.recordMeasurement("paused_blocks", ledger.readStatus().pausedBlockCount());
   }
 

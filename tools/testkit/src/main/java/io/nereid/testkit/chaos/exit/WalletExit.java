@@ -26,7 +26,7 @@ final class WalletExit extends CrowdScenario {
 
   @Override
   public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
-    return options.configureSeparateWatchtowers(cluster);
+    return options.configureLostWatchtowers(cluster);
   }
 
   /** Nobody can read the lost zone's channels any more, or complete a new audit cut. */
@@ -59,7 +59,6 @@ final class WalletExit extends CrowdScenario {
                       "OwnFiles",
                       "the evidence is from " + source));
       ledger.waitUntil("both exits", 0, _ -> ledger.getExits().size() == 2);
-      Zones.filePayeeReceipts(run, ZONE);
       ledger.waitForPayouts();
       // A ledger account receives its key's withdrawals and its exit payout.
       int exactCount =
@@ -68,8 +67,8 @@ final class WalletExit extends CrowdScenario {
       run.recordMeasurement("exits", 2);
       run.recordMeasurement("exits_paid_exactly", exactCount);
     }
-    ledger.waitForReclaims(ZONE);
-    run.recordMeasurement("reclaims", ledger.getReclaimCount());
+    ledger.waitForDeliveries(ZONE);
+    run.recordMeasurement("deliveries", ledger.getDeliveryCount());
     Zones.waitForOtherZones(run, ledger, ZONE);
   }
 

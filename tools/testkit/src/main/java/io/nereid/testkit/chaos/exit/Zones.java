@@ -1,6 +1,5 @@
 package io.nereid.testkit.chaos.exit;
 
-import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.cluster.LocalCluster;
@@ -11,7 +10,6 @@ import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Directories;
@@ -103,18 +101,6 @@ final class Zones {
             .noneMatch(recipient -> run.getPayments().hasFinalSince(time, zone, recipient)),
         "Fencing",
         "zone " + zone + " confirmed a payment " + reason);
-  }
-
-  /** Files the receipts that the probes have read as payees, as their wallets would on exit. */
-  static void filePayeeReceipts(ChaosRun run, int zone) {
-    List<Receipt> receipts = run.getChecker().listPayeeReceipts(zone);
-    boolean isFiled =
-        run.getClients()
-            .call(
-                it ->
-                    it.getLedger()
-                        .fileReceipts(receipts, Deadline.after(it.getLoop(), LedgerTally.TIMEOUT)));
-    run.require(isFiled, "Progress", "the ledger did not include the receipts of zone " + zone);
   }
 
   /** Waits until the zones other than {@code lostZone} pay each other and settle new books. */

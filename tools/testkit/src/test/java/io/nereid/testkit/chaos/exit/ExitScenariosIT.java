@@ -34,11 +34,11 @@ class ExitScenariosIT {
   private static final List<Case> CASES =
       List.of(
           new Case("exit-race", 3, 75, List.of("exits_paid_exactly", "races_in_sealed_zone")),
-          new Case("mass-exit", 3, 60, List.of("exits_paid_exactly", "challenges", "reclaims")),
+          new Case("mass-exit", 3, 60, List.of("exits_paid_exactly", "challenges", "deliveries")),
           new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
-          new Case("lost-credits", 2, 50, List.of("received_by_exit")),
+          new Case("lost-credits", 2, 50, List.of("credits_above_books")),
           new Case("last-books", 2, 50, List.of("exits_paid_exactly", "last_blocks")),
-          new Case("exit-flood", 2, 60, List.of("exits_paid_exactly", "paused_blocks")),
+          new Case("exit-flood", 2, 60, List.of("exits_paid_exactly", "challenges")),
           new Case("drain", 2, 3_600, List.of("missed_net_debit_cap", "withdrawals")),
           new Case(
               "lost-zone-rebuild",

@@ -1,0 +1,275 @@
+package io.nereid.ledger.contract;
+
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finishes the payments that a sealed zone cannot. A signed debit belongs to its payee: the ledger
+ * subtracts it from the payer's exit, nets it, and delivers it unless the payee's zone has booked
+ * it.
+ */
+final class Deliveries {
+  /** Bounds a block's events. */
+  private static final int MAX_DELIVERIES_PER_BLOCK = 2_000;
+
+  private static final int MAX_DEFERRED_PER_ZONE = 100_000;
+
+  record Snapshot(List<Instruction.Payment> deferred, List<Instruction.Debit> sameZoneDebits) {
+    static final Snapshot INITIAL = new Snapshot(List.of(), List.of());
+  }
+
+  private final List<ZoneState> zones;
+  private final Pool pool;
+  private final List<LedgerEvent> events;
+
+  /** By sender zone and transfer id, the payments that wait for a seal or for a key to count. */
+  private final List<Map<Hash, Instruction.Payment>> deferred;
+
+  /** By zone, the same-zone debits above its books, which wait for those to freeze. */
+  private final List<Deque<Instruction.Debit>> sameZoneDebits;
+
+  /** The channels whose payouts this block has changed. A merchant's is recomputed once. */
+  private final Set<Address> changedChannels = new LinkedHashSet<>();
+
+  Deliveries(List<ZoneState> zones, Pool pool, List<LedgerEvent> events, Snapshot snapshot) {
+    this.zones = zones;
+    this.pool = pool;
+    this.events = events;
+    deferred =
+        Stream.<Map<Hash, Instruction.Payment>>generate(LinkedHashMap::new)
+            .limit(zones.size())
+            .toList();
+    sameZoneDebits =
+        Stream.<Deque<Instruction.Debit>>generate(ArrayDeque::new).limit(zones.size()).toList();
+    snapshot.deferred.forEach(
+        payment -> getDeferred(payment.debit()).put(payment.debit().id(), payment));
+    snapshot.sameZoneDebits.forEach(debit -> sameZoneDebits.get(debit.sender().zone()).add(debit));
+  }
+
+  Snapshot takeSnapshot() {
+    return new Snapshot(
+        deferred.stream().flatMap(zone -> zone.values().stream()).toList(),
+        sameZoneDebits.stream().flatMap(Deque::stream).toList());
+  }
+
+  /** Returns whether {@link #addPayment} would change anything. */
+  boolean checkPayment(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    Incomes.Income income = getRecipient(debit).incomes.find(debit);
+    if (income != null && (income.creditBlock() != null || payment.creditBlock() == null)) {
+      return false;
+    } else if (isRecordable(payment)) {
+      return true;
+    } else if (startsCountdown(debit)) {
+      return true;
+    }
+    Instruction.Payment known = getDeferred(debit).get(debit.id());
+    if (known != null) {
+      return known.creditBlock() == null && payment.creditBlock() != null;
+    }
+    return mayBeSealed(debit) && getDeferred(debit).size() < MAX_DEFERRED_PER_ZONE;
+  }
+
+  void addPayment(Instruction.Payment payment, long height) {
+    if (!checkPayment(payment)) {
+      return;
+    }
+    Instruction.Debit debit = payment.debit();
+    if (isRecordable(payment)) {
+      recordPayment(payment);
+      return;
+    }
+    if (startsCountdown(debit)) {
+      getSender(debit).authority.requestClose(height);
+    }
+    getDeferred(debit)
+        .merge(debit.id(), payment, (known, _) -> known.creditBlock() == null ? payment : known);
+  }
+
+  /** Takes a debit of an exit's evidence, which its owner need not file again after a seal. */
+  void addDebitIfUnsettled(Instruction.Debit debit, long height) {
+    if (!debit.recipient().isLedgerAccount() && !isInBothBooks(debit)) {
+      addPayment(new Instruction.Payment(debit, null, 0), height);
+    }
+  }
+
+  /** Rejects while the books of {@code zone} hold a credit that has not become a debt to it. */
+  void requireNettedCredits(int zone) {
+    for (ZoneState sender : zones) {
+      Link link = sender.links.get(zone);
+      if (link.getNettedCount() < link.getTotals().receivedCount()) {
+        throw new ClaimRejectedException(
+            "zone %d has credited %d transfers from zone %d, but only %d are netted",
+            zone, link.getTotals().receivedCount(), sender.zone, link.getNettedCount());
+      }
+    }
+  }
+
+  /** Records the deferred payments that count now, and drops those whose zones have answered. */
+  void recordDeferredPayments() {
+    for (Map<Hash, Instruction.Payment> payments : deferred) {
+      Iterator<Instruction.Payment> iterator = payments.values().iterator();
+      while (iterator.hasNext()) {
+        Instruction.Payment payment = iterator.next();
+        if (isRecordable(payment)) {
+          iterator.remove();
+          if (checkPayment(payment)) {
+            recordPayment(payment);
+          }
+        } else if (!mayBeSealed(payment.debit())) {
+          iterator.remove();
+        }
+      }
+    }
+  }
+
+  /** Ends block {@code height}, after the debts have been settled and before the payouts. */
+  void deliverPayments(long height) {
+    int limit = MAX_DELIVERIES_PER_BLOCK;
+    for (ZoneState sender : zones) {
+      for (ZoneState recipient : zones) {
+        limit -=
+            sender.zone == recipient.zone
+                ? deliverWithinZone(sender, limit)
+                : deliverOnLink(sender, recipient, height, limit);
+      }
+    }
+    changedChannels.forEach(channel -> zones.get(channel.zone()).exits.updatePayout(channel.key()));
+    changedChannels.clear();
+  }
+
+  private int deliverWithinZone(ZoneState zone, int limit) {
+    Deque<Instruction.Debit> debits = sameZoneDebits.get(zone.zone);
+    int count = 0;
+    while (zone.authority.isFrozen() && count < limit && !debits.isEmpty()) {
+      Instruction.Debit debit = debits.removeFirst();
+      if (!isInBothBooks(debit)) {
+        deliver(debit, false);
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private int deliverOnLink(ZoneState sender, ZoneState recipient, long height, int limit) {
+    Link link = sender.links.get(recipient.zone);
+    if (sender.authority.isSealed()
+        && !recipient.authority.isSealed()
+        && link.closeRequestedAt == 0) {
+      link.closeRequestedAt = height;
+      events.add(new LedgerEvent.LinkClosed(recipient.zone, sender.zone));
+    }
+    boolean frozen = recipient.authority.isFrozen();
+    boolean closed =
+        link.closeRequestedAt > 0
+            && recipient.authority.getBooks().ledgerHeight() >= link.closeRequestedAt;
+    // A delivery that the sender's zone has not paid for would come out of the other payees' money.
+    if (!(frozen || closed) || pool.getDebt(sender.zone, recipient.zone).signum() > 0) {
+      return 0;
+    }
+    List<Instruction.Debit> debits = link.takeDeliveries(limit);
+    for (Instruction.Debit debit : debits) {
+      deliver(debit, !frozen);
+    }
+    long sequence = frozen ? link.takeAnnouncement() : 0;
+    if (sequence > 0) {
+      events.add(new LedgerEvent.Delivered(sender.zone, recipient.zone, sequence));
+    }
+    return debits.size();
+  }
+
+  private void deliver(Instruction.Debit debit, boolean asDeposit) {
+    Address payee = debit.recipient();
+    if (asDeposit) {
+      getRecipient(debit).recordDeposit(payee.key(), debit.amount());
+      events.add(new LedgerEvent.Credited(payee, debit.id(), debit.amount(), null));
+    } else {
+      getRecipient(debit).recordDelivery(debit);
+      changedChannels.add(payee);
+    }
+    events.add(new LedgerEvent.PaymentDelivered(payee, debit.id(), debit.amount(), asDeposit));
+  }
+
+  private void recordPayment(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    ZoneState sender = getSender(debit);
+    ZoneState recipient = getRecipient(debit);
+    boolean isNew = recipient.incomes.find(debit) == null;
+    recipient.incomes.addPayment(payment);
+    sender.records.addDebit(debit);
+    if (!debit.isSameZone()) {
+      pool.addDebt(sender.zone, recipient.zone, getLink(debit).addDebit(debit));
+    } else if (isNew && !isInBothBooks(debit)) {
+      sameZoneDebits.get(sender.zone).add(debit);
+    }
+    changedChannels.add(debit.sender());
+    changedChannels.add(debit.recipient());
+  }
+
+  private boolean isRecordable(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    ZoneAuthority sender = getSender(debit).authority;
+    ZoneAuthority recipient = getRecipient(debit).authority;
+    // Above the books, a retired key could sign any amount. Its true debits arrive with the books
+    // of a rebuild or of a watchtower, unless the fallback begins.
+    boolean unverifiable =
+        sender.isRetired(debit.provenance().generation())
+            && !sender.isInFallback()
+            && !isInSenderBooks(debit);
+    return (sender.isSealed() || recipient.isSealed())
+        && sender.isUsable(debit.provenance())
+        && !unverifiable
+        && (payment.creditBlock() == null || recipient.isUsable(payment.creditBlock()));
+  }
+
+  private boolean startsCountdown(Instruction.Debit debit) {
+    ZoneAuthority sender = getSender(debit).authority;
+    return !debit.isSameZone()
+        && !getLink(debit).isNetted(debit.linkSequence())
+        && sender.acceptsCloseRequest()
+        && !sender.isRetired(debit.provenance().generation());
+  }
+
+  private boolean mayBeSealed(Instruction.Debit debit) {
+    return getSender(debit).isSealedOrCountingDown()
+        || getRecipient(debit).isSealedOrCountingDown();
+  }
+
+  private boolean isInSenderBooks(Instruction.Debit debit) {
+    return debit.isSameZone()
+        ? debit.provenance().height() <= getSender(debit).authority.getBooks().height()
+        : debit.linkSequence() <= getLink(debit).getTotals().sentCount();
+  }
+
+  private boolean isInBothBooks(Instruction.Debit debit) {
+    return isInSenderBooks(debit)
+        && (debit.isSameZone()
+            || debit.linkSequence() <= getLink(debit).getTotals().receivedCount());
+  }
+
+  private Map<Hash, Instruction.Payment> getDeferred(Instruction.Debit debit) {
+    return deferred.get(debit.sender().zone());
+  }
+
+  private Link getLink(Instruction.Debit debit) {
+    return getSender(debit).links.get(debit.recipient().zone());
+  }
+
+  private ZoneState getSender(Instruction.Debit debit) {
+    return zones.get(debit.sender().zone());
+  }
+
+  private ZoneState getRecipient(Instruction.Debit debit) {
+    return zones.get(debit.recipient().zone());
+  }
+}

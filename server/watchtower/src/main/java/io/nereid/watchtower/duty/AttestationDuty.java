@@ -1,0 +1,188 @@
+package io.nereid.watchtower.duty;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Attestation;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
+import io.nereid.protocol.ledger.WatchtowerSlot;
+import io.nereid.protocol.ledger.ZoneDisputes;
+import io.nereid.protocol.ledger.ZoneKey;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.ArchiveStatus;
+import io.nereid.watchtower.store.ZoneHistory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Registers this watchtower's key, and signs the head of a sealed zone and the totals of its exits.
+ * A slow watchtower only delays payouts: the ledger pays nothing that two have not attested.
+ */
+final class AttestationDuty {
+  /** Splits a claim's lookups between the read threads, and lets challenges run between them. */
+  private static final int EXITS_PER_READ = 64;
+
+  /** What an attestation depends on. The ledger forgets attestations when it changes. */
+  private record Basis(BlockId head, List<ZoneKey> keys) {}
+
+  private final DutyContext context;
+  private final WatchtowerCredentials credentials;
+  private final SigningKey key;
+  private final int slot;
+
+  private @Nullable Basis basis;
+  private boolean headAttested;
+  private int attestedCount;
+
+  /** Sent at each block until the ledger reflects it. */
+  private Claim.@Nullable Attested claim;
+
+  private boolean busy;
+
+  AttestationDuty(DutyContext context, WatchtowerCredentials credentials) {
+    this.context = context;
+    this.credentials = credentials;
+    this.key = credentials.toSigningKey();
+    this.slot = context.schedule().index();
+  }
+
+  void checkDue() {
+    ZoneDisputes disputes = context.getDisputes();
+    WatchtowerSlot registered = disputes.slots().get(slot);
+    if (registered.generation() < credentials.generation()) {
+      credentials.registrations().stream()
+          .filter(registration -> registration.order().zone() == context.zone())
+          .forEach(context.ledger()::submit);
+    }
+    if (busy || !context.getAccount().isSealed() || !key.getPublicKey().equals(registered.key())) {
+      return;
+    }
+    Basis current =
+        new Basis(
+            new BlockId(context.getAccount().booksHeight(), disputes.booksHash()),
+            context.getAccount().keys());
+    if (!current.equals(basis)) {
+      basis = current;
+      headAttested = false;
+      attestedCount = 0;
+      claim = null;
+    }
+    if (!holdsWholeChain(current.head(), disputes)) {
+      return;
+    }
+    int firstIndex = Math.max(attestedCount, disputes.approvedExitCount());
+    if (claim != null) {
+      submitClaim(claim);
+    } else if (firstIndex < disputes.exitCount() || !(headAttested || disputes.isFrozen())) {
+      busy = true;
+      context
+          .ledger()
+          .fetchExits(
+              context.zone(),
+              firstIndex,
+              ExitTotals.MAX_PER_CLAIM,
+              page -> readTotals(current.head(), firstIndex, page.exits()));
+    }
+  }
+
+  /** An unrecovered watchtower may have lost released blocks, and cannot tell. */
+  private boolean holdsWholeChain(BlockId head, ZoneDisputes disputes) {
+    Set<NodeId> lostPeers = new HashSet<>();
+    for (int index = 0; index < disputes.slots().size(); index++) {
+      if (disputes.slots().get(index).lost()) {
+        lostPeers.add(context.watchtowers().get(index));
+      }
+    }
+    ArchiveStatus status = context.archive().getStatus();
+    return status.sealed()
+        && context.archive().hasRecovered(lostPeers)
+        && status.stored().equals(head)
+        && status.actionableHeight() == head.height();
+  }
+
+  private void readTotals(BlockId head, int firstIndex, List<ExitView> exits) {
+    List<List<ExitView>> parts =
+        exits.stream().gather(Gatherers.windowFixed(EXITS_PER_READ)).toList();
+    Map<Integer, List<ExitTotals>> results = new TreeMap<>();
+    Runnable signIfComplete =
+        () -> {
+          if (results.size() == parts.size()) {
+            signClaim(
+                head,
+                firstIndex,
+                results.values().stream()
+                    .takeWhile(part -> !part.isEmpty())
+                    .flatMap(List::stream)
+                    .toList());
+          }
+        };
+    signIfComplete.run();
+    for (int index = 0; index < parts.size(); index++) {
+      int partIndex = index;
+      context
+          .archive()
+          .<List<ExitTotals>>read(
+              history ->
+                  parts.get(partIndex).stream()
+                      .map(exit -> readTotals(history, exit.channel()))
+                      .toList(),
+              totals -> {
+                results.put(partIndex, totals == null ? List.of() : totals);
+                signIfComplete.run();
+              });
+    }
+  }
+
+  private static ExitTotals readTotals(ZoneHistory history, Address channel) {
+    Totals totals = history.readTotals(channel);
+    return new ExitTotals(
+        channel.key(), history.findStateHead(channel), totals.debitTotal(), totals.creditTotal());
+  }
+
+  /** A failed read shortens {@code totals}, and the next claim repeats it. */
+  private void signClaim(BlockId head, int firstIndex, List<ExitTotals> totals) {
+    busy = false;
+    if (holdsWholeChain(head, context.getDisputes()) && !(totals.isEmpty() && headAttested)) {
+      claim =
+          new Attestation(
+                  context.genesis().computeNetworkId(),
+                  context.zone(),
+                  slot,
+                  key.getPublicKey(),
+                  head.height(),
+                  head.hash(),
+                  firstIndex,
+                  totals)
+              .sign(key);
+      submitClaim(claim);
+    }
+  }
+
+  private void submitClaim(Claim.Attested attested) {
+    busy = true;
+    context
+        .ledger()
+        .submit(
+            List.of(attested),
+            results -> {
+              busy = false;
+              if (results.contains(ClaimResult.DONE)) {
+                claim = null;
+                headAttested = true;
+                attestedCount =
+                    attested.attestation().firstExitIndex() + attested.attestation().exits().size();
+                checkDue();
+              }
+            });
+  }
+}

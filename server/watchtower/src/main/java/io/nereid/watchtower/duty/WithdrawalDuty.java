@@ -1,0 +1,77 @@
+package io.nereid.watchtower.duty;
+
+import io.nereid.protocol.api.CursorView;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.ledger.Claim;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Files one claim for each of the zone's withdrawals. */
+final class WithdrawalDuty {
+  /** How far beyond the first unaccepted withdrawal claims are queued. */
+  private static final int WINDOW_SIZE = 2_048;
+
+  private final DutyContext context;
+  private final ClaimQueue<Long> queue;
+  private final Set<Long> acceptedAboveNext = new HashSet<>();
+
+  /** The lowest withdrawal that the ledger has not accepted; 0 until the first cursors arrive. */
+  private long nextSequence;
+
+  private long enqueuedSequence;
+
+  WithdrawalDuty(DutyContext context) {
+    this.context = context;
+    this.queue =
+        new ClaimQueue<>(
+            context, "withdrawal", context.schedule().getRetryPeriod(), this::buildClaims);
+  }
+
+  void updateCursors(CursorView cursors) {
+    nextSequence = Math.max(nextSequence, cursors.nextWithdrawalSequence());
+    acceptedAboveNext.removeIf(sequence -> sequence < nextSequence);
+    enqueueClaims();
+  }
+
+  void markAccepted(long sequence) {
+    queue.confirm(sequence);
+    if (nextSequence > 0 && !isAccepted(sequence)) {
+      acceptedAboveNext.add(sequence);
+      enqueueClaims();
+    }
+  }
+
+  /** Queues the withdrawals that the archive holds and that were not queued before. */
+  void enqueueClaims() {
+    if (nextSequence == 0) {
+      return;
+    }
+    while (acceptedAboveNext.remove(nextSequence)) {
+      nextSequence++;
+    }
+    long last =
+        Math.min(context.getLink(Address.LEDGER_ZONE).sentCount(), nextSequence + WINDOW_SIZE);
+    for (long sequence = Math.max(nextSequence, enqueuedSequence + 1);
+        sequence <= last;
+        sequence++) {
+      queue.add(sequence, context.schedule().getDelay(sequence));
+      enqueuedSequence = sequence;
+    }
+  }
+
+  private void buildClaims(List<Long> sequences, Consumer<@Nullable Map<Long, Claim>> callback) {
+    context.readClaims(
+        sequences.stream().filter(sequence -> !isAccepted(sequence)).toList(),
+        (history, sequence) ->
+            new Claim.Withdrawal(history.readDebits(Address.LEDGER_ZONE, sequence, 1).getFirst()),
+        callback);
+  }
+
+  private boolean isAccepted(long sequence) {
+    return sequence < nextSequence || acceptedAboveNext.contains(sequence);
+  }
+}
