@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.client.ZoneSealedException;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.codec.Json;
 import java.io.IOException;
@@ -53,7 +54,10 @@ final class ErrorReporter
     printError(
         command,
         message,
-        cause instanceof ApiException api ? api.getError() : new Failure("failed", message));
+        cause instanceof ApiException api
+            ? api.getError()
+            : new Failure(
+                cause instanceof ZoneSealedException ? "zone_sealed" : "failed", message));
     if (!isExpected(cause)) {
       cause.printStackTrace(command.getErr());
       command.getErr().flush();

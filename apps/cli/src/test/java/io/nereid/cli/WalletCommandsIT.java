@@ -68,7 +68,9 @@ class WalletCommandsIT {
     HttpServer endpoint = startEndpoint(events);
     Process listener =
         startProcess(
-            "listen -w @shop --url http://127.0.0.1:" + endpoint.getAddress().getPort() + "/hooks");
+            "listen -w @shop --url http://127.0.0.1:"
+                + endpoint.getAddress().getPort()
+                + "/hooks/a%2Fb?tag=1&tag=2&flag");
     NodeId leader = cluster.waitForLeader(1);
     try {
       runCommand(1, "wallet pay -w @alice " + invoice);
@@ -214,6 +216,78 @@ class WalletCommandsIT {
     assertThat(getBalance("-w @shop --offline")).isEqualTo("7.00");
   }
 
+  @Test
+  void noOutputReplacesKeyStoreOrPayoutRecord() throws IOException {
+    createWallet("payer", 0, "10");
+    String payee = createWallet("payee", 1, null);
+    Files.writeString(directory.resolve("payouts.csv"), "recipient,amount\n" + payee + ",1.00");
+    runCommand(0, "wallet payouts -w @payer @payouts.csv --batch first --results @results.csv");
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("payee/key.json"));
+    String key = Files.readString(directory.resolve("payee/key.json"));
+    String firstResults = Files.readString(directory.resolve("results.csv"));
+
+    for (String command :
+        List.of(
+            "wallet statement -w @payer -o",
+            "wallet delegate -w @payer " + payee + " -o",
+            "wallet pay -w @payer " + payee + " 1 -r order --receipt",
+            "wallet invoice -w @payer 1 -r order --qr-file",
+            "wallet payouts -w @payer @payouts.csv --batch second --results")) {
+      for (String target : List.of(" @payee/key.json", " @link", " @payer/store/log/new")) {
+        runCommand(1, command + target);
+      }
+      runCommand(0, command + " @output");
+      runCommand(0, command + " @output");
+      Files.delete(directory.resolve("output"));
+    }
+    runCommand(0, "wallet statement -w @payer -o @statement.json");
+    runCommand(0, "wallet statement -w @payer -o @statement.json");
+    runCommand(1, "wallet statement -w @payer -o @results.csv");
+    runCommand(0, "wallet payouts -w @payer @payouts.csv --batch third --results @results.csv");
+
+    assertThat(directory.resolve("payee/key.json")).hasContent(key);
+    assertThat(directory.resolve("results.csv.1")).hasContent(firstResults);
+    assertThat(getBalance("-w @payee")).isEqualTo("4.00");
+  }
+
+  @Test
+  void seedPhraseFindsItsZoneAndStatusNeverPays() throws IOException {
+    String address = createWallet("phone", 1, "10");
+    String shop = createWallet("shop", 0, null);
+    String network = " --cluster " + cluster.getManifestFile();
+    runCommand(0, "wallet invoice -w @shop 3 -r order --expires-in 1ms");
+    runCommand(0, "wallet pay -w @phone " + shop + " 3 -r order");
+    runCommand(0, "wallet export -w @phone --phrase @phone.txt");
+    runCommand(1, "wallet export -w @shop --phrase @phone.txt");
+    createWallet("unused", 0, null);
+    runCommand(0, "wallet export -w @unused --phrase @unused.txt");
+
+    runCommand(1, "wallet restore -w @tablet --key @unused.txt" + network);
+    assertThat(
+            runCommand(0, "wallet restore -w @tablet --key @phone.txt" + network)
+                .get("address")
+                .asString())
+        .isEqualTo(address);
+    assertThat(
+            runCommand(0, "wallet status -w @tablet " + shop + " -r order")
+                .get("decimal_amount")
+                .asString())
+        .isEqualTo("3.00");
+    assertThat(
+            runCommand(1, "wallet status -w @tablet " + shop + " -r other")
+                .get("reason")
+                .asString())
+        .isEqualTo("not_found");
+    assertThat(runCommand(0, "wallet status -w @tablet").get("payments")).isEmpty();
+    assertThat(runCommand(0, "wallet watch -w @shop --from 1 --count 1").get("late").asBoolean())
+        .isTrue();
+
+    Files.writeString(directory.resolve("passphrase"), "correct horse");
+    runCommand(0, "wallet passphrase -w @tablet --new-passphrase-file @passphrase");
+    runCommand(1, "wallet balance -w @tablet");
+    assertThat(getBalance("-w @tablet --passphrase-file @passphrase")).isEqualTo("7.00");
+  }
+
   private String createWallet(String name, int zone, String deposit) {
     JsonNode created =
         runCommand(
@@ -240,6 +314,7 @@ class WalletCommandsIT {
     server.createContext(
         "/hooks",
         exchange -> {
+          assertThat(exchange.getRequestURI()).hasToString("/hooks/a%2Fb?tag=1&tag=2&flag");
           Function<String, String> header = exchange.getRequestHeaders()::getFirst;
           events.add(
               WebhookSecret.parse(Files.readString(directory.resolve("shop/webhook.secret")))

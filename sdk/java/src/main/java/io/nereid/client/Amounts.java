@@ -94,6 +94,15 @@ public record Amounts(Genesis.Currency currency) {
     return new BigDecimal(minorUnits.toBigInteger(), currency.decimals()).toPlainString();
   }
 
+  /** Returns the currency's symbol in the United States, or its code if it has none. */
+  public String getSymbol() {
+    return java.util.Currency.getAvailableCurrencies().stream()
+        .filter(known -> known.getCurrencyCode().equals(currency.code()))
+        .map(known -> known.getSymbol(Locale.US))
+        .findAny()
+        .orElse(currency.code());
+  }
+
   private long toMinorUnits(String text, BigDecimal value) {
     BigDecimal minorUnits = value.movePointRight(currency.decimals()).stripTrailingZeros();
     if (minorUnits.scale() > 0) {
@@ -122,13 +131,7 @@ public record Amounts(Genesis.Currency currency) {
     if (WITHOUT_UNIT.matcher(number).matches()) {
       return number;
     }
-    String symbol =
-        java.util.Currency.getAvailableCurrencies().stream()
-            .filter(known -> known.getCurrencyCode().equals(currency.code()))
-            .map(known -> known.getSymbol(Locale.US))
-            .findAny()
-            .orElse(currency.code());
-    String unit = "(?:" + currency.code() + "|" + Pattern.quote(symbol) + ")";
+    String unit = "(?:" + currency.code() + "|" + Pattern.quote(getSymbol()) + ")";
     return number.replaceFirst("(?i)^" + unit + " ?| ?" + unit + "$", "");
   }
 }

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over a range of a chain in bounded memory, reading a few pages ahead. */
@@ -23,6 +24,7 @@ final class ChainIterator<R> implements Iterator<R> {
   private final ChainSearch<R> search;
   private final long toSequence;
   private final Duration timeout;
+  private final Consumer<List<R>> pageObserver;
   private final Deque<CompletableFuture<List<R>>> pages = new ArrayDeque<>();
   private Iterator<R> page = Collections.emptyIterator();
   private long nextSequence;
@@ -34,7 +36,9 @@ final class ChainIterator<R> implements Iterator<R> {
       ChainSearch<R> search,
       long fromSequence,
       long toSequence,
-      Duration timeout) {
+      Duration timeout,
+      Consumer<List<R>> pageObserver) {
+    this.pageObserver = pageObserver;
     Ranges.requirePositive("from", fromSequence);
     this.connection = connection;
     this.search = search;
@@ -59,6 +63,7 @@ final class ChainIterator<R> implements Iterator<R> {
         requestPage();
       }
       List<R> records = connection.join(pages.getFirst());
+      pageObserver.accept(records);
       priorHash =
           search.reader().requireConsecutive(search.chain(), records, nextSequence, priorHash);
       pages.removeFirst();

@@ -10,13 +10,17 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.Balance;
 import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.TitleProof;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Blocking, read-only access to a channel, for its owner or a delegate. It has no files, so it can
@@ -33,26 +37,29 @@ public final class ChannelViewer {
   public final class Subscription<R> implements AutoCloseable {
     private final ChainFeed<R> feed;
 
+    private volatile long cursor;
+
     private Subscription(ChainFeed<R> feed) {
       this.feed = feed;
+      this.cursor = feed.getNextSequence();
     }
 
     /**
-     * Returns the next elements, or none if {@code wait} elapses first. After an {@code
-     * UNAVAILABLE} error, the next call continues at the same element.
+     * Returns the next elements, or none if {@code wait} elapses first. It throws {@code
+     * UNAVAILABLE} while the connection is lost. After any exception, the next call continues at
+     * the same element.
      */
     public List<R> poll(Duration wait) {
-      List<R> records = connection.await(() -> feed.poll(wait));
-      // Store, then report. The last credit's totals cover all earlier ones.
-      if (!records.isEmpty() && records.getLast() instanceof CreditRecord credit) {
-        creditStore.accept(credit);
-      }
+      long from = cursor;
+      List<R> records = connection.await(() -> feed.peek(from, wait));
+      storeLastCredit(records);
+      cursor = from + records.size();
       return records;
     }
 
     /** Returns the sequence at which a later subscription continues. */
     public long getCursor() {
-      return feed.getNextSequence();
+      return cursor;
     }
 
     @Override
@@ -91,12 +98,16 @@ public final class ChannelViewer {
         connection,
         credentials,
         connection.call(
-            () -> network.createReader(credentials, network.getWatchtowers(getAddress().zone()))),
+            () ->
+                network.createStaleReader(
+                    credentials, network.getWatchtowers(getAddress().zone()))),
         timeout,
         creditStore);
   }
 
-  /** Returns a viewer whose subscriptions return credits only after {@code store} has the last. */
+  /**
+   * Returns a viewer that returns credits and balances only after {@code store} has the evidence.
+   */
   public ChannelViewer withCreditStore(Consumer<CreditRecord> store) {
     return new ChannelViewer(connection, credentials, reader, timeout, store);
   }
@@ -111,17 +122,14 @@ public final class ChannelViewer {
 
   /** Returns the balance at the zone. */
   public Balance getBalance() {
-    return connection.await(
-        () ->
-            reader
-                .getView(timeout)
-                .thenCombine(
-                    reader.getEvidence(timeout),
-                    (view, evidence) -> Balance.fromEvidence(getAddress(), evidence, view, 0)));
+    ChannelView view = connection.await(() -> reader.getView(timeout));
+    return Balance.fromEvidence(getAddress(), getEvidence(), view, 0);
   }
 
   public ChannelEvidence getEvidence() {
-    return connection.await(() -> reader.getEvidence(timeout));
+    ChannelEvidence evidence = connection.await(() -> reader.getEvidence(timeout));
+    storeLastCredit(Stream.ofNullable(evidence.credit()).toList());
+    return evidence;
   }
 
   /** Returns the proof that the channel's title is inside the zone's latest checkpoint. */
@@ -131,19 +139,39 @@ public final class ChannelViewer {
 
   /** Returns at most {@code limit} consecutive elements from {@code fromSequence}. */
   public <R> Page<R> readPage(Chain<R> chain, long fromSequence, int limit) {
-    return connection.await(() -> reader.readPage(chain, fromSequence, limit, timeout));
+    Page<R> page = connection.await(() -> reader.readPage(chain, fromSequence, limit, timeout));
+    storeLastCredit(page.records());
+    return page;
   }
 
   /** Iterates over the elements {@code fromSequence} to {@code toSequence}, which must exist. */
   public <R> Iterator<R> iterate(Chain<R> chain, long fromSequence, long toSequence) {
     return new ChainIterator<>(
-        connection, new ChainSearch<>(reader, chain), fromSequence, toSequence, timeout);
+        connection,
+        new ChainSearch<>(reader, chain),
+        fromSequence,
+        toSequence,
+        timeout,
+        this::storeLastCredit);
   }
 
-  /** Returns the first {@code limit} elements that have {@code reference}. */
+  /** Returns the first {@code limit} elements that have {@code reference}, in any spelling. */
   public <R> List<R> findByReference(Chain<R> chain, String reference, int limit) {
-    return connection.await(
-        () -> new ChainSearch<>(reader, chain).findByReference(reference, limit, createDeadline()));
+    List<R> matches = new ArrayList<>();
+    for (String spelling : References.listSpellings(reference)) {
+      if (spelling.equals(reference) || spelling.indexOf(MisdecodedText.REPLACEMENT) < 0) {
+        matches.addAll(
+            connection.await(
+                () ->
+                    new ChainSearch<>(reader, chain)
+                        .findByReference(spelling, limit, createDeadline())));
+      }
+    }
+    return storeLastCredit(
+        matches.stream()
+            .sorted(Comparator.comparingLong(record -> chain.getLink(record).sequence()))
+            .limit(limit)
+            .toList());
   }
 
   /** Returns the first sequence that the zone signed at or after {@code timeMillis}. */
@@ -160,5 +188,13 @@ public final class ChannelViewer {
 
   private Deadline createDeadline() {
     return Deadline.after(connection.getNetwork().getLoop(), timeout);
+  }
+
+  /** Store, then report. The last credit's totals cover all earlier ones. */
+  private <R> List<R> storeLastCredit(List<R> records) {
+    if (!records.isEmpty() && records.getLast() instanceof CreditRecord credit) {
+      creditStore.accept(credit);
+    }
+    return records;
   }
 }

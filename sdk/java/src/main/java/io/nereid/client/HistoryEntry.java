@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the id of the transfer or the deposit
  * @param amount in minor units; negative if it is outgoing
  * @param refundedPaymentId the payment that a refund's reference names
+ * @param late true if it pays an invoice after its expiry, and otherwise absent
  */
 public record HistoryEntry(
     Type type,
@@ -32,7 +33,8 @@ public record HistoryEntry(
     long amount,
     String decimalAmount,
     StateRecord.Status status,
-    @Nullable Hash refundedPaymentId) {
+    @Nullable Hash refundedPaymentId,
+    @Nullable Boolean late) {
   /** The kinds of element. */
   public enum Type {
     PAYMENT_SENT,
@@ -58,10 +60,15 @@ public record HistoryEntry(
         -terms.amount(),
         amounts.toDecimal(-terms.amount()),
         record.status(),
-        refunded);
+        refunded,
+        null);
   }
 
   public static HistoryEntry fromCredit(CreditRecord record, Amounts amounts) {
+    return fromCredit(record, amounts, false);
+  }
+
+  public static HistoryEntry fromCredit(CreditRecord record, Amounts amounts, boolean isLate) {
     CreditState state = record.credit().state();
     String reference = Chain.CREDITS.getReference(record);
     Hash refunded = findRefundedPayment(reference);
@@ -81,7 +88,8 @@ public record HistoryEntry(
         state.amount(),
         amounts.toDecimal(state.amount()),
         StateRecord.Status.FINAL,
-        refunded);
+        refunded,
+        isLate ? true : null);
   }
 
   /** Passes the elements of both chains to the consumers, in the order of the zone's signatures. */

@@ -25,7 +25,12 @@ public record Signer(Hash networkId, Address address, SigningKey key) {
   public Invoice signInvoice(long amount, String reference, String description, Instant expiresAt) {
     return Invoice.sign(
         new Invoice.Terms(
-            networkId, address, amount, reference, expiresAt.toEpochMilli(), description),
+            networkId,
+            address,
+            amount,
+            References.requireValid(reference),
+            expiresAt.toEpochMilli(),
+            description),
         key);
   }
 

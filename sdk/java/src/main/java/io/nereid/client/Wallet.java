@@ -8,6 +8,7 @@ import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.EvidenceSource;
 import io.nereid.client.wallet.ExitResult;
 import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.api.ExitView;
@@ -23,6 +24,7 @@ import io.nereid.runtime.config.ClientConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,12 +84,18 @@ public final class Wallet implements AutoCloseable {
 
   /** Like {@link #open(Path, Supplier)}, with a key that is unlocked already. */
   public static Wallet open(WalletDirectory files, Signer signer) {
+    return open(files, signer, Connection::open);
+  }
+
+  /** Opens the wallet on the connection that {@code connector} returns, and closes that with it. */
+  public static Wallet open(
+      WalletDirectory files, Signer signer, Function<ClientConfig, Connection> connector) {
     ClientConfig config = files.readConfig();
     KeyRegistry.fromGenesis(config.genesis()).requireNetwork(signer.networkId());
     WalletDirectory.Lock lock = files.lock(STORE_NAME);
     Connection connection = null;
     try {
-      connection = Connection.open(config);
+      connection = connector.apply(config);
       return new Wallet(files, lock, connection, signer);
     } catch (RuntimeException e) {
       if (connection != null) {
@@ -121,18 +129,35 @@ public final class Wallet implements AutoCloseable {
         .withCreditStore(receivedCredits::saveCredit);
   }
 
-  /** Pays once per {@code recipient} and {@code reference}; repeat the call after any failure. */
+  /** Pays once per {@code recipient} and {@code reference}. An interrupt aborts the payment. */
   public PaymentResult pay(Address recipient, long amount, String reference) {
-    return connection.join(payAsync(new Payment(recipient, amount, reference)));
+    return joinPayment(payAsync(new Payment(recipient, amount, reference)));
   }
 
   /** Starts a payment. Dependent stages of the result run on the event loop and must not block. */
   public CompletableFuture<PaymentResult> payAsync(Payment payment) {
-    return connection.submit(() -> core.pay(payment, timeout));
+    return startPayment(payment, () -> core.pay(payment, timeout));
   }
 
   public PaymentResult pay(Invoice invoice) {
-    return connection.await(() -> core.payInvoice(invoice, timeout));
+    return joinPayment(
+        startPayment(Payment.fromInvoice(invoice), () -> core.payInvoice(invoice, timeout)));
+  }
+
+  /** Ends the open calls for a payment with what is known now, as their timeouts would. */
+  public void abortPayment(Address recipient, String reference) {
+    Payment.Key key = new Payment.Key(recipient, reference);
+    connection.getNetwork().getLoop().execute(() -> core.abortPayment(key));
+  }
+
+  /** Returns what became of a payment by any copy of the wallet. It never signs or sends one. */
+  public PaymentLookup getPayment(Address recipient, String reference) {
+    return connection.await(() -> core.getPayment(recipient, reference, timeout));
+  }
+
+  /** Returns the stored payments that are unknown or pending. It needs no server. */
+  public List<PaymentResult> listUnresolvedPayments() {
+    return connection.call(core::listUnresolvedPayments);
   }
 
   /** Refunds all of a received payment, once. */
@@ -142,7 +167,10 @@ public final class Wallet implements AutoCloseable {
 
   /** Refunds {@code amount} of a received payment, once per {@code key}. */
   public PaymentResult refund(Receipt received, long amount, String key) {
-    return connection.await(() -> core.refund(received, amount, key, timeout));
+    return joinPayment(
+        startPayment(
+            Payment.ofRefund(received, amount, key),
+            () -> core.refund(received, amount, key, timeout)));
   }
 
   /** Deposits from the wallet's own ledger account, once per amount and {@code reference}. */
@@ -156,7 +184,7 @@ public final class Wallet implements AutoCloseable {
   }
 
   public PaymentResult withdraw(long amount, String reference) {
-    return connection.await(() -> core.withdraw(amount, reference, timeout));
+    return pay(getLedgerAccount(), amount, reference);
   }
 
   public Balance getBalance() {
@@ -219,6 +247,27 @@ public final class Wallet implements AutoCloseable {
     return connection.await(() -> operation.apply(core));
   }
 
+  private CompletableFuture<PaymentResult> startPayment(
+      Payment payment, Supplier<CompletableFuture<PaymentResult>> operation) {
+    CompletableFuture<PaymentResult> result = connection.submit(operation);
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              if (result.isCancelled()) {
+                abortPayment(payment.recipient(), payment.reference());
+              }
+            });
+    return result;
+  }
+
+  private PaymentResult joinPayment(CompletableFuture<PaymentResult> result) {
+    try {
+      return connection.join(result);
+    } finally {
+      result.cancel(false);
+    }
+  }
+
   /** Verifies and stores the listeners' credits that are later than the stored one. */
   private void importReceivedCredits() {
     for (EvidenceBackup backup : receivedCredits.listBackups(getAddress())) {
@@ -231,7 +280,7 @@ public final class Wallet implements AutoCloseable {
     }
   }
 
-  /** Releases the lock. Transfers in flight are resolved when the wallet is next opened. */
+  /** Releases the lock. Transfers in flight stay listed as unresolved, and are not sent again. */
   @Override
   public void close() {
     try (lock;

@@ -1,5 +1,6 @@
 package io.nereid.client;
 
+import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.store.KeyFile;
 import io.nereid.client.store.ReceivedCredits;
 import io.nereid.protocol.core.Hash;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * {@code client.json}, and one subdirectory for each store.
  */
 public record WalletDirectory(Path path) {
-  private static final String KEY_FILE_NAME = "key.json";
 
   /** A store that another process, or another object of this process, has open. */
   public static final class LockedException extends RuntimeException {
@@ -69,24 +69,24 @@ public record WalletDirectory(Path path) {
       directory.requireAbsent();
       JsonFiles.writeSecret(path.resolve(ClientConfig.FILE_NAME), config);
       // The key comes last: a directory without it is not a wallet yet.
-      keyFile.write(path.resolve(KEY_FILE_NAME));
+      keyFile.write(path.resolve(KeyFile.FILE_NAME));
     }
     return directory;
   }
 
   public boolean exists() {
-    return Files.exists(path.resolve(KEY_FILE_NAME));
+    return Files.exists(path.resolve(KeyFile.FILE_NAME));
   }
 
   public void requireAbsent() {
     if (exists()) {
       throw new UncheckedIOException(
-          new FileAlreadyExistsException(path.resolve(KEY_FILE_NAME).toString()));
+          new FileAlreadyExistsException(path.resolve(KeyFile.FILE_NAME).toString()));
     }
   }
 
   public KeyFile readKeyFile() {
-    return KeyFile.read(path.resolve(KEY_FILE_NAME));
+    return KeyFile.read(path.resolve(KeyFile.FILE_NAME));
   }
 
   public ClientConfig readConfig() {
@@ -96,6 +96,10 @@ public record WalletDirectory(Path path) {
   /** Returns the files in which listeners save the credits of {@code networkId}'s channels. */
   public ReceivedCredits getReceivedCredits(Hash networkId) {
     return new ReceivedCredits(path.resolve("received"), networkId);
+  }
+
+  public IssuedInvoices getIssuedInvoices() {
+    return new IssuedInvoices(path.resolve("invoices"));
   }
 
   /** Locks the subdirectory {@code name}, creating it if absent, or throws LockedException. */

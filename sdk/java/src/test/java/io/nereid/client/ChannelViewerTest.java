@@ -4,13 +4,17 @@ import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChainFeed;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.SignedTransfer;
@@ -20,11 +24,14 @@ import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +72,87 @@ class ChannelViewerTest {
 
     assertThat(sequences).isEqualTo(LongStream.rangeClosed(1, 1_300).boxed().toList());
     assertThat(subscription.getCursor()).isEqualTo(1_301);
+  }
+
+  @Test
+  void cursorMovesOnlyAfterDelivery() {
+    AtomicBoolean isDiskFull = new AtomicBoolean(true);
+    ChannelViewer.Subscription<CreditRecord> subscription =
+        shop.getViewer()
+            .withCreditStore(
+                _ -> {
+                  if (isDiskFull.get()) {
+                    throw new UncheckedIOException(new IOException("no space left"));
+                  }
+                })
+            .subscribe(Chain.CREDITS, 1);
+    alice.pay(shop, 5, "order");
+
+    assertThatThrownBy(() -> subscription.poll(TIMEOUT)).hasMessageContaining("no space left");
+    isDiskFull.set(false);
+    assertThat(subscription.poll(TIMEOUT))
+        .extracting(CreditRecord::getCreditSequence)
+        .containsExactly(1L);
+  }
+
+  @Test
+  void waitThatNobodyCollectsConsumesNothing() {
+    ChainFeed<CreditRecord> feed = shop.getCore().getReader().openFeed(Chain.CREDITS, 1);
+    CompletableFuture<List<CreditRecord>> interrupted = feed.peek(1, TIMEOUT);
+    alice.pay(shop, 5, "order");
+
+    List<CreditRecord> uncollected = shop.join(interrupted);
+    assertThat(shop.join(feed.peek(1, TIMEOUT))).hasSize(1).isEqualTo(uncollected);
+  }
+
+  @Test
+  void shortWaitIsNoRequestTimeout() {
+    alice.joinAll(alice.startPayments(shop, "p", 50));
+    ChannelViewer.Subscription<CreditRecord> subscription =
+        shop.getViewer().subscribe(Chain.CREDITS, 1);
+
+    for (int poll = 0; poll < 10_000 && subscription.getCursor() <= 50; poll++) {
+      subscription.poll(Duration.ofNanos(100_000));
+    }
+    assertThat(subscription.getCursor()).isEqualTo(51);
+  }
+
+  @Test
+  void subscriptionReportsSilentZoneAndMarksLateCredit() {
+    Instant expiry =
+        Instant.ofEpochMilli(shop.getHost().getLoop().currentTimeMillis()).plusSeconds(5);
+    Invoice invoice = shop.getSigner().signInvoice(5, "order", "", expiry);
+    ChannelViewer.Subscription<CreditRecord> subscription =
+        shop.getViewer().subscribe(Chain.CREDITS, 1);
+    alice.pay(shop, 5, "earlier order");
+    CreditRecord earlier = subscription.poll(TIMEOUT).getFirst();
+    cluster.listReplicas(1).forEach(Host::pause);
+    alice.getCore().payInvoice(invoice, TIMEOUT);
+    Duration start = simulation.getElapsedTime();
+
+    assertThatThrownBy(() -> subscription.poll(Duration.ofMinutes(1)))
+        .isInstanceOf(ApiException.class);
+    assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofSeconds(20));
+    cluster.listReplicas(1).forEach(Host::resume);
+    assertThat(IssuedInvoices.isLate(invoice, subscription.poll(TIMEOUT).getFirst())).isTrue();
+    assertThat(
+            IssuedInvoices.isLate(
+                shop.getSigner().signInvoice(5, "earlier order", "", expiry), earlier))
+        .isFalse();
+  }
+
+  @Test
+  void everyReadStoresTheCreditsThatItShows() {
+    alice.pay(shop, 5, "order");
+    List<Long> stored = new ArrayList<>();
+    ChannelViewer viewer =
+        shop.getViewer().withCreditStore(credit -> stored.add(credit.getCreditSequence()));
+
+    viewer.getBalance();
+    viewer.readPage(Chain.CREDITS, 1, 1);
+    viewer.findByReference(Chain.CREDITS, "order", 1);
+    viewer.iterate(Chain.CREDITS, 1, 1).forEachRemaining(_ -> {});
+    assertThat(stored).containsExactly(1L, 1L, 1L, 1L);
   }
 
   @Test

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.http.HttpClient;
@@ -28,6 +30,7 @@ public final class TestWallet implements Connection {
   private final Host host;
   private NetworkClient network;
   private AsyncWallet wallet;
+  private long receivedBytes;
 
   public static SimulatedCluster startCluster(long seed) {
     SimulatedCluster cluster =
@@ -60,11 +63,38 @@ public final class TestWallet implements Connection {
               wallet =
                   new AsyncWallet(network, started.getDisk().openDirectory("store"), zone, key);
             });
+    simulation
+        .getNetwork()
+        .addResponseObserver(
+            response -> receivedBytes += response.client() == host ? response.body().size() : 0);
   }
 
   /** Returns a wallet that has this one's key and nothing else. */
   public TestWallet restoreFromKey() {
     return new TestWallet(cluster, zone, key);
+  }
+
+  public TestWallet restoreInZone(int otherZone) {
+    return new TestWallet(cluster, otherZone, key);
+  }
+
+  /** Returns the size of all the response bodies that the wallet has received. */
+  public long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  public PaymentLookup getPayment(TestWallet recipient, String reference) {
+    return join(wallet.getPayment(recipient.getAddress(), reference, TIMEOUT));
+  }
+
+  public ExitView waitForExitPhase(ExitView.Phase phase) {
+    return cluster.pollUntil(
+        "exit phase " + phase,
+        Duration.ofMinutes(5),
+        () -> {
+          cluster.getSimulation().runFor(Duration.ofMillis(500));
+          return join(wallet.getExitStatus(TIMEOUT)).filter(exit -> exit.phase() == phase);
+        });
   }
 
   public TestWallet fund(long amount) {

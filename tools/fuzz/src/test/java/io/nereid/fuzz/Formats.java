@@ -51,6 +51,10 @@ final class Formats {
       List.of(
           "io.nereid.client.store.WalletStore$Head",
           "io.nereid.client.store.WalletStore$Identity",
+          "io.nereid.client.store.WalletStore$Position",
+          "io.nereid.client.store.WalletStore$Summary",
+          "io.nereid.client.store.OrphanedTransfers$Stored",
+          "io.nereid.client.store.PaymentIndex$SimilarReferences",
           "io.nereid.client.wallet.ExitChallenger$Progress");
 
   private static final List<Class<?>> CLASSES = listProductClasses();

@@ -94,6 +94,9 @@ final class HttpConnection {
   private void failClient(IOException cause) {
     if (clientOpen) {
       disconnectClient();
+      if (cause instanceof ConnectException) {
+        listener.onUnsent();
+      }
       listener.onFailure(cause);
     }
   }

@@ -54,7 +54,7 @@ final class BalanceCommand implements Callable<Integer> {
     output.printResult(
         new Result(balance, amounts.toDecimal(balance.balance()), amounts.currency().code()),
         amounts.format(balance.balance())
-            + (balance.exiting() ? " (exiting)" : "")
+            + (balance.exiting() ? " (exiting; see 'nereid wallet exit-status')" : "")
             + (balance.inFlightCount() > 0
                 ? " (unresolved payments: " + balance.inFlightCount() + ")"
                 : ""));
@@ -66,9 +66,7 @@ final class BalanceCommand implements Callable<Integer> {
       if (offline) {
         return wallet.getStoredBalance();
       }
-      return wallet.getStoredBalance().inFlightCount() > 0
-          ? wallet.synchronize()
-          : wallet.getBalance();
+      return wallet.getBalance();
     } catch (WalletDirectory.LockedException e) {
       if (offline) {
         throw e;

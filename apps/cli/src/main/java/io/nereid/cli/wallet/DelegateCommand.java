@@ -5,6 +5,7 @@ import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.runtime.config.JsonFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,11 +43,12 @@ final class DelegateCommand implements Callable<Integer> {
   Path file;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
+    OutputFile delegationOutput = OutputFile.check("--output", file, OutputFile.Kind.DELEGATION);
     PublicKey key = Address.parse(delegate).key();
     Instant expiresAt = Instant.now().plus(lifetime).truncatedTo(ChronoUnit.MILLIS);
     Delegation delegation = options.unlock().signDelegation(key, expiresAt);
-    JsonFiles.write(file, delegation);
+    JsonFiles.write(delegationOutput.path(), delegation);
     output.printResult(delegation, "Wrote " + file + ", valid until " + expiresAt + ".");
     return 0;
   }

@@ -4,11 +4,12 @@ import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Amounts;
 import io.nereid.client.Wallet;
+import io.nereid.client.store.ImportedKey;
 import io.nereid.client.wallet.DepositResult;
 import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.runtime.config.KeyFiles;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,9 @@ final class DepositCommand implements Callable<Integer> {
       long amount,
       String decimalAmount,
       String currency,
-      String reference) {}
+      String reference,
+      Address recipient,
+      boolean duplicate) {}
 
   @Mixin Output output;
   @Mixin WalletOptions options;
@@ -42,10 +45,16 @@ final class DepositCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "SOURCE",
       description = {
-        "'account' (the wallet's own ledger account), 'faucet', or the key file of another ledger account.",
+        "'account' (the wallet's own ledger account), 'faucet', or the key file or wallet of another ledger account.",
         "Default: the faucet if there is one, else 'account'."
       })
   @Nullable String source;
+
+  @Option(
+      names = "--from-passphrase-file",
+      paramLabel = "FILE",
+      description = "The passphrase of the key in --from. Default: as for the wallet's own.")
+  @Nullable Path sourcePassphraseFile;
 
   @Override
   public Integer call() {
@@ -56,7 +65,14 @@ final class DepositCommand implements Callable<Integer> {
       DepositResult result = wallet.deposit(accountKey, amount, reference.getOrGenerate(output));
       String text =
           switch (result.status()) {
-            case FINAL -> "Deposited " + amounts.format(amount) + ".";
+            case FINAL ->
+                result.duplicate()
+                    ? "Deposited "
+                        + amounts.format(amount)
+                        + " earlier, to "
+                        + result.recipient()
+                        + ", and not again."
+                    : "Deposited " + amounts.format(amount) + ".";
             case PENDING ->
                 "The ledger has executed the deposit of "
                     + amounts.format(amount)
@@ -71,7 +87,9 @@ final class DepositCommand implements Callable<Integer> {
               amount,
               amounts.toDecimal(amount),
               amounts.currency().code(),
-              result.reference()),
+              result.reference(),
+              result.recipient(),
+              result.duplicate()),
           text);
       return PaymentReport.getExitCode(result.status());
     }
@@ -89,7 +107,16 @@ final class DepositCommand implements Callable<Integer> {
                   () ->
                       new CommandException(
                           "only the wallet of a development cluster has a faucet"));
-      default -> KeyFiles.read(Path.of(source));
+      default ->
+          ImportedKey.read(
+                  Path.of(source),
+                  file ->
+                      options.unlockKey(
+                          file,
+                          sourcePassphraseFile != null
+                              ? sourcePassphraseFile
+                              : options.passphraseFile))
+              .key();
     };
   }
 }

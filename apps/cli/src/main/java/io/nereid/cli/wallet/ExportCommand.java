@@ -4,10 +4,13 @@ import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Wallet;
 import io.nereid.client.store.KeyFile;
+import io.nereid.client.store.SeedPhrase;
 import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.EvidenceSource;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.SecretFiles;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,10 +49,16 @@ final class ExportCommand implements Callable<Integer> {
       description = "What an exit needs if the zone and its watchtowers are lost.")
   @Nullable Path evidenceFile;
 
+  @Option(
+      names = "--phrase",
+      paramLabel = "FILE",
+      description = "The key as 24 unencrypted words, to be written on paper.")
+  @Nullable Path phraseFile;
+
   @Override
   public Integer call() {
-    if (keyFile == null && evidenceFile == null) {
-      throw new CommandException("give --key FILE, --evidence FILE or both");
+    if (keyFile == null && evidenceFile == null && phraseFile == null) {
+      throw new CommandException("give --key FILE, --phrase FILE or --evidence FILE");
     }
     KeyFile key = options.getDirectory().readKeyFile();
     List<String> lines = new ArrayList<>();
@@ -64,6 +73,15 @@ final class ExportCommand implements Callable<Integer> {
               + " key to "
               + keyFile
               + ".");
+    }
+    if (phraseFile != null) {
+      if (Files.exists(phraseFile)) {
+        throw new CommandException(phraseFile + " exists, and was not replaced");
+      }
+      SecretFiles.write(
+          phraseFile,
+          (SeedPhrase.format(options.unlock().key()) + "\n").getBytes(StandardCharsets.UTF_8));
+      lines.add("Wrote the unencrypted seed phrase to " + phraseFile + ".");
     }
     EvidenceSource source = null;
     if (evidenceFile != null) {

@@ -6,6 +6,7 @@ import io.nereid.client.Amounts;
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.Connection;
 import io.nereid.client.HistoryEntry;
+import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.rpc.Chain;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.core.Address;
@@ -84,12 +85,13 @@ final class HistoryCommand implements Callable<Integer> {
       ChannelViewer viewer = watchtowers ? zone.withWatchtowers() : zone;
       Amounts amounts = viewer.getAmounts();
       ChannelEvidence heads = viewer.getEvidence();
+      IssuedInvoices invoices = options.getDirectory().getIssuedInvoices();
       List<HistoryEntry> entries = new ArrayList<>();
       HistoryEntry.merge(
           select(viewer, Chain.STATES, direction == Direction.RECEIVED ? null : heads.state()),
           select(viewer, Chain.CREDITS, direction == Direction.SENT ? null : heads.credit()),
           state -> entries.add(HistoryEntry.fromState(state, amounts)),
-          credit -> entries.add(HistoryEntry.fromCredit(credit, amounts)));
+          credit -> entries.add(HistoryEntry.fromCredit(credit, amounts, invoices.isLate(credit))));
       output.printResult(
           new Result(viewer.getAddress(), amounts.currency().code(), entries),
           entries.isEmpty()
@@ -115,7 +117,7 @@ final class HistoryCommand implements Callable<Integer> {
             amounts.format(entry.amount()),
             Objects.toString(entry.counterparty(), ""),
             Terminal.sanitize(entry.reference()),
-            status)
+            entry.late() == null ? status : " (late: the invoice had expired)")
         .stripTrailing();
   }
 

@@ -4,9 +4,9 @@ import io.nereid.cli.Output;
 import io.nereid.client.Amounts;
 import io.nereid.client.merchant.QrCode;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.runtime.config.SecretFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -66,20 +66,24 @@ final class InvoiceCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Amounts amounts = options.readAmounts();
     long amount = amounts.parse(amountText);
+    OutputFile qrOutput =
+        qrFile == null ? null : OutputFile.check("--qr-file", qrFile, OutputFile.Kind.QR_CODE);
     Invoice invoice =
         options.unlock().signInvoice(amount, reference, description, Instant.now().plus(lifetime));
-    if (qrFile != null) {
-      try (OutputStream out = Files.newOutputStream(qrFile)) {
-        new QrCode(invoice).writePng(out);
-      }
+    options.getDirectory().getIssuedInvoices().saveInvoice(invoice);
+    if (qrOutput != null) {
+      ByteArrayOutputStream png = new ByteArrayOutputStream();
+      new QrCode(invoice).writePng(png);
+      SecretFiles.writePublic(qrOutput.path(), png.toByteArray());
     }
+
     if (drawQrCode) {
       output.printProgress(new QrCode(invoice).toTerminalText());
     }
     output.printResult(
         new Result(
             invoice.toUri(),
-            reference,
+            invoice.terms().reference(),
             amounts.toDecimal(amount),
             amounts.currency().code(),
             invoice),

@@ -5,6 +5,7 @@ import io.nereid.cli.Output;
 import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.merchant.WebhookEndpoint;
 import io.nereid.client.merchant.WebhookEvent;
 import io.nereid.client.merchant.WebhookForwarder;
@@ -88,6 +89,7 @@ public final class ListenCommand implements Callable<Integer> {
     ReadCredentials credentials = read.createCredentials(options);
     WebhookEndpoint endpoint = new WebhookEndpoint(url, loadSecret(), concurrency);
     ReceivedCredits receivedCredits = options.getReceivedCredits();
+    IssuedInvoices invoices = options.getDirectory().getIssuedInvoices();
     try (WalletDirectory.Lock lock =
             replay == null
                 ? options.getDirectory().lock("listen-" + name + "-" + credentials.channel())
@@ -97,12 +99,13 @@ public final class ListenCommand implements Callable<Integer> {
           () -> {
             WebhookForwarder forwarder =
                 new WebhookForwarder(
-                    connection.getNetwork(),
-                    credentials,
-                    connection.getExternalHttpClient(),
-                    endpoint,
-                    receivedCredits::saveCredit,
-                    new Reporter());
+                        connection.getNetwork(),
+                        credentials,
+                        connection.getExternalHttpClient(),
+                        endpoint,
+                        receivedCredits::saveCredit,
+                        new Reporter())
+                    .markLateCredits(invoices::isLate);
             if (lock != null) {
               return forwarder.run(lock.disk(), fromSequence);
             }

@@ -8,7 +8,7 @@ import io.nereid.client.wallet.PaymentResult;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.config.JsonFiles;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,15 +42,17 @@ final class PayCommand implements Callable<Integer> {
   @Nullable Path receiptFile;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     Amounts amounts = options.readAmounts();
-    if (receiptFile != null && !Files.isDirectory(receiptFile.resolveSibling("."))) {
-      throw new CommandException("the directory of --receipt " + receiptFile + " does not exist");
-    }
+    OutputFile receiptOutput =
+        receiptFile == null
+            ? null
+            : OutputFile.check("--receipt", receiptFile, OutputFile.Kind.RECEIPT);
+
     PaymentResult result = recipient.contains(":") ? payInvoice(amounts) : payAddress(amounts);
     int exitCode = PaymentReport.fromResult(result, amounts).print(output);
-    if (receiptFile != null && result.toReceipt().isPresent()) {
-      JsonFiles.write(receiptFile, result.toReceipt().get());
+    if (receiptOutput != null && result.toReceipt().isPresent()) {
+      JsonFiles.write(receiptOutput.path(), result.toReceipt().get());
     }
     return exitCode;
   }

@@ -49,6 +49,7 @@ record PaymentReport(
       case ABANDONED, RECLAIMED -> 1;
       case PENDING -> 3;
       case UNKNOWN -> 4;
+      case NOT_SENT -> 5;
     };
   }
 
@@ -62,26 +63,29 @@ record PaymentReport(
                 recipient,
                 Terminal.sanitize(reference),
                 transferId == null ? "" : "\n  transfer   " + transferId);
-    output.printResult(
-        this,
-        switch (status) {
-          case FINAL -> (duplicate ? "Final (paid earlier, not again): " : "Final: ") + summary;
-          case PENDING ->
-              "Pending: "
-                  + summary
-                  + "\nThe money has left irrevocably. Repeat with the same reference to confirm its arrival.";
-          case ABANDONED -> "Abandoned: " + summary + "\nNothing was paid: " + message + ".";
-          case UNKNOWN ->
-              "Unknown: "
-                  + summary
-                  + "\nIt may have been paid ("
-                  + message
-                  + "). Repeat with the same reference to find out.";
-          case RECLAIMED ->
-              "Reclaimed: "
-                  + summary
-                  + "\nThe recipient's zone was sealed, and the money came back.";
-        });
+    output.printResult(this, describeStatus(status, duplicate, summary, message));
+
     return getExitCode(status);
+  }
+
+  static String describeStatus(
+      PaymentResult.Status status, boolean duplicate, String summary, @Nullable String message) {
+    String check = "'nereid wallet status ADDRESS -r REFERENCE'";
+    return switch (status) {
+      case FINAL -> (duplicate ? "Final (paid earlier, not again): " : "Final: ") + summary;
+      case PENDING ->
+          "Pending: %s\nThe money has left irrevocably. %s confirms its arrival."
+              .formatted(summary, check);
+      case ABANDONED -> "Abandoned: %s\nNothing was paid: %s.".formatted(summary, message);
+      case UNKNOWN ->
+          "Unknown: %s\nIt may have been paid (%s). %s finds out, without paying."
+              .formatted(summary, message, check);
+      case NOT_SENT ->
+          "Not sent: %s\nThis command paid nothing (%s). Another copy of the wallet may have."
+              .formatted(summary, message);
+      case RECLAIMED ->
+          "Reclaimed: %s\nThe recipient's zone was sealed, and the money came back."
+              .formatted(summary);
+    };
   }
 }

@@ -11,15 +11,21 @@ import io.nereid.client.merchant.PayoutRow;
 import io.nereid.client.merchant.PayoutRun;
 import io.nereid.client.merchant.PayoutRun.RowResult;
 import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.protocol.core.Hash;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +37,8 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 final class PayoutsCommand implements Callable<Integer> {
   private static final int MAX_LISTED_FAILURES = 10;
+  private static final Pattern TRANSFER_ID_CELL =
+      Pattern.compile("(?i),(?:true|false),([0-9a-f]{64}),");
 
   private record Result(
       int rowCount,
@@ -39,7 +47,7 @@ final class PayoutsCommand implements Callable<Integer> {
       long pending,
       long abandoned,
       long unknown,
-      int notStarted) {}
+      long notStarted) {}
 
   @Mixin Output output;
   @Mixin WalletOptions options;
@@ -87,6 +95,10 @@ final class PayoutsCommand implements Callable<Integer> {
     if (resultsFile != null && Files.exists(resultsFile) && Files.isSameFile(resultsFile, file)) {
       throw new CommandException("--results " + resultsFile + " would replace the payout file");
     }
+    OutputFile resultsOutput =
+        resultsFile == null
+            ? null
+            : OutputFile.check("--results", resultsFile, OutputFile.Kind.PAYOUT_RECORD);
     try (Wallet wallet = options.open()) {
       PayoutPlan plan = wallet.await(core -> PayoutPlan.compute(core, rows, options.timeout));
       String planText =
@@ -107,18 +119,47 @@ final class PayoutsCommand implements Callable<Integer> {
         return plan.problems().isEmpty() ? 0 : 1;
       }
       output.printProgress(planText);
-      try (Writer out =
-          resultsFile == null ? Writer.nullWriter() : Files.newBufferedWriter(resultsFile)) {
-        ProgressBar bar = new ProgressBar(output.getErr(), "Paying", rows.size());
-        List<RowResult> results =
-            wallet.await(core -> PayoutRun.start(core, rows, plan, options.timeout, bar::update));
-        bar.finish();
-        if (resultsFile != null) {
-          PayoutRun.writeCsv(results, amounts, out);
-        }
-        return printSummary(rows.size(), results);
+      ProgressBar bar = new ProgressBar(output.getErr(), "Paying", rows.size());
+      List<RowResult> results =
+          wallet.await(core -> PayoutRun.start(core, rows, plan, options.timeout, bar::update));
+      bar.finish();
+      if (resultsOutput != null) {
+        keepEarlierResults(resultsOutput.path(), results);
+        resultsOutput.write(
+            out -> {
+              PayoutRun.writeCsv(results, amounts, out);
+              return results;
+            });
+      }
+      return printSummary(rows.size(), results);
+    }
+  }
+
+  /** Copies {@code file} to a numbered name if it records a transfer that {@code results} lack. */
+  private void keepEarlierResults(Path file, List<RowResult> results) throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    Set<Hash> transferIds =
+        results.stream()
+            .map(RowResult::transferId)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
+    try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
+      if (lines
+          .flatMap(line -> TRANSFER_ID_CELL.matcher(line).results())
+          .allMatch(cell -> transferIds.contains(Hash.parse(cell.group(1))))) {
+        return;
       }
     }
+    Path backup =
+        IntStream.iterate(1, number -> number + 1)
+            .mapToObj(number -> file.resolveSibling(file.getFileName() + "." + number))
+            .filter(Files::notExists)
+            .findFirst()
+            .orElseThrow();
+    Files.copy(file, backup);
+    output.printProgress("Kept the results of another payout in " + backup + ".");
   }
 
   private int printSummary(int rowCount, List<RowResult> results) {
@@ -132,7 +173,7 @@ final class PayoutsCommand implements Callable<Integer> {
             count.apply(Status.PENDING),
             count.apply(Status.ABANDONED) + count.apply(Status.RECLAIMED),
             count.apply(Status.UNKNOWN),
-            rowCount - results.size());
+            rowCount - results.size() + count.apply(Status.NOT_SENT));
     results.stream()
         .filter(row -> row.status() != Status.FINAL)
         .limit(MAX_LISTED_FAILURES)
@@ -154,9 +195,9 @@ final class PayoutsCommand implements Callable<Integer> {
               .formatted(result.pending, result.abandoned, result.unknown, result.notStarted);
     }
     output.printResult(result, text);
-    return results.stream()
-        .mapToInt(row -> PaymentReport.getExitCode(row.status()))
-        .max()
-        .orElse(0);
+    // An unknown row matters more than one that was not sent.
+    return result.unknown > 0
+        ? PaymentReport.getExitCode(Status.UNKNOWN)
+        : results.stream().mapToInt(row -> PaymentReport.getExitCode(row.status())).max().orElse(0);
   }
 }

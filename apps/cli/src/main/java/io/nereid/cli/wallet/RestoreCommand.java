@@ -3,19 +3,31 @@ package io.nereid.cli.wallet;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Amounts;
+import io.nereid.client.Connection;
 import io.nereid.client.Signer;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.rpc.ChannelLocator;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.store.ImportedKey;
 import io.nereid.client.store.KeyFile;
+import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.EvidenceSource;
-import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +53,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--key",
       paramLabel = "FILE",
-      description = "From 'wallet export --key'. Omit it to update an existing wallet.")
+      description = "A key file or a seed phrase. Omit it to update an existing wallet.")
   @Nullable Path keyFile;
 
   @Option(
@@ -50,70 +62,137 @@ final class RestoreCommand implements Callable<Integer> {
       description = "From 'wallet export --evidence'.")
   @Nullable Path evidenceFile;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "N",
+      description =
+          "Use the key in this zone. Default: that of the key file, or where the key has a channel.")
+  @Nullable Integer zone;
+
   @Override
   public Integer call() {
     EvidenceBackup backup =
         evidenceFile == null ? null : JsonFiles.read(evidenceFile, EvidenceBackup.class);
-    KeyFile key = keyFile == null ? options.getDirectory().readKeyFile() : KeyFile.read(keyFile);
-    if (backup != null && !backup.address().equals(key.address())) {
-      throw new CommandException(
-          evidenceFile + " is the evidence of " + backup.address() + ", expected " + key.address());
+    if (keyFile == null && zone != null) {
+      throw new CommandException("--zone needs --key, and a new wallet directory");
     }
-    Signer signer = Signer.unlock(key, options::readPassphrase);
-    WalletDirectory directory = new WalletDirectory(options.path);
-    // An interrupted restore can be repeated; 'create' refuses another key's wallet.
-    if (!directory.exists() || !directory.readKeyFile().address().equals(key.address())) {
-      network.saveFaucet(WalletDirectory.create(options.path, network.loadConfig(), key));
-    }
+    Signer signer = keyFile == null ? options.unlock() : createWallet(keyFile, backup);
+
     try (Wallet wallet = options.open(signer)) {
       if (backup != null) {
         wallet.importEvidence(backup);
       }
-      EvidenceSource source = wallet.refreshEvidence();
-      if (source == EvidenceSource.ZONE) {
-        indexHistory(wallet);
-      }
+      EvidenceSource source = wallet.await(core -> core.restoreFromNetwork(options.timeout));
+
       Amounts amounts = wallet.getAmounts();
-      long balance = wallet.getStoredBalance().balance();
+      Balance stored = wallet.getStoredBalance();
+      long balance = stored.balance();
       if (source == EvidenceSource.WALLET && backup == null) {
         throw new CommandException(
             "the key is restored, but no server sent its evidence; repeat this later, or add --evidence");
       }
       output.printResult(
           new Result(
-              key.address(),
+              signer.address(),
               balance,
               amounts.toDecimal(balance),
               amounts.currency().code(),
               source),
           "Restored "
-              + key.address()
-              + " with evidence of "
-              + amounts.format(balance)
+              + signer.address()
+              + (stored.exiting()
+                  ? ", which has exited; see 'nereid wallet exit-status'"
+                  : " with evidence of " + amounts.format(balance))
               + ". "
               + ExportCommand.describeSource(source));
     }
     return 0;
   }
 
-  /** The next payment needs the index; a long history may take more than one timeout. */
-  private void indexHistory(Wallet wallet) {
-    for (long indexed = getIndexedSequence(wallet); ; ) {
-      try {
-        wallet.synchronize();
-        return;
-      } catch (ApiException e) {
-        long previous = indexed;
-        indexed = getIndexedSequence(wallet);
-        if (e.getError().code() != ErrorCode.UNAVAILABLE || indexed == previous) {
-          throw e;
-        }
-        output.printProgress("Indexed " + indexed + " payments so far.");
-      }
+  private Signer createWallet(Path source, @Nullable EvidenceBackup backup) {
+    ImportedKey imported =
+        ImportedKey.read(source, file -> options.unlockKey(file, options.passphraseFile));
+    KeyFile original = imported.keyFile();
+    SigningKey key = imported.key();
+    WalletDirectory directory = new WalletDirectory(options.path);
+    // An interrupted restore can be repeated; 'create' refuses any other wallet.
+    KeyFile existing = directory.exists() ? directory.readKeyFile() : null;
+    ClientConfig config = existing == null ? network.loadConfig() : directory.readConfig();
+    Hash networkId = config.genesis().computeNetworkId();
+    if (original != null) {
+      KeyRegistry.fromGenesis(config.genesis()).requireNetwork(original.networkId());
     }
+    Address address = new Address(chooseZone(config, key, original, backup), key.getPublicKey());
+    if (backup != null && !backup.address().equals(address)) {
+      throw new CommandException(
+          evidenceFile + " is the evidence of " + backup.address() + ", expected " + address);
+    }
+    if (existing == null || !existing.address().equals(address)) {
+      directory.requireAbsent();
+      KeyFile file =
+          original != null && original.address().equals(address)
+              ? original
+              : KeyFile.create(
+                  networkId,
+                  address.zone(),
+                  key,
+                  options.readNewPassphrase(
+                      !network.isDevelopment()
+                          || (original != null && original.encryptedSeed() != null)),
+                  new SecureRandom());
+      network.saveFaucet(WalletDirectory.create(options.path, config, file));
+    }
+    return new Signer(networkId, address, key);
   }
 
-  private static long getIndexedSequence(Wallet wallet) {
-    return wallet.await(core -> CompletableFuture.completedFuture(core.getIndexedSequence()));
+  private int chooseZone(
+      ClientConfig config,
+      SigningKey key,
+      @Nullable KeyFile original,
+      @Nullable EvidenceBackup backup) {
+    int zoneCount = config.genesis().zones().size();
+    if (zone == null && (original != null || backup != null)) {
+      return (original != null ? original.address() : Objects.requireNonNull(backup).address())
+          .zone();
+    }
+    if (zone != null) {
+      Ranges.require("zone", zone, 0, zoneCount - 1L);
+    }
+    List<ChannelLocator.Location> found;
+    try (Connection connection = Connection.open(config)) {
+      NetworkClient client = connection.getNetwork();
+      found =
+          connection.await(
+              () ->
+                  new ChannelLocator(client, key)
+                      .findChannels(
+                          IntStream.range(0, zoneCount).boxed().toList(),
+                          Deadline.after(client.getLoop(), options.timeout)));
+    }
+    List<Integer> allZones = found.stream().map(ChannelLocator.Location::zone).toList();
+    if (zone != null) {
+      if (!allZones.contains(zone)) {
+        output.printProgress(
+            "The key has no channel in zone "
+                + zone
+                + " yet. Zones in which it has one: "
+                + allZones
+                + ".");
+      }
+      return zone;
+    }
+    List<Integer> openZones =
+        found.stream()
+            .filter(location -> !location.isClosed())
+            .map(ChannelLocator.Location::zone)
+            .toList();
+    List<Integer> candidates = openZones.isEmpty() ? allZones : openZones;
+    if (candidates.size() != 1) {
+      throw new CommandException(
+          candidates.isEmpty()
+              ? "no zone that answered has a channel of this key; check the key and the network, or give --zone"
+              : "the key has channels in the zones " + candidates + "; choose one with --zone");
+    }
+    return candidates.getFirst();
   }
 }

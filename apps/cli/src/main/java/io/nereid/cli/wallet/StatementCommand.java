@@ -12,9 +12,7 @@ import io.nereid.crypto.Ed25519;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -110,20 +108,10 @@ final class StatementCommand implements Callable<Integer> {
 
   private Statement.Summary writeFile(
       Path target, ChannelViewer viewer, Instant start, @Nullable Instant end) throws IOException {
-    Path partial =
-        Files.createTempFile(
-            target.toAbsolutePath().getParent(), "." + target.getFileName(), ".tmp");
-    try {
-      Statement.Summary summary;
-      try (Writer out = Files.newBufferedWriter(partial)) {
-        boolean json = target.toString().toLowerCase(Locale.ROOT).endsWith(".json");
-        summary = Statement.write(viewer, start, end, createSink(out, viewer.getAmounts(), json));
-      }
-      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-      return summary;
-    } finally {
-      Files.deleteIfExists(partial);
-    }
+    boolean json = target.toString().toLowerCase(Locale.ROOT).endsWith(".json");
+    return OutputFile.check("--output", target, OutputFile.Kind.STATEMENT)
+        .write(
+            out -> Statement.write(viewer, start, end, createSink(out, viewer.getAmounts(), json)));
   }
 
   private Statement.Sink createSink(Writer out, Amounts amounts, boolean jsonByDefault) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
     name = "wallet",
     description = "Holds a channel's key and evidence, and pays and receives with it.",
     footer =
-        "%nA payment exits with 0 if it is final, 1 if abandoned, 3 if pending and 4 if unknown.")
+        "%nA payment exits with 0 if it is final, 1 if abandoned, 3 if pending, 4 if unknown and 5 if not sent.")
 public final class WalletCommand {
   private WalletCommand() {}
 
@@ -25,6 +25,7 @@ public final class WalletCommand {
     factories.put("address", () -> new AddressCommand());
     factories.put("deposit", () -> new DepositCommand());
     factories.put("pay", () -> new PayCommand());
+    factories.put("status", () -> new PaymentStatusCommand());
     factories.put("balance", () -> new BalanceCommand());
     factories.put("history", () -> new HistoryCommand());
     factories.put("watch", () -> new WatchCommand());
@@ -34,6 +35,7 @@ public final class WalletCommand {
     factories.put("statement", () -> new StatementCommand());
     factories.put("payouts", () -> new PayoutsCommand());
     factories.put("delegate", () -> new DelegateCommand());
+    factories.put("passphrase", () -> new PassphraseCommand());
     factories.put("export", () -> new ExportCommand());
     factories.put("restore", () -> new RestoreCommand());
     factories.put("exit", () -> new ExitCommand());

@@ -3,10 +3,13 @@ package io.nereid.cli.wallet;
 import io.nereid.cli.CommandException;
 import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
+import io.nereid.client.MisdecodedText;
 import io.nereid.client.Signer;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.store.KeyFile;
 import io.nereid.client.store.ReceivedCredits;
+import io.nereid.protocol.core.SigningKey;
 import java.io.Console;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +19,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options that locate and unlock a wallet. */
 @SuppressWarnings("NullAway.Init")
@@ -46,6 +51,9 @@ final class WalletOptions {
       description = "The limit of each operation. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
   private @Nullable Signer signer;
 
   WalletDirectory getDirectory() {
@@ -63,7 +71,9 @@ final class WalletOptions {
 
   Signer unlock() {
     if (signer == null) {
-      signer = Signer.unlock(getDirectory().readKeyFile(), this::readPassphrase);
+      KeyFile keyFile = getDirectory().readKeyFile();
+      signer =
+          new Signer(keyFile.networkId(), keyFile.address(), unlockKey(keyFile, passphraseFile));
     }
     return signer;
   }
@@ -87,16 +97,32 @@ final class WalletOptions {
     return Connection.open(getDirectory().readConfig());
   }
 
-  char[] readPassphrase() {
-    return findGivenPassphrase().orElseGet(() -> promptPassphrase("Passphrase: "));
+  /**
+   * Returns the key of {@code keyFile}. Without {@code file}, the passphrase has its default
+   * source.
+   */
+  SigningKey unlockKey(KeyFile keyFile, @Nullable Path file) {
+    return keyFile.unlock(
+        () ->
+            findGivenPassphrase(file)
+                .orElseGet(() -> promptPassphrase("Passphrase of " + keyFile.address() + ": ")),
+        () ->
+            command
+                .commandLine()
+                .getErr()
+                .println(
+                    "warning: the key was encrypted in a locale that lost its passphrase's non-ASCII letters; run 'nereid wallet passphrase' to encrypt it again"));
   }
 
   /** Returns the passphrase for a new key; null if it is optional and none was given. */
   char @Nullable [] readNewPassphrase(boolean required) {
-    Optional<char[]> given = findGivenPassphrase();
-    if (given.isPresent() || !required) {
-      return given.orElse(null);
-    }
+    Optional<char[]> given = findGivenPassphrase(passphraseFile);
+    return given.isEmpty() && !required
+        ? null
+        : requireReadable(given.orElseGet(WalletOptions::promptNewPassphrase));
+  }
+
+  static char[] promptNewPassphrase() {
     char[] passphrase = promptPassphrase("New passphrase: ");
     if (!Arrays.equals(passphrase, promptPassphrase("Repeat it: "))) {
       throw new CommandException("the passphrases differ");
@@ -104,13 +130,20 @@ final class WalletOptions {
     return passphrase;
   }
 
-  private Optional<char[]> findGivenPassphrase() {
-    if (passphraseFile == null) {
+  static char[] requireReadable(char[] passphrase) {
+    if (new String(passphrase).indexOf(MisdecodedText.REPLACEMENT) >= 0) {
+      throw new CommandException(
+          "the passphrase is not valid text in this locale; use a UTF-8 locale, or --passphrase-file");
+    }
+    return passphrase;
+  }
+
+  static Optional<char[]> findGivenPassphrase(@Nullable Path file) {
+    if (file == null) {
       return Optional.ofNullable(System.getenv(PASSPHRASE_VARIABLE)).map(String::toCharArray);
     }
     try {
-      return Optional.of(
-          Files.readString(passphraseFile).lines().findFirst().orElse("").toCharArray());
+      return Optional.of(Files.readString(file).lines().findFirst().orElse("").toCharArray());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,6 +6,8 @@ import io.nereid.client.ChannelViewer;
 import io.nereid.client.Connection;
 import io.nereid.client.HistoryEntry;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.ZoneSealedException;
+import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.ExitChallenger;
@@ -75,13 +77,30 @@ final class WatchCommand implements Callable<Integer> {
                           .run(this::printChallenge));
       ChannelViewer viewer = read.createViewer(options, connection);
       Runnable checkChallenger = () -> challenges.getNow(null);
-      if (direction == HistoryCommand.Direction.SENT) {
-        printChain(viewer, Chain.STATES, HistoryEntry::fromState, checkChallenger);
-      } else {
-        printChain(viewer, Chain.CREDITS, HistoryEntry::fromCredit, checkChallenger);
+      try {
+        printEntries(viewer, checkChallenger);
+      } catch (ZoneSealedException e) {
+        if (lock == null) {
+          throw e;
+        }
+        output.printProgress(e.getMessage() + ". The challenges continue.");
+        connection.join(challenges);
       }
     }
     return 0;
+  }
+
+  private void printEntries(ChannelViewer viewer, Runnable check) {
+    if (direction == HistoryCommand.Direction.SENT) {
+      printChain(viewer, Chain.STATES, HistoryEntry::fromState, check);
+    } else {
+      IssuedInvoices invoices = options.getDirectory().getIssuedInvoices();
+      printChain(
+          viewer,
+          Chain.CREDITS,
+          (credit, amounts) -> HistoryEntry.fromCredit(credit, amounts, invoices.isLate(credit)),
+          check);
+    }
   }
 
   private <R> void printChain(
@@ -108,15 +127,21 @@ final class WatchCommand implements Callable<Integer> {
   }
 
   private <T> T retryWhileUnavailable(Supplier<T> call, Runnable check) {
-    while (true) {
+    for (boolean isConnected = true; ; isConnected = false) {
       check.run();
       try {
-        return call.get();
+        T result = call.get();
+        if (!isConnected) {
+          output.printProgress("The connection is restored.");
+        }
+        return result;
       } catch (ApiException e) {
         if (e.getError().code() != ErrorCode.UNAVAILABLE) {
           throw e;
         }
-        output.printProgress(e.getMessage() + "; retrying");
+        if (isConnected) {
+          output.printProgress("The connection is lost; retrying. " + e.getMessage());
+        }
       }
     }
   }

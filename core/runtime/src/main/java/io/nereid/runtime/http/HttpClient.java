@@ -19,6 +19,9 @@ public interface HttpClient {
 
     /** Reports a refused or broken connection or a timeout. The server may have acted. */
     void onFailure(IOException cause);
+
+    /** Reports, before a failure or during a cancellation, that no server received the request. */
+    default void onUnsent() {}
   }
 
   /** Sends {@code request} to {@code baseUrl}; {@code timeout} covers the whole exchange. */

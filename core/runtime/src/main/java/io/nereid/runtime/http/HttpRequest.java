@@ -10,6 +10,9 @@ public record HttpRequest(
     Map<String, String> query,
     Map<String, String> headers,
     Bytes body) {
+  /** A pseudo-header whose value a client sends unchanged, in place of the path and the query. */
+  public static final String ENCODED_TARGET = ":path";
+
   /** Returns a GET request without a query or headers. */
   public static HttpRequest ofGet(String path) {
     return new HttpRequest("GET", path, Map.of(), Map.of(), Bytes.EMPTY);

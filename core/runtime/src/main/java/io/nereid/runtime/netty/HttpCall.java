@@ -76,6 +76,7 @@ final class HttpCall implements Cancellable {
       timer.cancel();
       if (connection == null) {
         pool.removeWaiting(this);
+        listener.onUnsent();
       } else {
         connection.close();
       }
@@ -96,9 +97,16 @@ final class HttpCall implements Cancellable {
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
             HttpMethod.valueOf(request.method()),
-            target.toString(),
+            request.headers().getOrDefault(HttpRequest.ENCODED_TARGET, target.toString()),
             Unpooled.wrappedBuffer(request.body().array()));
-    request.headers().forEach(message.headers()::set);
+    request
+        .headers()
+        .forEach(
+            (name, value) -> {
+              if (!name.equals(HttpRequest.ENCODED_TARGET)) {
+                message.headers().set(name, value);
+              }
+            });
     message.headers().set(HttpHeaderNames.HOST, base.getRawAuthority());
     HttpUtil.setContentLength(message, request.body().size());
     return message;

@@ -34,6 +34,15 @@ final class CsvWriter {
         + INNER_FORMULA.matcher(text).replaceAll("$1'");
   }
 
+  /** Returns the text of a {@code cell} that {@link #protectText} may have written. */
+  static String unprotectText(String cell) {
+    if (cell.indexOf('\'') < 0) {
+      return cell;
+    }
+    String text = cell.replaceFirst("^'", "").replaceAll("([;\\t\\r\\n][ \"]*)'(?=[-=+@])", "$1");
+    return protectText(text).equals(cell) ? text : cell;
+  }
+
   static String toCell(@Nullable Object value) {
     return value instanceof Enum<?> constant
         ? constant.name().toLowerCase(Locale.ROOT)

@@ -1,6 +1,7 @@
 package io.nereid.client.merchant;
 
 import io.nereid.client.Amounts;
+import io.nereid.client.References;
 import io.nereid.client.merchant.PayoutHeader.Column;
 import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.api.RefundReference;
@@ -15,7 +16,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,13 +50,15 @@ public final class PayoutFile {
 
   private final Options options;
   private final PayoutHeader header;
+  private final PayoutLayout layout;
   private final List<PayoutRow> rows = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
   private final Map<Payment.Key, Long> linesByKey = new HashMap<>();
   private final Map<Address, Integer> unnamedCounts = new HashMap<>();
   private Int128 total = Int128.ZERO;
 
-  private PayoutFile(Options options, PayoutHeader header) {
+  private PayoutFile(Options options, PayoutHeader header, PayoutUnits units) {
+    this.layout = new PayoutLayout(header, units);
     this.options = options;
     this.header = header;
   }
@@ -64,7 +66,8 @@ public final class PayoutFile {
   public static List<PayoutRow> read(Path file, Options options) throws IOException {
     Ranges.require("the size of " + file, Files.size(file), 0, MAX_FILE_BYTES);
     try (BufferedReader in = Files.newBufferedReader(file, options.charset)) {
-      return new PayoutFile(options, findHeader(in, options)).readRows(in);
+      PayoutUnits units = new PayoutUnits(options.amounts);
+      return new PayoutFile(options, findHeader(in, units), units).readRows(in);
     } catch (CharacterCodingException e) {
       throw new MalformedException(
           file
@@ -76,13 +79,12 @@ public final class PayoutFile {
     }
   }
 
-  private static PayoutHeader findHeader(BufferedReader in, Options options) throws IOException {
+  private static PayoutHeader findHeader(BufferedReader in, PayoutUnits units) throws IOException {
     String line;
     for (int number = 1;
         number <= PayoutHeader.MAX_LINES_SEARCHED && (line = in.readLine()) != null;
         number++) {
-      Optional<PayoutHeader> header =
-          PayoutHeader.parse(line, number, options.amounts.currency().code());
+      Optional<PayoutHeader> header = PayoutHeader.parse(line, number, units);
       if (header.isPresent()) {
         return header.get();
       }
@@ -90,10 +92,11 @@ public final class PayoutFile {
           && !line.contains(":")) {
         break; // Skipping a row above the header would lose a payout.
       }
+      units.checkTitle(line, number);
     }
     throw new MalformedException(
         "no header row with the columns 'recipient' and 'amount' (in %s) precedes the payouts"
-            .formatted(options.amounts.currency().code()));
+            .formatted(units.getCode()));
   }
 
   private List<PayoutRow> readRows(BufferedReader in) throws IOException {
@@ -123,6 +126,7 @@ public final class PayoutFile {
       }
       throw e.getCause();
     }
+    errors.addAll(layout.listErrors());
     if (!errors.isEmpty()) {
       throw new MalformedException(String.join("\n  ", errors));
     }
@@ -134,17 +138,6 @@ public final class PayoutFile {
     if (cells.stream().allMatch(cell -> PayoutHeader.trimCell(cell).isEmpty())) {
       return;
     }
-    // An unquoted 1,234.50 shifts every later cell, and would pay 1.
-    if (cells.stream().skip(header.cellCount()).anyMatch(cell -> !cell.isBlank())) {
-      throw new MalformedException(
-          "the row has %d cells, but the header has %d; quote each cell that contains '%s'"
-              .formatted(cells.size(), header.cellCount(), header.delimiter()));
-    }
-    String currency = header.getCell(cells, Column.CURRENCY);
-    if (!currency.isEmpty() && !currency.equalsIgnoreCase(options.amounts.currency().code())) {
-      throw new MalformedException(
-          "currency is '" + currency + "', expected " + options.amounts.currency().code());
-    }
     String recipientText = header.getCell(cells, Column.RECIPIENT);
     if (isTotalRow(cells, recipientText)) {
       checkTotal(parseAmount(cells));
@@ -153,12 +146,14 @@ public final class PayoutFile {
     if (recipientText.isEmpty()) {
       throw new MalformedException("recipient is empty; delete the row if it is not a payout");
     }
+    layout.checkRow(cells, line);
     Address recipient = Address.parse(recipientText);
+    String referenceCell = header.getCell(cells, Column.REFERENCE);
     Payment payment =
         new Payment(
             recipient,
             parseAmount(cells),
-            chooseReference(header.getCell(cells, Column.REFERENCE), recipient));
+            References.requireValid(chooseReference(referenceCell, recipient)));
     RefundReference.requireUnreserved(payment.reference());
     Long earlierLine = linesByKey.putIfAbsent(payment.toKey(), line);
     if (earlierLine != null) {
@@ -166,7 +161,7 @@ public final class PayoutFile {
           "line %d has the same recipient and reference '%s'"
               .formatted(earlierLine, payment.reference()));
     }
-    rows.add(new PayoutRow(line, payment));
+    rows.add(new PayoutRow(line, payment, referenceCell.isEmpty()));
     total = total.add(payment.amount());
   }
 
@@ -201,13 +196,13 @@ public final class PayoutFile {
           "reference '" + cell + "' was rounded by a spreadsheet; format the column as text");
     }
     if (!cell.isEmpty()) {
-      // Another program may save the same accents in another form, and a rerun would pay again.
-      return Normalizer.normalize(cell, Normalizer.Form.NFC);
+      return CsvWriter.unprotectText(cell);
     }
     if (options.batchName == null) {
       throw new MalformedException("reference is empty; fill it in or give a batch name");
     }
+    String batchName = References.canonicalize(options.batchName);
     int occurrence = unnamedCounts.merge(recipient, 1, Integer::sum);
-    return occurrence == 1 ? options.batchName : options.batchName + "/" + occurrence;
+    return occurrence == 1 ? batchName : batchName + "/" + occurrence;
   }
 }

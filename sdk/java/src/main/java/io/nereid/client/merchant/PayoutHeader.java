@@ -13,7 +13,10 @@ import org.apache.commons.csv.CSVParser;
 
 /** Where a payout file's table starts, its delimiter, and the index of each known column. */
 record PayoutHeader(
-    int lineNumber, char delimiter, Map<PayoutHeader.Column, Integer> columns, int cellCount) {
+    int lineNumber,
+    char delimiter,
+    Map<PayoutHeader.Column, Integer> columns,
+    List<String> headings) {
   /** A title, notes and empty rows may precede the header. */
   static final int MAX_LINES_SEARCHED = 50;
 
@@ -23,8 +26,7 @@ record PayoutHeader(
   enum Column {
     RECIPIENT("(recipient|payee)(address)?|address|to"),
     AMOUNT("amount"),
-    REFERENCE("(payment)?(reference|ref)"),
-    CURRENCY("currency");
+    REFERENCE("(payment)?(reference|ref)");
 
     private final String headings;
 
@@ -34,7 +36,7 @@ record PayoutHeader(
   }
 
   /** Returns the header if {@code line} names a recipient and an amount under some delimiter. */
-  static Optional<PayoutHeader> parse(String line, int lineNumber, String currencyCode) {
+  static Optional<PayoutHeader> parse(String line, int lineNumber, PayoutUnits units) {
     for (char delimiter : DELIMITERS) {
       List<String> cells = splitLine(line, delimiter);
       Map<Column, Integer> columns = new EnumMap<>(Column.class);
@@ -45,7 +47,7 @@ record PayoutHeader(
                 .get(i)
                 .toUpperCase(Locale.ROOT)
                 .replaceAll("[^A-Z]", "")
-                .replaceFirst(currencyCode + "$", "")
+                .replaceFirst(units.getCode() + "$", "")
                 .toLowerCase(Locale.ROOT);
         for (Column column : Column.values()) {
           if (heading.matches(column.headings) && columns.put(column, i) != null) {
@@ -59,7 +61,8 @@ record PayoutHeader(
         if (repeated != null) {
           throw new MalformedException(repeated);
         }
-        return Optional.of(new PayoutHeader(lineNumber, delimiter, columns, cells.size()));
+        units.checkAmountHeading(cells.get(columns.get(Column.AMOUNT)), lineNumber);
+        return Optional.of(new PayoutHeader(lineNumber, delimiter, columns, cells));
       }
     }
     return Optional.empty();

@@ -2,18 +2,28 @@ package io.nereid.client.merchant;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nereid.client.Amounts;
+import io.nereid.client.NearDuplicates;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a run of a payout file would do, given the wallet's whole history. Amounts are minor units.
@@ -38,7 +48,7 @@ public record PayoutPlan(
   record Pay(AsyncWallet.ValidPayment payment) implements Step {}
 
   /** An earlier run's payment is final. */
-  record Skip(Hash transferId) implements Step {}
+  record Skip(Payment payment, Hash transferId) implements Step {}
 
   record Reject(String problem) implements Step {}
 
@@ -48,9 +58,66 @@ public record PayoutPlan(
     Step[] steps = new Step[rows.size()];
     return wallet
         .synchronize(timeout)
-        .thenCombine(
-            validateRows(wallet, rows, steps),
-            (balance, _) -> checkRows(wallet, rows, steps, balance));
+        .thenCompose(
+            balance -> {
+              List<PayoutRow> matched = matchBatchReferences(wallet, rows);
+              return validateRows(wallet, matched, steps)
+                  .thenApply(_ -> checkRows(wallet, matched, steps, balance));
+            });
+  }
+
+  /**
+   * Gives each paid batch reference to a row with its amount, so that the order of rows is free.
+   */
+  private static List<PayoutRow> matchBatchReferences(AsyncWallet wallet, List<PayoutRow> rows) {
+    Map<Address, List<Integer>> indexesByRecipient = new HashMap<>();
+    for (int i = 0; i < rows.size(); i++) {
+      if (rows.get(i).hasBatchReference()) {
+        indexesByRecipient
+            .computeIfAbsent(rows.get(i).payment().recipient(), _ -> new ArrayList<>())
+            .add(i);
+      }
+    }
+    List<PayoutRow> matched = new ArrayList<>(rows);
+    for (List<Integer> indexes : indexesByRecipient.values()) {
+      if (indexes.size() > 1) {
+        List<String> references =
+            assignReferences(wallet, indexes.stream().map(i -> rows.get(i).payment()).toList());
+        for (int i = 0; i < indexes.size(); i++) {
+          PayoutRow row = rows.get(indexes.get(i));
+          matched.set(
+              indexes.get(i),
+              new PayoutRow(
+                  row.line(),
+                  new Payment(row.payment().recipient(), row.payment().amount(), references.get(i)),
+                  true));
+        }
+      }
+    }
+    return matched;
+  }
+
+  private static List<String> assignReferences(AsyncWallet wallet, List<Payment> payments) {
+    Map<Long, Deque<String>> paidByAmount = new HashMap<>();
+    for (Payment payment : payments) {
+      wallet
+          .findTransfer(payment.toKey())
+          .ifPresent(
+              paid ->
+                  paidByAmount
+                      .computeIfAbsent(paid.transfer().terms().amount(), _ -> new ArrayDeque<>())
+                      .add(payment.reference()));
+    }
+    List<Optional<String>> paidReferences = new ArrayList<>();
+    SequencedSet<String> unassigned =
+        new LinkedHashSet<>(payments.stream().map(Payment::reference).toList());
+    for (Payment payment : payments) {
+      Optional<String> paid =
+          Optional.ofNullable(paidByAmount.get(payment.amount())).map(Deque::poll);
+      paid.ifPresent(unassigned::remove);
+      paidReferences.add(paid);
+    }
+    return paidReferences.stream().map(paid -> paid.orElseGet(unassigned::removeFirst)).toList();
   }
 
   /** Fills {@code steps} on worker threads, since each recipient's key takes a curve operation. */
@@ -97,6 +164,7 @@ public record PayoutPlan(
       AsyncWallet wallet, List<PayoutRow> rows, Step[] steps, Balance balance) {
     Amounts amounts = new Amounts(wallet.getNetwork().getGenesis().currency());
     List<String> problems = new ArrayList<>();
+    Map<Payment.Key, PayoutRow> unpaidRowsByKey = new HashMap<>();
     int paidCount = 0;
     Int128 unpaidAmount = Int128.ZERO;
     for (int i = 0; i < steps.length; i++) {
@@ -104,10 +172,14 @@ public record PayoutPlan(
       AsyncWallet.StoredTransfer stored = wallet.findTransfer(payment.toKey()).orElse(null);
       if (stored == null) {
         unpaidAmount = unpaidAmount.add(payment.amount());
+        String problem = findNearDuplicate(wallet, rows.get(i), unpaidRowsByKey);
+        if (problem != null) {
+          steps[i] = new Reject(problem);
+        }
       } else if (stored.transfer().terms().amount() == payment.amount()) {
         paidCount++;
         if (stored.isFinal()) {
-          steps[i] = new Skip(stored.transfer().id());
+          steps[i] = new Skip(payment, stored.transfer().id());
         }
       } else {
         steps[i] =
@@ -136,5 +208,25 @@ public record PayoutPlan(
         balance.balance(),
         List.copyOf(problems),
         List.of(steps));
+  }
+
+  private static @Nullable String findNearDuplicate(
+      AsyncWallet wallet, PayoutRow row, Map<Payment.Key, PayoutRow> unpaidRowsByKey) {
+    Payment payment = row.payment();
+    String original =
+        wallet.findNearDuplicate(payment).map(paid -> "the paid '" + paid + "'").orElse(null);
+    for (String key : NearDuplicates.listKeys(payment.reference())) {
+      PayoutRow earlier =
+          unpaidRowsByKey.putIfAbsent(new Payment.Key(payment.recipient(), key), row);
+      if (earlier != null
+          && earlier.line() != row.line()
+          && NearDuplicates.isNearDuplicate(earlier.payment().reference(), payment.reference())) {
+        original = "'" + earlier.payment().reference() + "' in line " + earlier.line();
+      }
+    }
+    return original == null
+        ? null
+        : "reference '%s' may be a rewritten form of %s; restore that text, or use a different one for a new payment"
+            .formatted(payment.reference(), original);
   }
 }

@@ -2,7 +2,6 @@ package io.nereid.client.merchant;
 
 import io.nereid.client.Amounts;
 import io.nereid.client.rpc.Futures;
-import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -109,8 +108,14 @@ public final class PayoutRun {
       int index = startedCount++;
       switch (plan.steps().get(index)) {
         case PayoutPlan.Pay(AsyncWallet.ValidPayment payment) -> startPayment(index, payment);
-        case PayoutPlan.Skip(Hash transferId) -> {
-          results[index] = new RowResult(rows.get(index), Status.FINAL, true, transferId, "");
+        case PayoutPlan.Skip(Payment payment, Hash transferId) -> {
+          results[index] =
+              new RowResult(
+                  new PayoutRow(rows.get(index).line(), payment),
+                  Status.FINAL,
+                  true,
+                  transferId,
+                  "");
           progress.accept(++finishedCount);
         }
         case PayoutPlan.Reject(String problem) ->
@@ -139,12 +144,12 @@ public final class PayoutRun {
     DebitEvidence debit = result.debit();
     results[index] =
         new RowResult(
-            rows.get(index),
+            new PayoutRow(rows.get(index).line(), result.payment()),
             result.status(),
             result.duplicate(),
             debit == null ? null : debit.transfer().id(),
             Objects.requireNonNullElse(result.message(), ""));
-    zoneSilent |= result.status() == Status.UNKNOWN || result.reason() == AbandonReason.TIMEOUT;
+    zoneSilent |= result.status() == Status.UNKNOWN || result.status() == Status.NOT_SENT;
     progress.accept(++finishedCount);
     startPayments();
   }

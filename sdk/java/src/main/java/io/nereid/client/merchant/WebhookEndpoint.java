@@ -5,9 +5,6 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpRequest;
 import java.net.URI;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -42,24 +39,11 @@ public record WebhookEndpoint(URI url, WebhookSecret secret, int concurrency) {
     headers.put("webhook-id", event.id());
     headers.put("webhook-timestamp", Long.toString(timestamp));
     headers.put("webhook-signature", secret.sign(event.id(), timestamp, body));
-    return new HttpRequest(
-        "POST",
-        url.getPath().isEmpty() ? "/" : url.getPath(),
-        parseQuery(),
-        headers,
-        new Bytes(body));
-  }
-
-  private Map<String, String> parseQuery() {
-    Map<String, String> query = new LinkedHashMap<>();
-    if (url.getRawQuery() != null) {
-      for (String parameter : url.getRawQuery().split("&", -1)) {
-        String[] parts = parameter.split("=", 2);
-        query.put(
-            URLDecoder.decode(parts[0], StandardCharsets.UTF_8),
-            parts.length == 1 ? "" : URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
-      }
-    }
-    return query;
+    URI encoded = URI.create(url.toASCIIString());
+    headers.put(
+        HttpRequest.ENCODED_TARGET,
+        (encoded.getRawPath().isEmpty() ? "/" : encoded.getRawPath())
+            + (encoded.getRawQuery() == null ? "" : "?" + encoded.getRawQuery()));
+    return new HttpRequest("POST", url.getPath(), Map.of(), headers, new Bytes(body));
   }
 }

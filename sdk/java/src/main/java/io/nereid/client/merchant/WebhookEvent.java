@@ -20,8 +20,8 @@ public record WebhookEvent(
     String currency,
     HistoryEntry data,
     @Nullable Receipt receipt) {
-  static WebhookEvent fromCredit(CreditRecord record, Amounts amounts) {
-    HistoryEntry entry = HistoryEntry.fromCredit(record, amounts);
+  static WebhookEvent fromCredit(CreditRecord record, Amounts amounts, boolean isLate) {
+    HistoryEntry entry = HistoryEntry.fromCredit(record, amounts, isLate);
     return new WebhookEvent(
         "evt_" + entry.id(),
         entry.type(),

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WebhookForwarder {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(15);
+
+  /**
+   * It doubles with each failure of an event, so that a slow handler cannot block the later ones.
+   */
+  private static final Duration INITIAL_DELIVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
   private static final Backoff BACKOFF = new Backoff(500, 30_000);
   private static final Codec<Long> CURSOR_CODEC = Codec.of(Long.class).withVersion(1);
 
@@ -51,6 +58,7 @@ public final class WebhookForwarder {
   private final WebhookEndpoint endpoint;
   private final Consumer<CreditRecord> creditStore;
   private final Listener listener;
+  private Predicate<CreditRecord> isLate = _ -> false;
 
   /**
    * @param http reaches {@code endpoint}
@@ -70,6 +78,12 @@ public final class WebhookForwarder {
     this.amounts = new Amounts(network.getGenesis().currency());
     this.endpoint = endpoint;
     this.listener = listener;
+  }
+
+  /** Marks the events of the credits that {@code isLate} accepts. It runs on the event loop. */
+  public WebhookForwarder markLateCredits(Predicate<CreditRecord> isLate) {
+    this.isLate = isLate;
+    return this;
   }
 
   /**
@@ -130,7 +144,8 @@ public final class WebhookForwarder {
       // The window starts at the cursor, which bounds what a failing event lets others overtake.
       while (!unsent.isEmpty()
           && unsent.getFirst().getCreditSequence() - nextSequence < endpoint.concurrency()) {
-        WebhookEvent event = WebhookEvent.fromCredit(unsent.removeFirst(), amounts);
+        CreditRecord credit = unsent.removeFirst();
+        WebhookEvent event = WebhookEvent.fromCredit(credit, amounts, isLate.test(credit));
         inFlightSequences.add(event.data().sequence());
         nextUnsentSequence++;
         deliverEvent(event, 0);
@@ -190,7 +205,8 @@ public final class WebhookForwarder {
       http.fetch(
           endpoint.getBaseUrl(),
           endpoint.createRequest(event, loop.currentTimeMillis()),
-          DELIVERY_TIMEOUT,
+          INITIAL_DELIVERY_TIMEOUT.multipliedBy(
+              1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS)),
           response -> {
             if (response.status() / 100 != 2) {
               retry.accept("the endpoint answered " + response.status());

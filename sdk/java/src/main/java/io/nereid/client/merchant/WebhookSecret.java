@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -66,9 +67,13 @@ public final class WebhookSecret {
       throw new VerificationException(
           "webhook-timestamp is '" + timestamp + "', expected about " + now.getEpochSecond());
     }
-    String expected = sign(id, Long.parseLong(timestamp), body);
-    if (!MessageDigest.isEqual(
-        expected.getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8))) {
+    byte[] expected = sign(id, Long.parseLong(timestamp), body).getBytes(StandardCharsets.UTF_8);
+    // The header lists one signature for each secret, while one is being replaced.
+    if (Stream.of(signature.split(" "))
+        .noneMatch(
+            candidate ->
+                MessageDigest.isEqual(expected, candidate.getBytes(StandardCharsets.UTF_8)))) {
+
       throw new VerificationException("webhook " + id + " has an invalid signature");
     }
     return Json.decode(body, WebhookEvent.class);

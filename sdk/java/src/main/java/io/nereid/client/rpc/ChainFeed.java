@@ -1,8 +1,7 @@
 package io.nereid.client.rpc;
 
-import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
@@ -15,25 +14,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a chain's elements in order, verified, with no gap or duplicate, across leader changes.
- * It reads pages while it is behind and a stream at the head. A consumer that stops polling closes
- * the stream, so the buffer is bounded. Owned by the event loop.
+ * It reads pages while it is behind and a stream at the head. Its requests have their own timeouts
+ * and continue between polls, until the buffer holds a page. Owned by the event loop.
  */
 public final class ChainFeed<R> implements AutoCloseable {
-  private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
-
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Backoff RECONNECT_BACKOFF = new Backoff(50, 1_000);
+  private static final int PAGE_SIZE = ChannelReader.MAX_PAGE_SIZE;
   private static final int PREFETCHED_PAGES = 3;
 
   private final EventLoop loop;
   private final ChannelReader reader;
   private final Chain<R> chain;
+
+  /** Verified elements, from {@link #nextSequence}. */
   private final List<R> buffer = new ArrayList<>();
+
+  private final List<R> unverified = new ArrayList<>();
   private final Deque<CompletableFuture<List<R>>> prefetchedPages = new ArrayDeque<>();
-  private long knownHeadSequence;
   private long nextSequence;
+  private long headSequence = Long.MAX_VALUE;
   private @Nullable Hash priorHash;
-  private @Nullable CompletableFuture<Long> stream;
-  private CompletableFuture<Void> streamActivity = new CompletableFuture<>();
-  private boolean closed;
+  private @Nullable Cancellable stream;
+  private @Nullable CompletableFuture<List<R>> waiter;
+
+  /** The failure of the latest read. No read starts until a poll has reported it. */
+  private @Nullable Throwable failure;
+
+  private boolean isFailureReported;
+  private int emptyStreamCount;
+  private boolean isBusy;
+  private boolean isClosed;
 
   ChainFeed(EventLoop loop, ChannelReader reader, Chain<R> chain, long fromSequence) {
     this.loop = loop;
@@ -48,146 +59,180 @@ public final class ChainFeed<R> implements AutoCloseable {
   }
 
   /**
-   * Returns the next elements, or none if the chain does not grow within {@code timeout}. Fails
-   * with {@code UNAVAILABLE} if no server answers; the feed stays usable. One poll may run at a
-   * time.
+   * Returns the next elements, or none if the chain does not grow within {@code wait}. Fails with
+   * {@code UNAVAILABLE} while the connection is lost; the feed stays usable.
    */
-  public CompletableFuture<List<R>> poll(Duration timeout) {
-    Deadline deadline = Deadline.after(loop, timeout);
-    if (!buffer.isEmpty()) {
-      return drainBuffer(deadline);
-    }
-    if (stream != null) {
-      return waitForStream(deadline);
-    }
-    if (knownHeadSequence - nextSequence >= ChannelReader.MAX_PAGE_SIZE) {
-      return takePrefetchedPage(deadline);
-    }
-    return reader
-        .readPage(chain, nextSequence, ChannelReader.MAX_PAGE_SIZE, timeout)
-        .thenCompose(
-            page -> {
-              knownHeadSequence = page.headSequence();
-              List<R> records = advanceCursor(page.records());
-              if (nextSequence > page.headSequence() && !closed) {
-                openStream();
-              }
-              return records.isEmpty()
-                  ? waitForStream(deadline)
-                  : CompletableFuture.completedFuture(records);
+  public CompletableFuture<List<R>> poll(Duration wait) {
+    return peek(nextSequence, wait)
+        .thenApply(
+            records -> {
+              discardBefore(nextSequence + records.size());
+              return records;
             });
+  }
+
+  /**
+   * Like {@link #poll}, but moves the cursor only to {@code fromSequence}, which earlier results
+   * have reached. It ends an earlier wait with no elements.
+   */
+  public CompletableFuture<List<R>> peek(long fromSequence, Duration wait) {
+    discardBefore(fromSequence);
+    completeWaiter(List.of());
+    CompletableFuture<List<R>> result = new CompletableFuture<>();
+    waiter = result;
+    Cancellable timer = loop.schedule(wait, () -> endWait(result));
+    if (!buffer.isEmpty()) {
+      completeWaiter(List.copyOf(buffer));
+    } else if (failure != null && !isFailureReported) {
+      reportFailure(failure);
+    }
+    fillBuffer();
+    return result.whenComplete((_, _) -> timer.cancel());
   }
 
   @Override
   public void close() {
-    closed = true;
+    isClosed = true;
     closeStream();
+    prefetchedPages.clear();
+    completeWaiter(List.of());
   }
 
-  /** Keeps several full pages in flight. After a failure, the next poll reads a single page. */
-  private CompletableFuture<List<R>> takePrefetchedPage(Deadline deadline) {
-    int pageSize = ChannelReader.MAX_PAGE_SIZE;
-    long pageCount = Math.min(PREFETCHED_PAGES, (knownHeadSequence - nextSequence) / pageSize);
-    while (prefetchedPages.size() < pageCount) {
-      long from = nextSequence + (long) prefetchedPages.size() * pageSize;
-      prefetchedPages.add(new ChainSearch<>(reader, chain).readRange(from, pageSize, deadline));
+  private void discardBefore(long sequence) {
+    Ranges.require("from", sequence, nextSequence, getReadSequence());
+    buffer.subList(0, (int) (sequence - nextSequence)).clear();
+    nextSequence = sequence;
+  }
+
+  private long getReadSequence() {
+    return nextSequence + buffer.size();
+  }
+
+  private void fillBuffer() {
+    if (isBusy || isClosed || (failure != null && !isFailureReported)) {
+      return;
     }
-    // An earlier poll may have started the page with a later deadline than this one.
-    CompletableFuture<List<R>> page = prefetchedPages.removeFirst().copy();
-    Cancellable timer =
-        loop.schedule(
-            deadline.getRemaining(),
-            () ->
-                page.completeExceptionally(
-                    new ApiException(
-                        ErrorCode.UNAVAILABLE, "no server sent the page at " + nextSequence)));
-    return page.thenApply(this::advanceCursor)
-        .whenComplete(
-            (_, failure) -> {
-              timer.cancel();
-              if (failure != null) {
-                prefetchedPages.clear();
-                knownHeadSequence = 0;
-              }
-            });
+    if (!unverified.isEmpty()) {
+      List<R> records = List.copyOf(unverified);
+      unverified.clear();
+      observeRead(
+          reader
+              .verifyRecords(chain, records, Deadline.after(loop, READ_TIMEOUT))
+              .thenApply(_ -> records));
+    } else if (stream == null && buffer.size() < PAGE_SIZE) {
+      if (getReadSequence() > headSequence) {
+        openStream();
+      } else {
+        observeRead(readPage());
+      }
+    }
   }
 
-  private CompletableFuture<List<R>> waitForStream(Deadline deadline) {
-    CompletableFuture<Void> activity = new CompletableFuture<>();
-    streamActivity = activity;
-    Duration wait = stream == null ? deadline.clamp(RECONNECT_DELAY) : deadline.getRemaining();
-    Cancellable timer = loop.schedule(wait, () -> activity.complete(null));
-    return activity.thenCompose(
-        _ -> {
-          timer.cancel();
+  /** Keeps several pages in flight while that many full ones are known to exist. */
+  private CompletableFuture<List<R>> readPage() {
+    long from = getReadSequence();
+    long pageCount = headSequence == Long.MAX_VALUE ? 0 : (headSequence - from) / PAGE_SIZE;
+    while (prefetchedPages.size() < Math.min(PREFETCHED_PAGES, pageCount)) {
+      prefetchedPages.add(
+          new ChainSearch<>(reader, chain)
+              .readRange(
+                  from + (long) prefetchedPages.size() * PAGE_SIZE,
+                  PAGE_SIZE,
+                  Deadline.after(loop, READ_TIMEOUT.multipliedBy(PREFETCHED_PAGES))));
+    }
+    return !prefetchedPages.isEmpty()
+        ? prefetchedPages.removeFirst()
+        : reader
+            .readPage(chain, from, PAGE_SIZE, READ_TIMEOUT)
+            .thenApply(
+                page -> {
+                  headSequence = page.headSequence();
+                  return page.records();
+                });
+  }
+
+  private void observeRead(CompletableFuture<List<R>> read) {
+    isBusy = true;
+    Futures.observe(
+        loop,
+        read.thenApply(
+            records -> {
+              priorHash = reader.requireConsecutive(chain, records, getReadSequence(), priorHash);
+              return records;
+            }),
+        records -> {
+          isBusy = false;
+          failure = null;
+          buffer.addAll(records);
           if (!buffer.isEmpty()) {
-            return drainBuffer(deadline);
+            completeWaiter(List.copyOf(buffer));
           }
-          if (deadline.isExpired() || closed) {
-            return CompletableFuture.completedFuture(List.of());
-          }
-          return Futures.emptyOn(ErrorCode.UNAVAILABLE, poll(deadline.getRemaining()))
-              .thenApply(records -> records.orElse(List.of()));
+          fillBuffer();
+        },
+        cause -> {
+          isBusy = false;
+          failure = cause;
+          isFailureReported = false;
+          closeStream();
+          unverified.clear();
+          prefetchedPages.clear();
+          reportFailure(cause);
         });
   }
 
-  private CompletableFuture<List<R>> drainBuffer(Deadline deadline) {
-    List<R> records = List.copyOf(buffer);
-    // The records stay in the buffer until the cursor moves, since their sum is the stream's
-    // position.
-    return reader
-        .verifyRecords(chain, records, deadline)
-        .thenApply(_ -> advanceCursor(records))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                buffer.subList(0, records.size()).clear();
-              } else {
-                buffer.clear();
-                closeStream();
-              }
+  private void openStream() {
+    emptyStreamCount++;
+    stream =
+        reader.openStream(chain, getReadSequence(), this::acceptStreamed, this::reconnectLater);
+  }
+
+  private void acceptStreamed(List<R> records) {
+    emptyStreamCount = 0;
+    unverified.addAll(records);
+    if (buffer.size() + unverified.size() >= PAGE_SIZE) {
+      closeStream();
+    }
+    fillBuffer();
+  }
+
+  private void reconnectLater() {
+    headSequence = Long.MAX_VALUE;
+    stream =
+        loop.schedule(
+            RECONNECT_BACKOFF.computeDelay(emptyStreamCount, 0, loop.getRandom()),
+            () -> {
+              stream = null;
+              fillBuffer();
             });
   }
 
-  private List<R> advanceCursor(List<R> records) {
-    priorHash = reader.requireConsecutive(chain, records, nextSequence, priorHash);
-    nextSequence += records.size();
-    return records;
-  }
-
-  private void openStream() {
-    CompletableFuture<Long> opened = reader.openStream(chain, nextSequence, this::bufferRecords);
-    stream = opened;
-    Runnable onEnd =
-        () ->
-            loop.schedule(
-                RECONNECT_DELAY,
-                () -> {
-                  if (stream != null && stream.isDone()) {
-                    closeStream();
-                  }
-                });
-    Futures.observe(loop, opened, _ -> onEnd.run(), _ -> onEnd.run());
-  }
-
-  private void bufferRecords(List<R> records) {
-    for (R record : records) {
-      if (chain.getLink(record).sequence() >= nextSequence + buffer.size()) {
-        buffer.add(record);
-      }
-    }
-    if (buffer.size() >= ChannelReader.MAX_PAGE_SIZE) {
-      closeStream();
-    } else if (!buffer.isEmpty()) {
-      streamActivity.complete(null);
-    }
-  }
-
+  /** The next read is a page, which finds the head, the leader and the server's time again. */
   private void closeStream() {
+    headSequence = Long.MAX_VALUE;
     if (stream != null) {
-      stream.cancel(false);
+      stream.cancel();
       stream = null;
     }
-    streamActivity.complete(null);
+  }
+
+  private void endWait(CompletableFuture<List<R>> expired) {
+    if (failure == null) {
+      expired.complete(List.of());
+    } else {
+      expired.completeExceptionally(failure);
+    }
+  }
+
+  private void completeWaiter(List<R> records) {
+    if (waiter != null) {
+      waiter.complete(records);
+    }
+  }
+
+  private void reportFailure(Throwable cause) {
+    if (waiter != null && !waiter.isDone()) {
+      isFailureReported = true;
+      waiter.completeExceptionally(cause);
+    }
   }
 }

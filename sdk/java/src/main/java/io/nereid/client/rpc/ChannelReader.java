@@ -7,6 +7,7 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
@@ -14,16 +15,21 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,19 +46,25 @@ public final class ChannelReader {
   private final ServerGroup servers;
   private final RefreshingVerifier verifier;
   private final ReadCredentials credentials;
+  private final @Nullable SealMonitor seals;
+  private final Map<String, String> commonQuery;
   private final Address channel;
   private final Hash networkId;
-  private final boolean allowsStale;
   private long clockOffsetMillis;
   private long tokenExpiry;
   private String token = "";
 
+  /**
+   * With {@code seals}, a read fails with ZoneSealedException once the channel's zone is sealed.
+   */
   ChannelReader(
       ServerGroup servers,
       RefreshingVerifier verifier,
       ReadCredentials credentials,
-      boolean allowsStale) {
-    this.allowsStale = allowsStale;
+      @Nullable SealMonitor seals,
+      Map<String, String> commonQuery) {
+    this.commonQuery = commonQuery;
+    this.seals = seals;
     this.servers = servers;
     this.verifier = verifier;
     this.credentials = credentials;
@@ -129,22 +141,51 @@ public final class ChannelReader {
    */
   public <R> CompletableFuture<Page<R>> findByReference(
       Chain<R> chain, String reference, long fromSequence, int limit, Duration timeout) {
-    return fetchPage(
-            chain, fromSequence, limit, Map.of("reference", reference), createDeadline(timeout))
-        .thenApply(
-            page -> {
-              long minimum = fromSequence;
-              for (R record : page.records()) {
-                long sequence = chain.getLink(record).sequence();
-                if (sequence < minimum || !chain.getReference(record).equals(reference)) {
-                  throw new VerificationException(
-                      "element %d is not a match for reference '%s' from sequence %d"
-                          .formatted(sequence, reference, minimum));
-                }
-                minimum = sequence + 1;
-              }
-              return page;
-            });
+    return findMatches(
+        chain,
+        Map.of("reference", reference),
+        record -> chain.getReference(record).equals(reference),
+        fromSequence,
+        limit,
+        timeout);
+  }
+
+  /** Returns the first payment with these terms from {@code fromSequence}, if there is one. */
+  public CompletableFuture<Page<StateRecord>> findPayment(
+      Address recipient, String reference, long fromSequence, Duration timeout) {
+    return findMatches(
+        Chain.STATES,
+        Map.of("recipient", recipient.toString(), "reference", reference),
+        record ->
+            record.terms().recipient().equals(recipient)
+                && record.terms().reference().equals(reference),
+        fromSequence,
+        1,
+        timeout);
+  }
+
+  /** Returns the first refunds of {@code paymentId} from {@code fromSequence}. */
+  public CompletableFuture<Page<StateRecord>> findRefunds(
+      Hash paymentId, long fromSequence, Duration timeout) {
+    return findMatches(
+        Chain.STATES,
+        Map.of("refunds_of", paymentId.toString()),
+        record -> record.terms().reference().startsWith(RefundReference.PREFIX + paymentId),
+        fromSequence,
+        MAX_PAGE_SIZE,
+        timeout);
+  }
+
+  /** Returns the credit of the deposit {@code depositId}, if the zone has signed it. */
+  public CompletableFuture<Optional<CreditRecord>> findDeposit(Hash depositId, Duration timeout) {
+    return findMatches(
+            Chain.CREDITS,
+            Map.of("deposit", depositId.toString()),
+            record -> record.credit().state().sourceId().equals(depositId),
+            1,
+            1,
+            timeout)
+        .thenApply(page -> page.records().stream().findFirst());
   }
 
   /** Returns a feed of {@code chain} that starts at {@code fromSequence}. */
@@ -172,20 +213,41 @@ public final class ChannelReader {
         channel.zone(), records, (keys, record) -> chain.verify(keys, channel, record), deadline);
   }
 
-  /** Streams unverified elements to {@code consumer}. A retry starts again at the same element. */
-  <R> CompletableFuture<Long> openStream(
-      Chain<R> chain, long fromSequence, Consumer<List<R>> consumer) {
-    HttpRequest request =
+  /** Streams unverified elements to {@code consumer}, and runs {@code onClose} when that ends. */
+  <R> Cancellable openStream(
+      Chain<R> chain, long fromSequence, Consumer<List<R>> consumer, Runnable onClose) {
+    return new StreamCall(
+        servers,
         createRequest(
             "/" + chain + "/stream",
             Map.of("from", Long.toString(fromSequence)),
-            "application/x-ndjson");
-    Consumer<List<byte[]>> decoder =
-        lines -> consumer.accept(lines.stream().map(chain::decodeRecord).toList());
-    RetryingCall.Timing timing = RetryingCall.Timing.STREAM;
-    return new RetryingCall<>(
-            servers, request, _ -> new FrameReader(FrameReader.Framing.LINES, decoder), timing)
-        .start(timing.attemptTimeout());
+            "application/x-ndjson"),
+        lines -> consumer.accept(lines.stream().map(chain::decodeRecord).toList()),
+        onClose);
+  }
+
+  private <R> CompletableFuture<Page<R>> findMatches(
+      Chain<R> chain,
+      Map<String, String> filter,
+      Predicate<R> isMatch,
+      long fromSequence,
+      int limit,
+      Duration timeout) {
+    return fetchPage(chain, fromSequence, limit, filter, createDeadline(timeout))
+        .thenApply(
+            page -> {
+              long minimum = fromSequence;
+              for (R record : page.records()) {
+                long sequence = chain.getLink(record).sequence();
+                if (sequence < minimum || !isMatch.test(record)) {
+                  throw new VerificationException(
+                      "element %d is not a match for %s from sequence %d"
+                          .formatted(sequence, new TreeMap<>(filter), minimum));
+                }
+                minimum = sequence + 1;
+              }
+              return page;
+            });
   }
 
   private <R> CompletableFuture<Page<R>> fetchPage(
@@ -204,10 +266,10 @@ public final class ChannelReader {
     return sendAuthorized(
             () -> {
               HttpRequest request = createRequest("/" + chain, query, BatchFormat.CONTENT_TYPE);
-              return new RetryingCall<>(
-                      servers, request, readerFactory, RetryingCall.Timing.REQUEST)
+              return new RetryingCall<>(servers, request, readerFactory)
                   .start(deadline.getRemaining());
             },
+            deadline,
             MAX_CLOCK_CORRECTIONS)
         .thenCompose(page -> verifyRecords(chain, page.records(), deadline).thenApply(_ -> page));
   }
@@ -220,13 +282,16 @@ public final class ChannelReader {
                 createRequest(suffix, query, "application/json"),
                 body -> Json.decode(body, type),
                 deadline.getRemaining()),
+        deadline,
         MAX_CLOCK_CORRECTIONS);
   }
 
   /** Repeats {@code call} with a new token if the server's clock rejects the token's expiry. */
   private <T> CompletableFuture<T> sendAuthorized(
-      Supplier<CompletableFuture<T>> call, int correctionsLeft) {
-    return call.get()
+      Supplier<CompletableFuture<T>> call, Deadline deadline, int correctionsLeft) {
+    return (seals == null
+            ? call.get()
+            : seals.guardCall(channel.zone(), deadline.getRemaining(), call))
         .exceptionallyCompose(
             failure -> {
               if (correctionsLeft > 0
@@ -234,7 +299,7 @@ public final class ChannelReader {
                   && api.getError().zoneTime() != null) {
                 clockOffsetMillis = api.getError().zoneTime() - servers.loop().currentTimeMillis();
                 tokenExpiry = 0;
-                return sendAuthorized(call, correctionsLeft - 1);
+                return sendAuthorized(call, deadline, correctionsLeft - 1);
               }
               return CompletableFuture.failedFuture(failure);
             });
@@ -250,9 +315,7 @@ public final class ChannelReader {
     }
     Map<String, String> headers = new TreeMap<>(Map.of("authorization", token, "accept", accept));
     Map<String, String> parameters = new TreeMap<>(query);
-    if (allowsStale) {
-      parameters.put("consistency", "stale");
-    }
+    parameters.putAll(commonQuery);
     return new HttpRequest(
         "GET", "/v1/channels/" + channel + suffix, parameters, headers, Bytes.EMPTY);
   }

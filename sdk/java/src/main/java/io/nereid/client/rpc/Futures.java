@@ -2,8 +2,10 @@ package io.nereid.client.rpc;
 
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,27 @@ public final class Futures {
                 hasCode(failure, code)
                     ? CompletableFuture.completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Returns the result of {@code future}, or fails with {@code UNAVAILABLE} after {@code timeout}.
+   */
+  public static <T> CompletableFuture<T> limitWait(
+      EventLoop loop, CompletableFuture<T> future, Duration timeout) {
+    CompletableFuture<T> result = future.copy();
+    Cancellable timer =
+        loop.schedule(
+            timeout,
+            () ->
+                result.completeExceptionally(
+                    new ApiException(
+                        ErrorCode.UNAVAILABLE, "no answer within " + timeout.toMillis() + " ms")));
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** Completes once all of {@code futures} have, and fails if any has failed. */
+  public static CompletableFuture<Void> joinAll(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 
   public static CompletableFuture<Void> delay(EventLoop loop, Duration delay) {

@@ -39,10 +39,14 @@ public final class LedgerHttpClient {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final ServerGroup server;
+  private final ServerGroup node;
   private final Genesis genesis;
   private final RefreshingVerifier verifier;
 
-  LedgerHttpClient(ServerGroup server, Genesis genesis, RefreshingVerifier verifier) {
+  /** {@code node} is the ledger itself, which {@code server} may reach through a gateway. */
+  LedgerHttpClient(
+      ServerGroup server, ServerGroup node, Genesis genesis, RefreshingVerifier verifier) {
+    this.node = node;
     this.server = server;
     this.genesis = genesis;
     this.verifier = verifier;
@@ -149,7 +153,7 @@ public final class LedgerHttpClient {
   }
 
   public CompletableFuture<LedgerStatus> getStatus(Duration timeout) {
-    return get("/v1/status", LedgerStatus.class, timeout);
+    return node.getJson("/v1/status", Map.of(), LedgerStatus.class, timeout);
   }
 
   public CompletableFuture<AccountView> getAccount(PublicKey key, Duration timeout) {

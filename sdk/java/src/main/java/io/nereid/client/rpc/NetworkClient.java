@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The asynchronous clients of one network. It and everything that it returns are owned by the event
@@ -32,6 +33,11 @@ public final class NetworkClient {
   private final RefreshingVerifier verifier;
   private final ServerGroup ledgerServer;
   private final LedgerHttpClient ledger;
+  private final SealMonitor seals;
+
+  /** Every group starts at this gateway, so that they share connections. */
+  private final int gatewayIndex;
+
   private final Map<Integer, ZoneClient> zones = new HashMap<>();
   private final Map<Integer, ServerGroup> watchtowersByZone = new HashMap<>();
   private CompletableFuture<Boolean> keyRead = CompletableFuture.completedFuture(false);
@@ -44,15 +50,30 @@ public final class NetworkClient {
     this.networkId = genesis.computeNetworkId();
     this.topology = topology;
     this.keyReadExpiry = Deadline.after(loop, Duration.ZERO);
-    this.ledgerServer =
+    this.gatewayIndex =
+        topology.listGateways().isEmpty()
+            ? 0
+            : loop.getRandom().nextInt(topology.listGateways().size());
+    ServerGroup ledgerNode =
         new ServerGroup(
             loop, http, new ServerSelector("the ledger", listUrls(List.of(NodeId.LEDGER)), 0));
+    this.ledgerServer = preferGateways(ledgerNode);
     this.verifier = new RefreshingVerifier(loop, genesis, this::listHeadSources);
-    this.ledger = new LedgerHttpClient(ledgerServer, genesis, verifier);
+    this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
+
+    this.seals = new SealMonitor(loop, ledger, verifier);
   }
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  public HttpClient getHttpClient() {
+    return http;
+  }
+
+  public SealMonitor getSeals() {
+    return seals;
   }
 
   public Genesis getGenesis() {
@@ -76,9 +97,7 @@ public final class NetworkClient {
   }
 
   public ZoneClient getZone(int zone) {
-    return zones.computeIfAbsent(
-        requireZone(zone),
-        _ -> new ZoneClient(loop, http, zone, listUrls(NodeId.listReplicas(zone)), verifier));
+    return zones.computeIfAbsent(requireZone(zone), this::createZoneClient);
   }
 
   /** Returns the watchtowers of {@code zone}. A request goes to any one that answers. */
@@ -103,16 +122,39 @@ public final class NetworkClient {
 
   /** Returns a reader whose answers come from the channel's zone and are linearizable. */
   public ChannelReader createReader(ReadCredentials credentials) {
-    return createReader(credentials, getZone(credentials.channel().zone()).getReplicas());
+    return new ChannelReader(
+        getZone(credentials.channel().zone()).getServers(), verifier, credentials, seals, Map.of());
   }
 
-  /** Returns a reader on {@code servers}, such as {@link #getWatchtowers}, which may lag. */
+  /** Returns a reader on {@code servers}, such as {@link #getWatchtowers}. */
   public ChannelReader createReader(ReadCredentials credentials, ServerGroup servers) {
+    return new ChannelReader(servers, verifier, credentials, null, Map.of());
+  }
+
+  /** Returns a reader of whatever a watchtower holds, even if it cannot confirm that it is all. */
+  public ChannelReader createStaleReader(ReadCredentials credentials, ServerGroup watchtowers) {
     return new ChannelReader(
-        servers,
-        verifier,
-        credentials,
-        servers.equals(getWatchtowers(credentials.channel().zone())));
+        preferGateways(watchtowers), verifier, credentials, null, Map.of("consistency", "stale"));
+  }
+
+  /** Returns a reader of the channel's watchtowers, whose answers reflect every final transfer. */
+  public ChannelReader createWatchtowerReader(ReadCredentials credentials) {
+    return createReader(credentials, preferGateways(getWatchtowers(credentials.channel().zone())));
+  }
+
+  /** Returns a stale reader for each watchtower of the channel. */
+  public List<ChannelReader> createStaleReaders(ReadCredentials credentials) {
+    List<ServerGroup> watchtowers = getWatchtowers(credentials.channel().zone()).split();
+    return IntStream.range(0, watchtowers.size())
+        .mapToObj(
+            index ->
+                new ChannelReader(
+                    preferGateways(watchtowers.get(index)),
+                    verifier,
+                    credentials,
+                    null,
+                    Map.of("consistency", "stale", "watchtower", Integer.toString(index))))
+        .toList();
   }
 
   /**
@@ -136,9 +178,35 @@ public final class NetworkClient {
     return (int) Ranges.require("zone", zone, 0, genesis.zones().size() - 1L);
   }
 
+  private ZoneClient createZoneClient(int zone) {
+    ServerGroup replicas =
+        new ServerGroup(
+            loop, http, new LeaderFinder(loop, http, zone, listUrls(NodeId.listReplicas(zone))));
+    return new ZoneClient(zone, replicas, preferGateways(replicas, List.of()), verifier);
+  }
+
+  /**
+   * Returns {@code direct} if there are no gateways, and otherwise those and {@code fallbackUrls}.
+   */
+  private ServerGroup preferGateways(ServerGroup direct, List<String> fallbackUrls) {
+    List<Topology.Endpoint> gateways = topology.listGateways();
+    return gateways.isEmpty()
+        ? direct
+        : new ServerGroup(
+            loop,
+            http,
+            new GatewaySelector(
+                direct.selector().toString(), gateways, gatewayIndex, fallbackUrls));
+  }
+
+  /** An exit must not depend on gateways, so the ledger and the watchtowers can replace them. */
+  private ServerGroup preferGateways(ServerGroup direct) {
+    return preferGateways(direct, direct.selector().getUrls());
+  }
+
   private List<ServerGroup> listHeadSources(int zone) {
     List<ServerGroup> sources = new ArrayList<>(List.of(ledgerServer));
-    sources.addAll(getZone(zone).getReplicas().split());
+    sources.addAll(getZone(zone).getServers().split());
     sources.addAll(getWatchtowers(zone).split());
     return sources;
   }

@@ -10,6 +10,7 @@ import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies evidence on worker threads. Evidence that fails may be signed by a key generation that
@@ -24,7 +26,7 @@ import java.util.function.IntFunction;
  * Owned by the event loop.
  */
 public final class RefreshingVerifier {
-  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final int MIN_ITEMS_PER_TASK = 32;
 
   private final EventLoop loop;
@@ -32,8 +34,9 @@ public final class RefreshingVerifier {
   private final IntFunction<List<ServerGroup>> headSourcesOfZone;
   private final Map<Integer, CompletableFuture<Void>> refreshesByZone = new HashMap<>();
   private EvidenceVerifier verifier;
-  private long ledgerHeight;
+  private @Nullable LedgerHead latestHead;
 
+  /** The first of a zone's head sources is the ledger. */
   RefreshingVerifier(
       EventLoop loop, Genesis genesis, IntFunction<List<ServerGroup>> headSourcesOfZone) {
     this.loop = loop;
@@ -49,14 +52,18 @@ public final class RefreshingVerifier {
 
   /** Returns the ledger block whose keys are known; 0 for the genesis keys. */
   public long getLedgerHeight() {
-    return ledgerHeight;
+    return latestHead == null ? 0 : latestHead.getHeight();
+  }
+
+  Optional<LedgerHead> findHead() {
+    return Optional.ofNullable(latestHead);
   }
 
   /** Verifies {@code head}, and adopts its keys unless a later head is known. */
   public void acceptHead(LedgerHead head) {
     head.verify(genesis);
-    if (head.getHeight() > ledgerHeight) {
-      ledgerHeight = head.getHeight();
+    if (head.getHeight() > getLedgerHeight()) {
+      latestHead = head;
       KeyRegistry registry = head.toRegistry();
       if (!registry.equals(verifier.getRegistry())) {
         verifier = new EvidenceVerifier(registry);
@@ -80,31 +87,29 @@ public final class RefreshingVerifier {
               if (used != verifier) {
                 return verifyAll(zone, items, check, deadline);
               }
-              CompletableFuture<Void> refresh = refreshKeys(zone);
-              return refresh
-                  .acceptEither(Futures.delay(loop, deadline.clamp(REFRESH_TIMEOUT)), _ -> {})
+              return Futures.limitWait(loop, refreshKeys(zone), deadline.getRemaining())
+                  .handle((_, refreshFailure) -> refreshFailure == null)
                   .thenCompose(
-                      _ -> {
+                      isAnswered -> {
                         if (used != verifier) {
                           return verifyAll(zone, items, check, deadline);
                         }
                         // Without an answer about the keys, the evidence is not known to be forged.
                         return CompletableFuture.failedFuture(
-                            deadline.isExpired() && !refresh.isDone()
-                                ? new ApiException(
+                            isAnswered
+                                ? failure
+                                : new ApiException(
                                     ErrorCode.UNAVAILABLE,
-                                    "the timeout elapsed before the keys of zone "
-                                        + zone
-                                        + " were read: "
-                                        + Futures.describeFailure(failure))
-                                : failure);
+                                    "no server sent the keys of zone %d in time: %s"
+                                        .formatted(zone, Futures.describeFailure(failure))));
                       });
             });
   }
 
   /**
    * Asks the ledger and the servers of {@code zone} for their ledger head. Completes once the keys
-   * have changed or every server has answered or failed. Concurrent calls share the requests.
+   * have changed, the ledger has answered, or every request has ended. Fails if nobody answered.
+   * Concurrent calls share the requests.
    */
   public CompletableFuture<Void> refreshKeys(int zone) {
     CompletableFuture<Void> running = refreshesByZone.get(zone);
@@ -114,25 +119,31 @@ public final class RefreshingVerifier {
     EvidenceVerifier initial = verifier;
     CompletableFuture<Void> refresh = new CompletableFuture<>();
     refreshesByZone.put(zone, refresh);
-    CompletableFuture<?>[] requests =
-        headSourcesOfZone.apply(zone).stream()
-            .map(
-                source ->
-                    source
-                        .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, REFRESH_TIMEOUT)
-                        .thenAccept(
-                            head -> {
-                              acceptHead(head);
-                              if (verifier != initial) {
-                                refresh.complete(null);
-                              }
-                            }))
-            .toArray(CompletableFuture<?>[]::new);
+    List<CompletableFuture<Void>> requests = new ArrayList<>();
+    for (ServerGroup source : headSourcesOfZone.apply(zone)) {
+      boolean isLedger = requests.isEmpty();
+      requests.add(
+          source
+              .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, REFRESH_TIMEOUT)
+              .thenAccept(
+                  head -> {
+                    acceptHead(head);
+                    if (isLedger || verifier != initial) {
+                      refresh.complete(null);
+                    }
+                  }));
+    }
     Futures.observe(
         loop,
-        CompletableFuture.allOf(requests),
+        Futures.joinAll(requests),
         _ -> refresh.complete(null),
-        _ -> refresh.complete(null));
+        failure -> {
+          if (requests.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
+            refresh.completeExceptionally(failure);
+          } else {
+            refresh.complete(null);
+          }
+        });
     return refresh;
   }
 

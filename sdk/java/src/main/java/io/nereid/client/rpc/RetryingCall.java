@@ -12,6 +12,7 @@ import io.nereid.runtime.http.HttpRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,30 +20,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One idempotent request, repeated across a group of servers until one answers or the timeout
- * elapses. An unanswered attempt stays open while another server is tried.
+ * elapses. An unanswered attempt stays open while another server is tried. No timeout ends a
+ * response that is still arriving, so a slow link only takes longer.
  */
 final class RetryingCall<T> {
-  /**
-   * @param slowAfter the silence after which the selector looks for another server
-   * @param attemptTimeout the limit of the first exchange; it doubles each time that it elapses
-   */
-  record Timing(Duration slowAfter, Duration attemptTimeout) {
-    static final Timing REQUEST = new Timing(Duration.ofMillis(200), Duration.ofSeconds(5));
-    static final Timing STREAM = new Timing(Duration.ofSeconds(2), Duration.ofMinutes(1));
-  }
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** A response that pauses for this long is no longer arriving. */
+  private static final Duration MAX_RESPONSE_PAUSE = Duration.ofSeconds(2);
+
+  private static final Duration INITIAL_SILENCE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_EXCHANGE_DURATION = Duration.ofHours(1);
 
   private final EventLoop loop;
   private final HttpClient http;
   private final ServerSelector servers;
   private final HttpRequest request;
   private final Function<Map<String, String>, BodyReader<T>> readerFactory;
-  private final Duration slowAfter;
   private final CompletableFuture<T> result = new CompletableFuture<>();
-  private final Map<String, Cancellable> attemptsByUrl = new LinkedHashMap<>();
-  private Duration attemptTimeout;
+  private final Map<String, Attempt> attemptsByUrl = new LinkedHashMap<>();
+
+  /** It doubles each time that it ends an attempt. */
+  private Duration silenceTimeout = INITIAL_SILENCE_TIMEOUT;
+
   private Cancellable timer = () -> {};
+  private Cancellable deadlineTimer = () -> {};
+
   private int failureCount;
-  private boolean receivedData;
+
   private String lastFailure = "no response";
   private @Nullable String lastServerError;
 
@@ -50,32 +55,33 @@ final class RetryingCall<T> {
   RetryingCall(
       ServerGroup group,
       HttpRequest request,
-      Function<Map<String, String>, BodyReader<T>> readerFactory,
-      Timing timing) {
+      Function<Map<String, String>, BodyReader<T>> readerFactory) {
     this.loop = group.loop();
     this.http = group.http();
     this.servers = group.selector();
     this.request = request;
     this.readerFactory = readerFactory;
-    this.slowAfter = timing.slowAfter();
-    this.attemptTimeout = timing.attemptTimeout();
   }
 
   /** Returns the result. Cancelling it, on the event loop, closes every attempt. */
   @SuppressWarnings("FutureReturnValueIgnored") // Cancellation cannot fail.
   CompletableFuture<T> start(Duration timeout) {
-    Cancellable deadline = loop.schedule(timeout, () -> failWithTimeout(timeout));
+    deadlineTimer = loop.schedule(timeout, () -> failWithTimeout(timeout));
     sendAttempt();
     result.whenComplete(
         (_, _) -> {
-          deadline.cancel();
+          deadlineTimer.cancel();
           timer.cancel();
-          attemptsByUrl.values().forEach(Cancellable::cancel);
+          attemptsByUrl.values().forEach(attempt -> attempt.exchange.cancel());
         });
     return result;
   }
 
   private void failWithTimeout(Duration timeout) {
+    if (attemptsByUrl.values().stream().anyMatch(Attempt::isArriving)) {
+      deadlineTimer = loop.schedule(CHECK_INTERVAL, () -> failWithTimeout(timeout));
+      return;
+    }
     result.completeExceptionally(
         new ApiException(
             ErrorCode.UNAVAILABLE,
@@ -93,16 +99,25 @@ final class RetryingCall<T> {
   private void sendAttempt() {
     String url = servers.getUrl();
     if (!attemptsByUrl.containsKey(url)) {
-      attemptsByUrl.put(url, http.send(url, request, attemptTimeout, new Attempt(url)));
+      Attempt attempt = new Attempt(url);
+      attemptsByUrl.put(url, attempt);
+      attempt.exchange = http.send(url, request, MAX_EXCHANGE_DURATION, attempt);
     }
-    setTimer(slowAfter, this::checkProgress);
+    setTimer(CHECK_INTERVAL, this::checkProgress);
   }
 
   private void checkProgress() {
-    if (!receivedData && attemptsByUrl.containsKey(servers.getUrl())) {
-      servers.reportSlow(servers.getUrl());
+    for (Attempt attempt : List.copyOf(attemptsByUrl.values())) {
+      if (attempt.isSilentFor(silenceTimeout)) {
+        attempt.fail("no data for " + silenceTimeout.toMillis() + " ms");
+        silenceTimeout = silenceTimeout.multipliedBy(2);
+        return;
+      }
     }
-    receivedData = false;
+    Attempt selected = attemptsByUrl.get(servers.getUrl());
+    if (selected != null && !selected.isArriving()) {
+      servers.reportSlow(selected.url);
+    }
     sendAttempt();
   }
 
@@ -125,10 +140,12 @@ final class RetryingCall<T> {
 
   private final class Attempt implements HttpClient.Listener {
     private final String url;
-    private final Deadline deadline = Deadline.after(loop, attemptTimeout);
+
     private final BodyReader<ApiError> errorReader =
         BodyReader.buffer(body -> Json.decode(body, ApiError.class));
     private @Nullable BodyReader<T> reader;
+    private Cancellable exchange = () -> {};
+    private long lastActivityTime = loop.nanoTime();
     private int status;
 
     Attempt(String url) {
@@ -138,6 +155,7 @@ final class RetryingCall<T> {
     @Override
     public void onHeaders(int status, Map<String, String> headers) {
       this.status = status;
+      lastActivityTime = loop.nanoTime();
       if (status / 100 == 2) {
         reader = readerFactory.apply(headers);
       }
@@ -145,7 +163,7 @@ final class RetryingCall<T> {
 
     @Override
     public void onData(byte[] data) {
-      receivedData = true;
+      lastActivityTime = loop.nanoTime();
       try {
         (reader == null ? errorReader : reader).accept(data);
       } catch (MalformedException e) {
@@ -171,10 +189,16 @@ final class RetryingCall<T> {
 
     @Override
     public void onFailure(IOException cause) {
-      if (deadline.isExpired()) {
-        attemptTimeout = attemptTimeout.multipliedBy(2);
-      }
+
       fail(Futures.describeFailure(cause));
+    }
+
+    boolean isArriving() {
+      return reader != null && !isSilentFor(MAX_RESPONSE_PAUSE);
+    }
+
+    boolean isSilentFor(Duration duration) {
+      return loop.nanoTime() - lastActivityTime >= duration.toNanos();
     }
 
     private void handleError(ApiError error) {
@@ -199,10 +223,8 @@ final class RetryingCall<T> {
     }
 
     private void fail(String failure) {
-      Cancellable exchange = attemptsByUrl.remove(url);
-      if (exchange != null) {
-        exchange.cancel();
-      }
+      attemptsByUrl.remove(url);
+      exchange.cancel();
       if (!result.isDone()) {
         servers.reportFailure(url);
         scheduleRetry(url, failure, 0);

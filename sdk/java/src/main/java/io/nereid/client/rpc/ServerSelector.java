@@ -1,11 +1,12 @@
 package io.nereid.client.rpc;
 
 import io.nereid.protocol.api.ApiError;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses among servers that give equivalent answers. Owned by the event loop. */
-public sealed class ServerSelector permits LeaderFinder {
+public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   private final String name;
   private final List<String> urls;
   private int index;
@@ -24,6 +25,16 @@ public sealed class ServerSelector permits LeaderFinder {
 
   public final List<String> getUrls() {
     return urls;
+  }
+
+  /** Returns the base URL that serves the streams of the selected server. */
+  public String getStreamUrl() {
+    return getUrl();
+  }
+
+  /** Returns the longest interval between the keep-alives of a stream. */
+  public Duration getKeepAliveInterval() {
+    return Duration.ofSeconds(5);
   }
 
   /** Selects {@code url}. A URL outside the group is ignored: a hint cannot add a server. */

@@ -1,5 +1,6 @@
 package io.nereid.client.store;
 
+import io.nereid.client.MisdecodedText;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
@@ -34,6 +35,7 @@ public record KeyFile(
     Address address,
     @Nullable Hash seed,
     @Nullable EncryptedSeed encryptedSeed) {
+  public static final String FILE_NAME = "key.json";
   private static final int VERSION = 1;
 
   /**
@@ -94,12 +96,20 @@ public record KeyFile(
 
   /** Returns the key. {@code passphrase} is called only if the key is encrypted. */
   public SigningKey unlock(Supplier<char[]> passphrase) {
+    return unlock(passphrase, () -> {});
+  }
+
+  /**
+   * Also runs {@code onWeakKey} if the key was encrypted with a {@link MisdecodedText}, so that
+   * other passphrases of the same length open it too.
+   */
+  public SigningKey unlock(Supplier<char[]> passphrase, Runnable onWeakKey) {
     SigningKey key =
         new SigningKey(
             encryptedSeed == null
                 ? Objects.requireNonNull(seed)
-                : Hash.fromBytes(
-                    runCipher(Cipher.DECRYPT_MODE, encryptedSeed, passphrase.get(), address)));
+                : decryptSeed(encryptedSeed, passphrase.get(), onWeakKey));
+
     if (!key.getPublicKey().equals(address.key())) {
       throw new MalformedException("the key file's seed does not belong to its address " + address);
     }
@@ -109,6 +119,21 @@ public record KeyFile(
   @Override
   public String toString() {
     return "KeyFile[" + address + "]";
+  }
+
+  private Hash decryptSeed(EncryptedSeed encrypted, char[] passphrase, Runnable onWeakKey) {
+    try {
+      return Hash.fromBytes(runCipher(Cipher.DECRYPT_MODE, encrypted, passphrase, address));
+    } catch (IllegalArgumentException e) {
+      char[] misdecoded = MisdecodedText.decodeAsAscii(new String(passphrase)).toCharArray();
+      if (Arrays.equals(misdecoded, passphrase)) {
+        throw e;
+      }
+      Hash decrypted =
+          Hash.fromBytes(runCipher(Cipher.DECRYPT_MODE, encrypted, misdecoded, address));
+      onWeakKey.run();
+      return decrypted;
+    }
   }
 
   private static byte[] runCipher(

@@ -1,15 +1,15 @@
 package io.nereid.client.store;
 
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.Futures;
 import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.api.ChannelEvidence;
-import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.NewerVersionException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
@@ -19,61 +19,126 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a wallet keeps on disk: a copy of its state chain, indexed by payment reference; the
- * transfers that it has signed beyond that copy; its latest credit; and its {@link LatestReceipts}.
- * Owned by the event loop.
+ * What a wallet keeps on disk: the states of its chain that it has seen, with their {@link
+ * PaymentIndex}; the transfers that it has signed beyond them; and its latest credit. Owned by the
+ * event loop.
  */
 public final class WalletStore implements AutoCloseable {
   /**
-   * @param confirmedSequence every state up to this one is stored and indexed
-   * @param signedSequence the transfers after the confirmed state, up to this one, are in flight
-   * @param latestSequence the highest stored state, which may follow a gap
+   * The key's channel in another zone, whose payments count as the wallet's own.
+   *
+   * @param indexedSequence its states up to this one are in the index
+   * @param isClosed true once it has no other state that can ever be read
    */
+  public record OtherChannel(int zone, long indexedSequence, boolean isClosed) {}
+
+  /** The head of version 1, in which exactly the states up to the confirmed one were indexed. */
   record Head(long confirmedSequence, long signedSequence, long latestSequence) {}
+
+  /**
+   * @param confirmedSequence the stored state on which the transfers in flight build
+   * @param signedSequence the transfers after the confirmed state, up to this one, are in flight
+   * @param latestSequence the highest stored state
+   * @param gapStart the first confirmed state that may not be stored
+   * @param gapEnd the last such state; 0 if there is none
+   */
+  record Position(
+      long confirmedSequence,
+      long signedSequence,
+      long latestSequence,
+      long gapStart,
+      long gapEnd) {}
+
+  /** What changes rarely. {@code pendingSequences} are the stored states without a receipt yet. */
+  record Summary(
+      List<Long> pendingSequences, List<OtherChannel> otherChannels, boolean isExiting) {}
 
   record Identity(Hash networkId, Address address) {}
 
+  private static final int VERSION = 2;
+  private static final TrieKey VERSION_KEY = TrieKey.ofName("version");
   private static final TrieKey IDENTITY = TrieKey.ofName("identity");
   private static final TrieKey HEAD = TrieKey.ofName("head");
+  private static final TrieKey SUMMARY = TrieKey.ofName("summary");
   private static final TrieKey CREDIT = TrieKey.ofName("credit");
   private static final int STATE_TABLE = 1;
   private static final int SIGNED_TABLE = 2;
 
   private final EventLoop loop;
   private final KeyValueLog log;
+  private final Address address;
   private final Hash initialStateHash;
+  private final PaymentIndex index;
+  private final OrphanedTransfers orphans;
+  private final Set<Long> pendingSequences = new TreeSet<>();
+  private final Map<Integer, OtherChannel> otherChannels = new TreeMap<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
-  private Head committedHead;
+  private @Nullable Position committedPosition;
+  private boolean isSummaryChanged;
+  private boolean isExiting;
   private long confirmedSequence;
   private long signedSequence;
   private long latestSequence;
+  private long gapStart;
+  private long gapEnd;
   private @Nullable StateEvidence confirmedState;
   private @Nullable CreditRecord latestCredit;
 
-  /** Opens or creates the store of {@code address} in {@code directory}. */
+  /** Opens or creates the store of {@code address}. The transfers in flight become orphans. */
   public WalletStore(EventLoop loop, Disk directory, Hash networkId, Address address) {
     this.loop = loop;
     this.log = new KeyValueLog(loop, directory);
+    this.address = address;
     this.initialStateHash = Transfer.computeInitialStateHash(networkId, address);
-    Identity expected = new Identity(networkId, address);
-    Identity stored = log.get(IDENTITY, Identity.class);
-    if (stored == null) {
-      log.put(IDENTITY, Identity.class, expected);
-    } else if (!stored.equals(expected)) {
+    int version = Objects.requireNonNullElse(log.get(VERSION_KEY, Integer.class), 1);
+    try {
+      requireCompatible(version, new Identity(networkId, address));
+    } catch (RuntimeException e) {
       log.close();
-      throw new IllegalArgumentException(
-          "the wallet store is for " + stored + ", expected " + expected);
+      throw e;
     }
-    committedHead = Objects.requireNonNullElse(log.get(HEAD, Head.class), new Head(0, 0, 0));
-    confirmedSequence = committedHead.confirmedSequence;
-    signedSequence = committedHead.signedSequence;
-    latestSequence = committedHead.latestSequence;
+    Summary summary = log.get(SUMMARY, Summary.class);
+    if (summary != null) {
+      pendingSequences.addAll(summary.pendingSequences);
+      summary.otherChannels.forEach(channel -> otherChannels.put(channel.zone, channel));
+      isExiting = summary.isExiting;
+    }
+    this.index = new PaymentIndex(log, this::getState, !otherChannels.isEmpty());
+    this.orphans = new OrphanedTransfers(log);
+    committedPosition = version == VERSION ? log.get(HEAD, Position.class) : null;
+    Position position = committedPosition == null ? migrateFromVersion1() : committedPosition;
+    confirmedSequence = position.confirmedSequence;
+    signedSequence = position.signedSequence;
+    latestSequence = position.latestSequence;
+    gapStart = position.gapStart;
+    gapEnd = position.gapEnd;
     confirmedState = confirmedSequence == 0 ? null : getState(confirmedSequence).state();
     latestCredit = log.get(CREDIT, CreditRecord.class);
+    for (long sequence = confirmedSequence + 1; sequence <= signedSequence; sequence++) {
+      addOrphan(
+          Objects.requireNonNull(
+              log.get(TrieKey.ofSequence(SIGNED_TABLE, sequence), Submission.class)));
+    }
+    dropSignedTransfersFrom(confirmedSequence + 1);
+    confirmLatestState();
+  }
+
+  public PaymentIndex getIndex() {
+    return index;
+  }
+
+  public OrphanedTransfers getOrphans() {
+    return orphans;
   }
 
   public long getConfirmedSequence() {
@@ -86,6 +151,16 @@ public final class WalletStore implements AutoCloseable {
 
   public long getLatestSequence() {
     return latestSequence;
+  }
+
+  /** Returns the first state that may not be stored. Every earlier one is indexed. */
+  public long getGapStart() {
+    return gapEnd == 0 ? confirmedSequence + 1 : gapStart;
+  }
+
+  /** Returns the last confirmed state that may not be stored, or 0 if all are. */
+  public long getGapEnd() {
+    return gapEnd;
   }
 
   public Hash getConfirmedHash() {
@@ -108,14 +183,13 @@ public final class WalletStore implements AutoCloseable {
   }
 
   public ChannelEvidence getEvidence() {
-    return new ChannelEvidence(latestSequence == 0 ? null : getState(latestSequence), latestCredit);
+    return new ChannelEvidence(findState(latestSequence), latestCredit);
   }
 
   /** Keeps each part of the verified {@code evidence} that is later than the stored one. */
   public void mergeEvidence(ChannelEvidence evidence) {
-    StateRecord state = evidence.state();
-    if (state != null && state.terms().sequence() > latestSequence) {
-      putState(state);
+    if (evidence.state() != null) {
+      putState(evidence.state());
     }
     CreditRecord credit = evidence.credit();
     if (credit != null && credit.getCreditSequence() > getCreditSequence()) {
@@ -130,57 +204,65 @@ public final class WalletStore implements AutoCloseable {
     return new LatestReceipts(log).listReceipts(zoneCount);
   }
 
-  /** Returns the state {@code sequence}, which must be confirmed or the latest. */
-  public StateRecord getState(long sequence) {
-    return Objects.requireNonNull(
-        log.get(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class));
+  public @Nullable StateRecord findState(long sequence) {
+    return log.get(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class);
   }
 
+  public List<StateRecord> listPendingStates() {
+    return pendingSequences.stream().map(this::getState).toList();
+  }
+
+  /** Stores and indexes a verified state of any channel of the key, unless it is settled here. */
   public void putState(StateRecord record) {
-    long sequence = record.terms().sequence();
-    log.put(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class, record);
-    latestSequence = Math.max(latestSequence, sequence);
+    Transfer terms = record.terms();
+    if (!terms.sender().equals(address)) {
+      index.putStateOfOtherChannel(record);
+      return;
+    }
+    long sequence = terms.sequence();
+    boolean isNew = sequence > latestSequence || findState(sequence) == null;
+    boolean isPending = record.status() == StateRecord.Status.PENDING;
+    if (isNew || (!isPending && pendingSequences.contains(sequence))) {
+      log.put(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class, record);
+      isSummaryChanged |=
+          isPending ? pendingSequences.add(sequence) : pendingSequences.remove(sequence);
+    }
+    if (isNew) {
+      latestSequence = Math.max(latestSequence, sequence);
+      index.addState(terms);
+      orphans.removeDecidedBy(terms);
+    }
   }
 
-  /** Indexes {@code state}, which is stored and is the successor of the confirmed state. */
+  /** Records that the states {@code from} to {@code to} are stored. */
+  public void shrinkGap(long from, long to) {
+    if (from <= gapStart && to >= gapEnd) {
+      gapEnd = 0;
+    } else if (from <= gapStart) {
+      gapStart = Math.max(gapStart, to + 1);
+    } else if (to >= gapEnd) {
+      gapEnd = Math.min(gapEnd, from - 1);
+    }
+  }
+
+  /** Confirms {@code state}, which is stored and is the successor of the confirmed state. */
   public void confirmState(StateEvidence state) {
     Transfer terms = state.debit().terms();
-    Chain.Link link =
-        new Chain.Link(
-            terms.sender(), terms.sequence(), terms.priorStateHash(), terms.nextStateHash());
-    link.requirePosition(confirmedSequence + 1, getConfirmedHash());
-    if (!terms.reference().isEmpty()) {
-      log.put(
-          createKey("reference", terms.recipient(), terms.reference()),
-          Long.class,
-          terms.sequence());
+    new Chain.Link(terms.sender(), terms.sequence(), terms.priorStateHash(), terms.nextStateHash())
+        .requirePosition(confirmedSequence + 1, getConfirmedHash());
+    setConfirmedState(state);
+  }
+
+  /** Confirms the latest state, even across a gap. No transfer may be in flight. */
+  public void confirmLatestState() {
+    for (StateRecord next; (next = findState(confirmedSequence + 1)) != null; ) {
+      confirmState(next.state());
     }
-    RefundReference.parse(terms.reference())
-        .ifPresent(
-            refund ->
-                log.put(
-                    createKey("refunded", terms.recipient(), refund.paymentId()),
-                    Int128.class,
-                    getRefundedAmount(terms.recipient(), refund.paymentId()).add(terms.amount())));
-    confirmedState = state;
-    confirmedSequence = terms.sequence();
-    signedSequence = Math.max(signedSequence, confirmedSequence);
-  }
-
-  /** Returns the sequence of the confirmed transfer to {@code recipient} with {@code reference}. */
-  public @Nullable Long findPayment(Address recipient, String reference) {
-    return log.get(createKey("reference", recipient, reference), Long.class);
-  }
-
-  /** Returns the sum of the confirmed refunds of {@code paymentId} to {@code payer}. */
-  public Int128 getRefundedAmount(Address payer, Hash paymentId) {
-    return Objects.requireNonNullElse(
-        log.get(createKey("refunded", payer, paymentId), Int128.class), Int128.ZERO);
-  }
-
-  public Submission getSignedTransfer(long sequence) {
-    return Objects.requireNonNull(
-        log.get(TrieKey.ofSequence(SIGNED_TABLE, sequence), Submission.class));
+    if (latestSequence > confirmedSequence) {
+      gapStart = getGapStart();
+      gapEnd = latestSequence - 1;
+      setConfirmedState(getState(latestSequence).state());
+    }
   }
 
   public void appendSignedTransfer(Submission submission) {
@@ -189,9 +271,33 @@ public final class WalletStore implements AutoCloseable {
     log.put(TrieKey.ofSequence(SIGNED_TABLE, ++signedSequence), Submission.class, submission);
   }
 
-  /** Forgets every transfer in flight, once none of them can be signed by the zone. */
-  public void dropSignedTransfers() {
-    signedSequence = confirmedSequence;
+  /** Forgets the transfers in flight from {@code sequence}, which are abandoned or orphans. */
+  public void dropSignedTransfersFrom(long sequence) {
+    signedSequence = sequence - 1;
+  }
+
+  /** Keeps a transfer whose outcome is unknown, unless a stored state has its sequence. */
+  public void addOrphan(Submission submission) {
+    if (findState(submission.terms().sequence()) == null) {
+      orphans.add(submission);
+    }
+  }
+
+  public List<OtherChannel> listOtherChannels() {
+    return List.copyOf(otherChannels.values());
+  }
+
+  public void putOtherChannel(OtherChannel channel) {
+    isSummaryChanged |= !channel.equals(otherChannels.put(channel.zone, channel));
+  }
+
+  public boolean isExiting() {
+    return isExiting;
+  }
+
+  public void markExiting() {
+    isSummaryChanged |= !isExiting;
+    isExiting = true;
   }
 
   /**
@@ -205,23 +311,90 @@ public final class WalletStore implements AutoCloseable {
     commitCallbacks.add(callback);
   }
 
+  /**
+   * Applies {@code change} to the result of {@code read}, and returns that result once the change
+   * is durable. The change is a task, so that a failed write stops the event loop.
+   */
+  public <T> CompletableFuture<T> commitAfter(CompletableFuture<T> read, Consumer<T> change) {
+    CompletableFuture<T> durable = new CompletableFuture<>();
+    Futures.observe(
+        loop,
+        read,
+        value -> {
+          change.accept(value);
+          commit(() -> durable.complete(value));
+        },
+        durable::completeExceptionally);
+    return durable;
+  }
+
   @Override
   public void close() {
     log.close();
   }
 
-  private void writeCommit() {
-    Head head = new Head(confirmedSequence, signedSequence, latestSequence);
-    if (!head.equals(committedHead)) {
-      committedHead = head;
-      log.put(HEAD, Head.class, head);
+  private StateRecord getState(long sequence) {
+    return Objects.requireNonNull(findState(sequence));
+  }
+
+  private void setConfirmedState(StateEvidence state) {
+    confirmedState = state;
+    confirmedSequence = state.debit().terms().sequence();
+    signedSequence = Math.max(signedSequence, confirmedSequence);
+  }
+
+  private void requireCompatible(int version, Identity expected) {
+    if (version > VERSION) {
+      throw new NewerVersionException(
+          "the wallet store has version " + version + ", expected at most " + VERSION);
     }
+    Identity stored = log.get(IDENTITY, Identity.class);
+    if (stored == null) {
+      log.put(IDENTITY, Identity.class, expected);
+    } else if (!stored.equals(expected)) {
+      throw new IllegalArgumentException(
+          "the wallet store is for " + stored + ", expected " + expected);
+    }
+  }
+
+  /** Indexes every stored state by its canonical reference. The next commit makes it durable. */
+  private Position migrateFromVersion1() {
+    Head head = Objects.requireNonNullElse(log.get(HEAD, Head.class), new Head(0, 0, 0));
+    for (long sequence = 1; sequence <= head.latestSequence; sequence++) {
+      StateRecord record = findState(sequence);
+      if (record == null) {
+        continue;
+      }
+      if (sequence <= head.confirmedSequence) {
+        index.addReference(record.terms());
+      } else {
+        index.addState(record.terms());
+      }
+      if (record.status() == StateRecord.Status.PENDING) {
+        isSummaryChanged |= pendingSequences.add(sequence);
+      }
+    }
+    log.put(VERSION_KEY, Integer.class, VERSION);
+    return new Position(head.confirmedSequence, head.signedSequence, head.latestSequence, 0, 0);
+  }
+
+  private void writeCommit() {
+    Position position =
+        new Position(confirmedSequence, signedSequence, latestSequence, gapStart, gapEnd);
+    if (!position.equals(committedPosition)) {
+      committedPosition = position;
+      log.put(HEAD, Position.class, position);
+    }
+    if (isSummaryChanged) {
+      isSummaryChanged = false;
+      log.put(
+          SUMMARY,
+          Summary.class,
+          new Summary(List.copyOf(pendingSequences), listOtherChannels(), isExiting));
+    }
+    orphans.writeChanges();
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();
     log.commit(() -> callbacks.forEach(Runnable::run));
-  }
-
-  private static TrieKey createKey(String table, Address address, Object suffix) {
-    return TrieKey.ofName(table + "/" + address.zone() + "/" + address.key() + "/" + suffix);
   }
 }

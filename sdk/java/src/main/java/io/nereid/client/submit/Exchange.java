@@ -75,6 +75,7 @@ final class Exchange implements HttpClient.Listener {
   private int runningChecks;
   private boolean ended;
   private boolean closed;
+  private boolean isCancelled;
   private @Nullable String failure;
 
   Exchange(Context context, String url, List<QueuedTransfer> transfers) {
@@ -87,6 +88,10 @@ final class Exchange implements HttpClient.Listener {
   void send(HttpClient http) {
     List<Submission> submissions = transfers.stream().map(item -> item.submission).toList();
     context.observer().onRequest(url, submissions);
+    for (QueuedTransfer transfer : transfers) {
+      transfer.requestCount++;
+      transfer.exchange = this;
+    }
     lastActivityTime = loop.nanoTime();
     call = http.send(url, context.format().createRequest(submissions), TIMEOUT, this);
   }
@@ -101,6 +106,20 @@ final class Exchange implements HttpClient.Listener {
     call.cancel();
     context.observer().onRequestFailure(url, reason);
     end(reason);
+  }
+
+  /** Keeps a request that still waits for a connection from leaving after its callers gave up. */
+  void cancelIfUnused() {
+    if (status == 0 && !ended && transfers.stream().allMatch(QueuedTransfer::isFinished)) {
+      call.cancel();
+      isCancelled = true;
+      end(null);
+    }
+  }
+
+  @Override
+  public void onUnsent() {
+    transfers.forEach(transfer -> transfer.requestCount--);
   }
 
   @Override
@@ -256,10 +275,15 @@ final class Exchange implements HttpClient.Listener {
       return;
     }
     closed = true;
+    for (QueuedTransfer transfer : transfers) {
+      if (transfer.exchange == this) {
+        transfer.exchange = null;
+      }
+    }
     for (int i = answered.nextClearBit(0); i < transfers.size(); i = answered.nextClearBit(i + 1)) {
       failure = Objects.requireNonNullElse(failure, "the response has no outcome for index " + i);
       context.owner().onUnanswered(transfers.get(i));
     }
-    context.owner().onClose(this, failure);
+    context.owner().onClose(this, isCancelled ? null : failure);
   }
 }

@@ -2,12 +2,19 @@ package io.nereid.client.submit;
 
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
-import io.nereid.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
 
 /** One submission, from {@link Submitter#submit} until it finishes. Ordered by submission. */
-final class QueuedTransfer implements Cancellable, Comparable<QueuedTransfer> {
+final class QueuedTransfer implements Submitter.Handle, Comparable<QueuedTransfer> {
   final Submission submission;
   final long deadline;
+
+  /** The requests that carried it, less those that are known to have reached no server. */
+  int requestCount;
+
+  /** Its latest request, while that is open. */
+  @Nullable Exchange exchange;
+
   private final long ordinal;
   private final OutcomeListener listener;
   private final Runnable onFinish;
@@ -40,7 +47,7 @@ final class QueuedTransfer implements Cancellable, Comparable<QueuedTransfer> {
 
   void finish(Outcome outcome) {
     if (!finished) {
-      cancel();
+      markFinished();
       listener.onOutcome(outcome);
     }
   }
@@ -48,13 +55,25 @@ final class QueuedTransfer implements Cancellable, Comparable<QueuedTransfer> {
   @Override
   public void cancel() {
     if (!finished) {
-      finished = true;
-      onFinish.run();
+      markFinished();
+      if (exchange != null) {
+        exchange.cancelIfUnused();
+      }
     }
+  }
+
+  @Override
+  public boolean mayBeSent() {
+    return requestCount > 0;
   }
 
   @Override
   public int compareTo(QueuedTransfer other) {
     return Long.compare(ordinal, other.ordinal);
+  }
+
+  private void markFinished() {
+    finished = true;
+    onFinish.run();
   }
 }

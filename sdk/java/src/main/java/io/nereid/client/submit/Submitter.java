@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Transfers leave in the order of {@link #submit}, also after a retry, so an owner may pipeline.
  */
 public final class Submitter {
+  /** A submission. Cancelling it stops its retries and its listener. */
+  public interface Handle extends Cancellable {
+    /** Returns false if no server has received the transfer. After a cancellation, none will. */
+    boolean mayBeSent();
+  }
+
   private final NetworkClient network;
   private final HttpClient http;
   private final SubmitterOptions options;
@@ -62,11 +68,15 @@ public final class Submitter {
     return backlogs.get(network.requireZone(zone)).isBacklogged();
   }
 
-  /**
-   * Queues {@code submission}. Cancelling the result stops its retries and its listener, but a copy
-   * that was sent may still take effect.
-   */
-  public Cancellable submit(Submission submission, Duration timeout, OutcomeListener listener) {
+  /** Returns why the latest unsuccessful request to {@code zone} failed. */
+  public String getLastFailure(int zone) {
+    ZoneSubmitter zoneSubmitter = submitters[network.requireZone(zone)];
+    return zoneSubmitter == null ? "nothing was submitted" : zoneSubmitter.getLastFailure();
+  }
+
+  /** Queues {@code submission}. */
+  public Handle submit(Submission submission, Duration timeout, OutcomeListener listener) {
+
     int zone = network.requireZone(submission.terms().sender().zone());
     ZoneSubmitter zoneSubmitter = submitters[zone];
     if (zoneSubmitter == null) {

@@ -2,8 +2,8 @@ package io.nereid.client.submit;
 
 import io.nereid.client.rpc.Backoff;
 import io.nereid.client.rpc.Deadline;
-import io.nereid.client.rpc.LeaderFinder;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ServerSelector;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
@@ -45,7 +45,7 @@ final class ZoneSubmitter implements Exchange.Owner {
 
   private final EventLoop loop;
   private final HttpClient http;
-  private final LeaderFinder leader;
+  private final ServerSelector leader;
   private final SubmitterOptions options;
   private final BacklogMonitor backlog;
   private final Exchange.Context context;
@@ -87,7 +87,7 @@ final class ZoneSubmitter implements Exchange.Owner {
       SubmitterObserver observer) {
     this.loop = network.getLoop();
     this.http = http;
-    this.leader = network.getZone(zone).getLeaderFinder();
+    this.leader = network.getZone(zone).getServers().selector();
     this.options = options;
     this.backlog = backlog;
     this.context = new Exchange.Context(network, zone, options.format(), observer, this);
@@ -97,7 +97,11 @@ final class ZoneSubmitter implements Exchange.Owner {
     this.resumeTime = lastSendTime;
   }
 
-  Cancellable submit(Submission submission, Duration timeout, OutcomeListener listener) {
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  Submitter.Handle submit(Submission submission, Duration timeout, OutcomeListener listener) {
     long deadline = Deadline.after(loop, timeout).nanoTime();
     QueuedTransfer transfer =
         new QueuedTransfer(submission, nextOrdinal++, deadline, listener, onFinish);

@@ -17,7 +17,8 @@ public enum AbandonReason {
   REJECTED("the zone rejected the transfer as invalid"),
   INVOICE_EXPIRED("the invoice has expired"),
   REFUND_EXCEEDS_PAYMENT("the refunds would exceed the payment"),
-  TIMEOUT("the timeout elapsed with no transfer in flight");
+  RECIPIENT_ZONE_SEALED("the recipient's zone is sealed for good; ask for another address"),
+  NOT_FOUND("the channel has no payment with this recipient and reference");
 
   private final String description;
 

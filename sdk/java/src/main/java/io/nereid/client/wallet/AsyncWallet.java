@@ -1,11 +1,16 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.MisdecodedText;
+import io.nereid.client.References;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
@@ -19,15 +24,16 @@ import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The wallet of one channel. Owned by the event loop: call it there, and its futures complete
- * there. Amounts are in minor units. An invalid argument throws at once and changes nothing. No
- * future outlasts its timeout; a payment reports that as a status, other calls as {@code
- * UNAVAILABLE}.
+ * there. Amounts are in minor units. An invalid argument throws at once and changes nothing. A
+ * payment reports its timeout as a status (docs/payments.md). Other calls report it as {@code
+ * UNAVAILABLE}, but not while an answer is still arriving.
  */
 public final class AsyncWallet implements AutoCloseable {
   /** A transfer that the wallet has signed. {@code isFinal} means that it holds the receipt. */
@@ -44,26 +50,28 @@ public final class AsyncWallet implements AutoCloseable {
     }
   }
 
+  private final WalletContext context;
   private final NetworkClient network;
   private final ReadCredentials owner;
   private final WalletStore store;
   private final ChannelRefresher refresher;
   private final PaymentQueue payments;
   private final LedgerOperations ledgerOperations;
+  private final PaymentFinder finder;
 
   /**
-   * Opens or creates the store in {@code directory}, which nothing else may have open, and starts
-   * to resolve the transfers that were in flight. It needs no server.
+   * Opens or creates the store in {@code directory}, which nothing else may have open. It sends
+   * nothing.
    */
   public AsyncWallet(NetworkClient network, Disk directory, int zone, SigningKey key) {
     this.network = network;
     this.owner = ReadCredentials.ofOwner(network.requireZone(zone), key);
-    this.store =
-        new WalletStore(network.getLoop(), directory, network.getNetworkId(), owner.channel());
-    ZoneClock clock = new ZoneClock(network.getLoop());
-    this.refresher = new ChannelRefresher(network, owner, store, clock);
-    this.payments = new PaymentQueue(network, store, clock, refresher, owner);
-    this.ledgerOperations = new LedgerOperations(network, owner, store, refresher);
+    this.context = WalletContext.open(network, directory, owner);
+    this.store = context.store();
+    this.refresher = context.refresher();
+    this.payments = new PaymentQueue(context);
+    this.ledgerOperations = new LedgerOperations(context);
+    this.finder = new PaymentFinder(context, payments, ledgerOperations);
   }
 
   public Address getAddress() {
@@ -97,7 +105,7 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Throws if this wallet could never make {@code payment}. Any thread may call it. */
   public ValidPayment validatePayment(Payment payment) {
-    RefundReference.requireUnreserved(payment.reference());
+    RefundReference.requireUnreserved(References.requireValid(payment.reference()));
     requireValidRecipient(payment.recipient());
     return new ValidPayment(payment);
   }
@@ -105,20 +113,22 @@ public final class AsyncWallet implements AutoCloseable {
   /** Like {@link #pay(Payment, Duration)}, for a payment that this wallet has validated. */
   public CompletableFuture<PaymentResult> pay(ValidPayment valid, Duration timeout) {
     Payment payment = valid.payment;
-    Deadline deadline = createDeadline(timeout);
-    CompletableFuture<PaymentResult> result =
-        payments.add(payment, PaymentCall.Limits.NONE, timeout);
-    return payment.recipient().isLedgerAccount()
-        ? result.thenCompose(signed -> ledgerOperations.waitForWithdrawal(signed, deadline))
-        : result;
+    return enqueue(
+        payment,
+        new PaymentCall.Terms(payment.toKey().reference(), Long.MAX_VALUE, null),
+        null,
+        timeout);
   }
 
   /** Verifies {@code invoice} and pays it once. An expired invoice still reports its payment. */
   public CompletableFuture<PaymentResult> payInvoice(Invoice invoice, Duration timeout) {
     invoice.verify(network.getNetworkId());
+    Invoice.Terms terms = invoice.terms();
+    requireValidRecipient(terms.merchant());
     return enqueue(
         Payment.fromInvoice(invoice),
-        new PaymentCall.Limits(invoice.terms().expiresAt(), Long.MAX_VALUE),
+        new PaymentCall.Terms(terms.reference(), terms.expiresAt(), null),
+        null,
         timeout);
   }
 
@@ -133,20 +143,30 @@ public final class AsyncWallet implements AutoCloseable {
       throw new IllegalArgumentException(
           "the payment's recipient is " + original.recipient() + ", expected " + getAddress());
     }
-    Payment refund =
-        new Payment(
-            original.sender(),
-            amount,
-            new RefundReference(received.debit().transfer().id(), key).toString());
-    Deadline deadline = createDeadline(timeout);
-    return network
-        .verifyReceipt(received, timeout)
-        .thenCompose(
-            _ ->
-                enqueue(
-                    refund,
-                    new PaymentCall.Limits(Long.MAX_VALUE, original.amount()),
-                    deadline.getRemaining()));
+    Payment refund = Payment.ofRefund(received, amount, key);
+    requireValidRecipient(refund.recipient());
+    return enqueue(
+        refund,
+        new PaymentCall.Terms(refund.reference(), Long.MAX_VALUE, received),
+        network.verifyReceipt(received, timeout),
+        timeout);
+  }
+
+  /** Ends the open calls for {@code key} now, as their timeouts would. */
+  public void abortPayment(Payment.Key key) {
+    payments.listOpenCalls(key).forEach(payments::endCall);
+  }
+
+  /** Returns what became of a payment by any copy of the wallet. It never signs or sends one. */
+  public CompletableFuture<PaymentLookup> getPayment(
+      Address recipient, String reference, Duration timeout) {
+    Transfer.requireValidReference(reference);
+    return finder.getPayment(recipient, reference, createDeadline(timeout));
+  }
+
+  /** Returns the stored payments that are unknown or pending. It needs no server. */
+  public List<PaymentResult> listUnresolvedPayments() {
+    return finder.listUnresolvedPayments();
   }
 
   public CompletableFuture<PaymentResult> withdraw(
@@ -157,7 +177,7 @@ public final class AsyncWallet implements AutoCloseable {
   /** Moves {@code amount} from the ledger account of {@code accountKey} to this channel. */
   public CompletableFuture<DepositResult> deposit(
       SigningKey accountKey, long amount, String reference, Duration timeout) {
-    return ledgerOperations.deposit(accountKey, amount, reference, createDeadline(timeout));
+    return new Deposits(context).deposit(accountKey, amount, reference, createDeadline(timeout));
   }
 
   /** Returns the balance that the zone's latest signed states prove, and stores that evidence. */
@@ -167,7 +187,8 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Returns the balance that the stored evidence proves, which may be out of date. */
   public Balance getStoredBalance() {
-    return createBalance(null);
+    Balance balance = createBalance(null);
+    return store.isExiting() ? balance.withExitPaid() : balance;
   }
 
   /**
@@ -182,18 +203,44 @@ public final class AsyncWallet implements AutoCloseable {
                     found.record != null && found.record.status() == StateRecord.Status.FINAL));
   }
 
-  /** Returns the last state that is indexed by reference. It grows during {@link #synchronize}. */
-  public long getIndexedSequence() {
-    return store.getConfirmedSequence();
+  /**
+   * Returns a paid reference of which that of the unpaid {@code payment} may be a rewritten form.
+   * {@link #synchronize} makes the answer complete.
+   */
+  public Optional<String> findNearDuplicate(Payment payment) {
+    return Optional.ofNullable(payments.getChecks().findMisdecodedPayment(payment))
+        .map(_ -> MisdecodedText.decodeAsAscii(payment.toKey().reference()))
+        .or(
+            () ->
+                store
+                    .getIndex()
+                    .findNearDuplicate(payment.recipient(), payment.toKey().reference()));
   }
 
-  /** Resolves the transfers in flight, and indexes the states that other copies have signed. */
+  /**
+   * Indexes the whole history, so that no later payment depends on a search by the zone, and
+   * updates the unresolved payments. {@code timeout} covers each step.
+   */
   public CompletableFuture<Balance> synchronize(Duration timeout) {
-    Deadline deadline = createDeadline(timeout);
+    HistoryIndexer history = context.zoneHistory();
     return refresher
-        .refreshFromZone(deadline)
+        .refreshAllChannels(createDeadline(timeout))
         .thenCompose(
-            view -> payments.waitUntilResolved(deadline).thenApply(_ -> createBalance(view)));
+            view ->
+                payments
+                    .waitUntilIdle(timeout)
+                    .thenCompose(_ -> history.indexGap(timeout))
+                    .thenCompose(_ -> history.indexPendingStates(timeout))
+                    .thenApply(_ -> createBalance(view)));
+  }
+
+  /** Like {@link #refreshEvidence}, and finds the channel's exit and the key's other channels. */
+  public CompletableFuture<EvidenceSource> restoreFromNetwork(Duration timeout) {
+    CompletableFuture<?> channels =
+        context.otherChannels().discoverChannels(createDeadline(timeout));
+    CompletableFuture<?> exit = Futures.emptyOn(ErrorCode.UNAVAILABLE, getExitStatus(timeout));
+    return refreshEvidence(timeout)
+        .thenCombine(CompletableFuture.allOf(channels, exit), (source, _) -> source);
   }
 
   /** Stores the latest evidence of the zone or, if it is silent, of the watchtowers. */
@@ -227,7 +274,7 @@ public final class AsyncWallet implements AutoCloseable {
   }
 
   public CompletableFuture<Optional<ExitView>> getExitStatus(Duration timeout) {
-    return network.getLedger().findExit(getAddress(), timeout);
+    return ledgerOperations.findExit(timeout);
   }
 
   /** Closes the files. The event loop must have stopped. */
@@ -251,14 +298,42 @@ public final class AsyncWallet implements AutoCloseable {
   }
 
   private CompletableFuture<PaymentResult> enqueue(
-      Payment payment, PaymentCall.Limits limits, Duration timeout) {
-    requireValidRecipient(payment.recipient());
-    return payments.add(payment, limits, timeout);
+      Payment payment,
+      PaymentCall.Terms terms,
+      @Nullable CompletableFuture<?> precondition,
+      Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    return payments
+        .add(payment, terms, precondition, timeout)
+        .thenCompose(
+            result ->
+                payment.recipient().isLedgerAccount()
+                    ? ledgerOperations.waitForWithdrawal(result, deadline)
+                    : explainLinkDown(result, deadline));
+  }
+
+  private CompletableFuture<PaymentResult> explainLinkDown(
+      PaymentResult result, Deadline deadline) {
+    if (result.reason() != AbandonReason.LINK_DOWN) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return network
+        .getSeals()
+        .checkSeal(result.payment().recipient().zone(), deadline.clamp(SealMonitor.CHECK_INTERVAL))
+        .thenApply(
+            isSealed ->
+                isSealed
+                    ? PaymentResult.ofAbandonment(
+                        result.payment(), AbandonReason.RECIPIENT_ZONE_SEALED, null)
+                    : result);
   }
 
   private Balance createBalance(@Nullable ChannelView view) {
     return Balance.fromEvidence(
-        getAddress(), store.getEvidence(), view, payments.getPipeline().getUnconfirmedCount());
+        getAddress(),
+        store.getEvidence(),
+        view,
+        payments.getPipeline().getUnconfirmedCount() + store.getOrphans().listAll().size());
   }
 
   private Deadline createDeadline(Duration timeout) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A channel's balance in minor units.
  *
- * @param balance the signed {@code totals}' balance, minus the exit payouts that the zone reports
+ * @param balance the signed {@code totals}' balance, minus the exit payouts that the zone reports.
+ *     Without the zone, it is 0 from the exit on, since the ledger may have paid it
  * @param inFlightCount transfers that this wallet signed and whose outcome it does not know yet
  */
 public record Balance(
@@ -41,5 +42,9 @@ public record Balance(
         credit == null ? 0 : credit.getCreditSequence(),
         view != null && view.exiting(),
         inFlightCount);
+  }
+
+  Balance withExitPaid() {
+    return new Balance(address, 0, totals, sequence, creditSequence, true, inFlightCount);
   }
 }

@@ -2,35 +2,41 @@ package io.nereid.client.wallet;
 
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
-import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
-import io.nereid.runtime.EventLoop;
+import io.nereid.protocol.core.VerificationException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Brings the wallet's evidence and its estimate of the zone's time up to date. */
+/** Brings the wallet's evidence, its orphans and its estimate of the zone's time up to date. */
 final class ChannelRefresher {
-  private final EventLoop loop;
+
   private final ChannelReader zoneReader;
   private final List<ChannelReader> watchtowerReaders;
   private final WalletStore store;
   private final ZoneClock clock;
+  private final HistoryIndexer history;
+  private final OtherChannels otherChannels;
 
   ChannelRefresher(
-      NetworkClient network, ReadCredentials owner, WalletStore store, ZoneClock clock) {
-    this.loop = network.getLoop();
-    this.zoneReader = network.createReader(owner);
-    this.watchtowerReaders =
-        network.getWatchtowers(owner.channel().zone()).split().stream()
-            .map(watchtower -> network.createReader(owner, watchtower))
-            .toList();
+      NetworkClient network,
+      ReadCredentials owner,
+      WalletStore store,
+      ZoneClock clock,
+      HistoryIndexer history,
+      OtherChannels otherChannels) {
+
+    this.zoneReader = history.reader();
+    this.watchtowerReaders = network.createStaleReaders(owner);
+
     this.store = store;
     this.clock = clock;
+    this.history = history;
+    this.otherChannels = otherChannels;
   }
 
   ChannelReader getZoneReader() {
@@ -39,18 +45,36 @@ final class ChannelRefresher {
 
   /** Returns the zone's view, once the store holds evidence that is at least as recent. */
   CompletableFuture<ChannelView> refreshFromZone(Deadline deadline) {
-    return zoneReader
-        .getView(deadline.getRemaining())
-        .thenCompose(
-            view -> {
-              clock.setTime(view.zoneTime());
-              if (view.sequence() <= store.getLatestSequence()
-                  && view.creditSequence() <= store.getCreditSequence()) {
-                return CompletableFuture.completedFuture(view);
-              }
-              return storeEvidence(zoneReader.getEvidence(deadline.getRemaining()))
-                  .thenApply(_ -> view);
-            });
+    // An empty store needs the evidence in any case, so asking now saves a round trip.
+    CompletableFuture<?> firstEvidence =
+        store.getLatestSequence() == 0 && store.getCreditSequence() == 0
+            ? storeEvidence(zoneReader.getEvidence(deadline.getRemaining()))
+            : CompletableFuture.completedFuture(null);
+    CompletableFuture<ChannelView> current =
+        zoneReader
+            .getView(deadline.getRemaining())
+            .thenCompose(
+                view ->
+                    firstEvidence
+                        .thenCompose(_ -> fetchEvidenceIfBehind(view, deadline))
+                        .thenCompose(
+                            _ -> history.indexOrphans(view.sequence(), deadline.getRemaining()))
+                        .thenApply(_ -> view));
+    return store.commitAfter(
+        current,
+        view -> {
+          clock.setTime(view.zoneTime());
+          store.getOrphans().removeExpired(view);
+          if (view.exiting()) {
+            store.markExiting();
+          }
+        });
+  }
+
+  /** Like {@link #refreshFromZone}, and indexes the key's new payments in other zones. */
+  CompletableFuture<ChannelView> refreshAllChannels(Deadline deadline) {
+    return refreshFromZone(deadline)
+        .thenCombine(otherChannels.indexOpenChannels(deadline), (view, _) -> view);
   }
 
   /**
@@ -61,21 +85,30 @@ final class ChannelRefresher {
     Duration share = deadline.getRemaining().dividedBy(2);
     return storeEvidence(zoneReader.getEvidence(share))
         .thenApply(_ -> EvidenceSource.ZONE)
-        .exceptionallyCompose(_ -> refreshFromWatchtowers(deadline.getRemaining()));
+        .exceptionallyCompose(_ -> refreshFromWatchtowers(deadline.clamp(share)));
   }
 
   /** Completes once the verified {@code evidence} is durable. */
   CompletableFuture<Void> storeEvidence(CompletableFuture<ChannelEvidence> evidence) {
-    CompletableFuture<Void> stored = new CompletableFuture<>();
-    Futures.observe(
-        loop,
-        evidence,
-        verified -> {
-          store.mergeEvidence(verified);
-          store.commit(() -> stored.complete(null));
-        },
-        stored::completeExceptionally);
-    return stored;
+    return store.commitAfter(evidence, store::mergeEvidence).thenApply(_ -> null);
+  }
+
+  private CompletableFuture<Void> fetchEvidenceIfBehind(ChannelView view, Deadline deadline) {
+    if (isAtLeast(view)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return storeEvidence(zoneReader.getEvidence(deadline.getRemaining()))
+        .thenRun(
+            () ->
+                VerificationException.require(
+                    isAtLeast(view),
+                    "the zone's evidence is older than its view at block %s",
+                    view.blockHeight()));
+  }
+
+  private boolean isAtLeast(ChannelView view) {
+    return view.sequence() <= store.getLatestSequence()
+        && view.creditSequence() <= store.getCreditSequence();
   }
 
   private CompletableFuture<EvidenceSource> refreshFromWatchtowers(Duration timeout) {

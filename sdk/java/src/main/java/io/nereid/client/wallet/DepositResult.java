@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 
 /**
@@ -7,5 +8,13 @@ import io.nereid.protocol.core.Hash;
  *
  * @param status {@code FINAL} once the channel is credited, {@code PENDING} once the ledger has
  *     executed the deposit, and otherwise {@code UNKNOWN}
+ * @param recipient the channel, which is in another zone if the key made the deposit before a move
+ * @param duplicate true if the ledger had executed the deposit before this call
  */
-public record DepositResult(PaymentResult.Status status, Hash id, long amount, String reference) {}
+public record DepositResult(
+    PaymentResult.Status status,
+    Hash id,
+    long amount,
+    String reference,
+    Address recipient,
+    boolean duplicate) {}

@@ -76,7 +76,8 @@ public final class ExitChallenger implements AutoCloseable {
     this.ledger = network.getLedger();
     this.zoneReader = network.createReader(credentials);
     this.watchtowerReader =
-        network.createReader(credentials, network.getWatchtowers(credentials.channel().zone()));
+        network.createStaleReader(
+            credentials, network.getWatchtowers(credentials.channel().zone()));
     this.zone = credentials.channel().zone();
     this.store = new KeyValueLog(loop, directory);
     this.latestReceipts = new LatestReceipts(store);

@@ -1,9 +1,5 @@
 package io.nereid.client.wallet;
 
-import io.nereid.client.rpc.Chain;
-import io.nereid.client.rpc.ChainFeed;
-import io.nereid.client.rpc.ChainSearch;
-import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
@@ -13,30 +9,23 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
-import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
-import io.nereid.protocol.core.Domain;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
-import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ExitOrder;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
-/** A wallet's claims on the ledger: deposits, withdrawals and its exit. Each can be repeated. */
+/** A wallet's claims on the ledger: withdrawals and its exit. Each can be repeated. */
 final class LedgerOperations {
   /** An exit must not spend its time on servers that are gone. */
   private static final Duration MAX_EVIDENCE_WAIT = Duration.ofSeconds(6);
@@ -47,33 +36,33 @@ final class LedgerOperations {
   private final WalletStore store;
   private final ChannelRefresher refresher;
 
-  LedgerOperations(
-      NetworkClient network, ReadCredentials owner, WalletStore store, ChannelRefresher refresher) {
-    this.network = network;
+  LedgerOperations(WalletContext wallet) {
+    this.network = wallet.network();
     this.ledger = network.getLedger();
-    this.owner = owner;
-    this.store = store;
-    this.refresher = refresher;
+    this.owner = wallet.owner();
+    this.store = wallet.store();
+    this.refresher = wallet.refresher();
   }
 
-  CompletableFuture<DepositResult> deposit(
-      SigningKey accountKey, long amount, String reference, Deadline deadline) {
-    Hash nonce = Domain.hashEncoded(reference.getBytes(StandardCharsets.UTF_8));
-    DepositOrder order =
-        new DepositOrder(
-            network.getNetworkId(), accountKey.getPublicKey(), owner.channel(), amount, nonce);
-    Hash id = order.computeId();
-    return ledger
-        .submitUntilFound(
-            order.sign(accountKey), timeout -> ledger.findDeposit(id, timeout), deadline)
-        .thenCompose(
-            included ->
-                included.isEmpty()
-                    ? CompletableFuture.completedFuture(Status.UNKNOWN)
-                    : Futures.emptyOn(
-                            ErrorCode.UNAVAILABLE, waitForCredit(included.get(), deadline))
-                        .thenApply(status -> status.orElse(Status.PENDING)))
-        .thenApply(status -> new DepositResult(status, id, amount, reference));
+  /** Returns the {@code result} of a withdrawal as final if the ledger says that it has paid it. */
+  CompletableFuture<PaymentResult> checkWithdrawal(PaymentResult result, Deadline deadline) {
+    return Futures.emptyOn(
+            ErrorCode.UNAVAILABLE,
+            ledger.findWithdrawal(Objects.requireNonNull(result.debit()), deadline.getRemaining()))
+        .thenApply(
+            view ->
+                view.flatMap(Function.identity()).filter(WithdrawalView::paid).isPresent()
+                    ? result.withStatus(Status.FINAL)
+                    : result);
+  }
+
+  /** Returns the ledger's view of the channel's exit, and stores that there is one. */
+  CompletableFuture<Optional<ExitView>> findExit(Duration timeout) {
+    return store.commitAfter(
+        ledger.findExit(owner.channel(), timeout),
+        exit ->
+            exit.filter(view -> view.phase() != ExitView.Phase.QUEUED)
+                .ifPresent(_ -> store.markExiting()));
   }
 
   /** Files the claim of a signed withdrawal, as watchtowers also do, and waits for its payout. */
@@ -127,8 +116,7 @@ final class LedgerOperations {
     List<ExitView> lastView = new ArrayList<>(1);
     Function<Duration, CompletableFuture<Optional<ExitView>>> findIncluded =
         timeout ->
-            ledger
-                .findExit(owner.channel(), timeout)
+            findExit(timeout)
                 .thenApply(
                     view -> {
                       lastView.clear();
@@ -147,39 +135,5 @@ final class LedgerOperations {
                             new ApiException(
                                 ErrorCode.UNAVAILABLE,
                                 "the ledger did not confirm the exit; file it again")));
-  }
-
-  private CompletableFuture<Status> waitForCredit(DepositView deposit, Deadline deadline) {
-    ChannelReader reader = refresher.getZoneReader();
-    // The zone block of the credit may have consumed only a part of the ledger block.
-    Predicate<CreditRecord> isCandidate =
-        record -> record.credit().inclusion().header().ledgerHeight() >= deposit.includedAt() - 1;
-    return new ChainSearch<>(reader, Chain.CREDITS)
-        .findFirst(isCandidate, deadline)
-        .thenCompose(
-            from -> {
-              ChainFeed<CreditRecord> feed = reader.openFeed(Chain.CREDITS, from);
-              return Futures.repeatUntilPresent(
-                      network.getLoop(), () -> pollForCredit(feed, deposit.id(), deadline))
-                  .whenComplete((_, _) -> feed.close());
-            });
-  }
-
-  private CompletableFuture<Optional<Status>> pollForCredit(
-      ChainFeed<CreditRecord> feed, Hash depositId, Deadline deadline) {
-    return feed.poll(deadline.getRemaining())
-        .thenCompose(
-            credits -> {
-              if (credits.stream()
-                  .noneMatch(record -> record.credit().state().sourceId().equals(depositId))) {
-                return CompletableFuture.completedFuture(
-                    Optional.of(Status.PENDING).filter(_ -> deadline.isExpired()));
-              }
-              return refresher
-                  .storeEvidence(
-                      CompletableFuture.completedFuture(
-                          new ChannelEvidence(null, credits.getLast())))
-                  .thenApply(_ -> Optional.of(Status.FINAL));
-            });
   }
 }

@@ -1,9 +1,12 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.References;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.Receipt;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
@@ -14,8 +17,12 @@ import java.util.random.RandomGenerator;
  * @param amount in minor units
  */
 public record Payment(Address recipient, long amount, String reference) {
-  /** What makes two requests the same payment. */
-  public record Key(Address recipient, String reference) {}
+  /** What makes two requests the same payment. It holds the canonical form of the reference. */
+  public record Key(Address recipient, String reference) {
+    public Key {
+      reference = References.canonicalize(reference);
+    }
+  }
 
   public Payment {
     Ranges.requirePositive("amount", amount);
@@ -25,6 +32,19 @@ public record Payment(Address recipient, long amount, String reference) {
   public static Payment fromInvoice(Invoice invoice) {
     Invoice.Terms terms = invoice.terms();
     return new Payment(terms.merchant(), terms.amount(), terms.reference());
+  }
+
+  /** Returns the refund of {@code amount} of the payment {@code received}, named by {@code key}. */
+  public static Payment ofRefund(Receipt received, long amount, String key) {
+    return new Payment(
+        received.terms().sender(),
+        amount,
+        new RefundReference(received.debit().transfer().id(), References.requireValid(key))
+            .toString());
+  }
+
+  static Payment fromTransfer(Transfer terms) {
+    return new Payment(terms.recipient(), terms.amount(), terms.reference());
   }
 
   /** Returns a reference with 128 random bits, for a payment that has no name of its own. */

@@ -1,22 +1,30 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One caller's wait for a payment. Several calls may wait for the same transfer. */
 final class PaymentCall {
   /**
-   * Conditions that are checked when the transfer is signed.
+   * What the transfer carries, and the conditions that are checked when it is signed.
    *
    * @param notAfter the zone time at which an invoice expires
-   * @param refundableAmount for a refund, the amount of the refunded payment
+   * @param refunded for a refund, the receipt of the refunded payment
    */
-  record Limits(long notAfter, long refundableAmount) {
-    static final Limits NONE = new Limits(Long.MAX_VALUE, Long.MAX_VALUE);
-  }
+  record Terms(String signedReference, long notAfter, @Nullable Receipt refunded) {}
 
   final Payment payment;
-  final Limits limits;
+  final Payment.Key key;
+  final Terms terms;
+
+  /** The transfers that were signed for this call. */
+  final List<Hash> transferIds = new ArrayList<>(1);
+
   final CompletableFuture<PaymentResult> result = new CompletableFuture<>();
 
   /** The number of refreshes that had started before this call; their data may predate it. */
@@ -25,15 +33,22 @@ final class PaymentCall {
   /** The transfer that this call waits for; null while the call is queued. */
   @Nullable TrackedTransfer transfer;
 
-  /** True unless {@link #transfer} was signed for this call. */
-  boolean duplicate;
+  /** The zone has searched the states that the store lacks, up to this one, for the reference. */
+  long searchedSequence;
 
   /** The result, while it waits for its evidence to be durable. */
   @Nullable PaymentResult decision;
 
-  PaymentCall(Payment payment, Limits limits, long priorRefreshCount) {
+  PaymentCall(Payment payment, Terms terms, long priorRefreshCount) {
     this.payment = payment;
-    this.limits = limits;
+    this.key = payment.toKey();
+    this.terms = terms;
+
     this.priorRefreshCount = priorRefreshCount;
+  }
+
+  PaymentResult createResult(StateRecord record) {
+    return PaymentResult.ofRecord(
+        payment, record, !transferIds.contains(record.state().debit().transfer().id()));
   }
 }

@@ -1,28 +1,22 @@
 package io.nereid.client.wallet;
 
-import io.nereid.client.Amounts;
-import io.nereid.client.rpc.Chain;
-import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
-import io.nereid.client.rpc.NetworkClient;
-import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.api.RefundReference;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,84 +25,115 @@ import org.jspecify.annotations.Nullable;
  */
 final class PaymentQueue implements Pipeline.Listener {
   static final int MAX_OPEN_CALLS = 16_384;
+  static final String ORPHAN_MESSAGE = "a transfer with this reference may still be signed";
 
-  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
-  private static final String NO_ANSWER = "the zone did not answer";
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WATCHTOWER_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_CONCURRENT_SEARCHES = 32;
 
+  /** Reading this many states costs about as much as one search. */
+  private static final int STATES_PER_SEARCH = 8;
+
+  private final WalletContext wallet;
   private final EventLoop loop;
-  private final Amounts amounts;
   private final WalletStore store;
-  private final ZoneClock clock;
-  private final ChannelRefresher refresher;
+  private final SealMonitor seals;
   private final Pipeline pipeline;
+  private final PaymentChecks checks;
+  private final SequencedSet<PaymentCall> openCalls = new LinkedHashSet<>();
   private final SequencedSet<PaymentCall> queue = new LinkedHashSet<>();
-  private @Nullable CompletableFuture<Void> resolution;
-  private int openCallCount;
+  private @Nullable CompletableFuture<Void> idleWaiter;
+  private @Nullable String lastReadFailure;
   private long startedRefreshCount;
   private long lastCompletedRefresh;
-  private boolean reading;
-  private String lastReadFailure = NO_ANSWER;
-  private boolean drainScheduled;
+  private boolean isReading;
+  private boolean isDrainScheduled;
+  private boolean isSealCheckScheduled;
 
-  PaymentQueue(
-      NetworkClient network,
-      WalletStore store,
-      ZoneClock clock,
-      ChannelRefresher refresher,
-      ReadCredentials owner) {
-    this.loop = network.getLoop();
-    this.amounts = new Amounts(network.getGenesis().currency());
-    this.store = store;
-    this.clock = clock;
-    this.refresher = refresher;
-    this.pipeline = new Pipeline(network, store, clock, owner, this);
+  PaymentQueue(WalletContext wallet) {
+    this.wallet = wallet;
+    this.loop = wallet.getLoop();
+    this.store = wallet.store();
+    this.seals = wallet.network().getSeals();
+    this.pipeline = new Pipeline(wallet.network(), store, wallet.clock(), wallet.owner(), this);
+    this.checks = new PaymentChecks(wallet, pipeline);
   }
 
   Pipeline getPipeline() {
     return pipeline;
   }
 
+  PaymentChecks getChecks() {
+    return checks;
+  }
+
+  /** Starts a call, which joins the queue once {@code precondition}, if any, has succeeded. */
   CompletableFuture<PaymentResult> add(
-      Payment payment, PaymentCall.Limits limits, Duration timeout) {
-    if (openCallCount >= MAX_OPEN_CALLS) {
+      Payment payment,
+      PaymentCall.Terms terms,
+      @Nullable CompletableFuture<?> precondition,
+      Duration timeout) {
+    if (openCalls.size() >= MAX_OPEN_CALLS) {
       throw new ApiException(
           ErrorCode.OVERLOADED,
           "the wallet already has " + MAX_OPEN_CALLS + " payments in progress");
     }
-    openCallCount++;
-    PaymentCall call = new PaymentCall(payment, limits, startedRefreshCount);
-    Cancellable timer = loop.schedule(timeout, () -> expireCall(call));
-    if (!attachToEarlierTransfer(call)) {
-      queue.add(call);
-      onProgress();
+    PaymentCall call = new PaymentCall(payment, terms, startedRefreshCount);
+    openCalls.add(call);
+    Cancellable timer = loop.schedule(timeout, () -> endCall(call));
+    if (precondition == null) {
+      enqueue(call);
+    } else {
+      Futures.observe(loop, precondition, _ -> enqueue(call), failure -> failCall(call, failure));
     }
+    scheduleSealCheck();
     return call.result.whenComplete(
         (_, _) -> {
           timer.cancel();
-          openCallCount--;
+          openCalls.remove(call);
         });
   }
 
-  /** Completes once no transfer is in flight and the whole known history is indexed. */
-  CompletableFuture<Void> waitUntilResolved(Deadline deadline) {
-    if (resolution == null) {
-      resolution = new CompletableFuture<>();
+  List<PaymentCall> listOpenCalls(Payment.Key key) {
+    return openCalls.stream().filter(call -> call.key.equals(key)).toList();
+  }
+
+  /** Ends {@code call} with what is known now. Nothing is sent for it afterwards. */
+  void endCall(PaymentCall call) {
+    if (call.decision != null || call.result.isDone()) {
+      return;
     }
-    CompletableFuture<Void> result = resolution.copy();
+    queue.remove(call);
+    String cause =
+        call.transfer == null
+            ? Objects.requireNonNullElse(lastReadFailure, "the zone did not answer in time")
+            : pipeline.getLastFailure();
+    if (call.transfer != null) {
+      pipeline.detach(call, call.transfer);
+    }
+    TrackedTransfer transfer = pipeline.findTransfer(call.key);
+    RuntimeException conflict =
+        checks.findConflict(call.payment, transfer == null ? null : transfer.terms());
+    if (conflict != null) {
+      failCall(call, conflict);
+    } else if (transfer != null && transfer.record != null) {
+      pipeline.report(call, call.createResult(transfer.record));
+    } else {
+      call.result.complete(
+          transfer != null || wallet.findOrphan(call.key) != null
+              ? PaymentResult.ofUnknown(call.payment, cause)
+              : PaymentResult.ofNotSent(call.payment, cause));
+    }
     onProgress();
-    Cancellable timer =
-        loop.schedule(
-            deadline.getRemaining(),
-            () ->
-                result.completeExceptionally(
-                    new ApiException(
-                        ErrorCode.UNAVAILABLE,
-                        "the wallet has indexed %d of %d states, and %d transfers are in flight"
-                            .formatted(
-                                store.getConfirmedSequence(),
-                                store.getLatestSequence(),
-                                pipeline.getUnconfirmedCount()))));
-    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** Completes once no transfer is in flight, and the next one would follow the latest state. */
+  CompletableFuture<Void> waitUntilIdle(Duration timeout) {
+    if (idleWaiter == null) {
+      idleWaiter = new CompletableFuture<>();
+    }
+    onProgress();
+    return Futures.limitWait(loop, idleWaiter, timeout);
   }
 
   @Override
@@ -118,27 +143,40 @@ final class PaymentQueue implements Pipeline.Listener {
   }
 
   @Override
+  public void onRefusal(PaymentCall call, AbandonReason reason) {
+    reportAbandonment(call, PaymentResult.ofAbandonment(call.payment, reason, null));
+  }
+
+  @Override
   public void onProgress() {
-    if (!drainScheduled) {
-      drainScheduled = true;
+    if (!isDrainScheduled) {
+      isDrainScheduled = true;
       loop.execute(this::drainQueue);
     }
   }
 
+  private void enqueue(PaymentCall call) {
+    if (call.decision == null && !call.result.isDone() && !attachToEarlierTransfer(call)) {
+      queue.add(call);
+      onProgress();
+    }
+  }
+
   private void drainQueue() {
-    drainScheduled = false;
-    if (pipeline.isBehind()) {
-      if (!queue.isEmpty() || resolution != null) {
-        readHistory();
+    isDrainScheduled = false;
+    if (seals.isSealed(wallet.getZone())) {
+      pipeline.orphanAll();
+      resolveInSealedZone();
+    } else if (pipeline.catchUp()) {
+      while (!queue.isEmpty() && !pipeline.isFull() && dispatchCall(queue.getFirst())) {
+        queue.removeFirst();
       }
-      return;
+    } else if (!queue.isEmpty()) {
+      refreshChannel();
     }
-    while (!queue.isEmpty() && !pipeline.isFull() && dispatchCall(queue.getFirst())) {
-      queue.removeFirst();
-    }
-    CompletableFuture<Void> waiter = resolution;
+    CompletableFuture<Void> waiter = idleWaiter;
     if (waiter != null && pipeline.getUnconfirmedCount() == 0) {
-      resolution = null;
+      idleWaiter = null;
       store.commit(() -> waiter.complete(null));
     }
   }
@@ -148,161 +186,188 @@ final class PaymentQueue implements Pipeline.Listener {
     if (attachToEarlierTransfer(call)) {
       return true;
     }
-    if (!clock.isSynchronized()) {
+    boolean isRefreshed = lastCompletedRefresh > call.priorRefreshCount;
+    Transfer orphan = wallet.findOrphan(call.key);
+    if (!wallet.clock().isSynchronized()
+        || (!isRefreshed && (orphan != null || wallet.otherChannels().hasOpenChannel()))) {
       refreshChannel();
       return false;
     }
-    AbandonReason violation = findViolation(call);
+    if (orphan != null && pipeline.resumeOrphan(call)) {
+      return true;
+    }
+    if (call.searchedSequence < store.getGapEnd()) {
+      searchGap();
+      return false;
+    }
+    RuntimeException conflict =
+        orphan != null
+            ? checks.findConflict(call.payment, orphan)
+            : checks.findMisdecodedPayment(call.payment);
+    if (conflict != null) {
+      failCall(call, conflict);
+      return true;
+    }
+    PaymentResult violation = checks.findViolation(call);
     if (violation == null) {
       pipeline.sign(call);
       return true;
     }
     // A new credit, another copy's payment or a refusal in the pipeline may change the answer.
-    if (lastCompletedRefresh <= call.priorRefreshCount) {
+    if (!isRefreshed) {
       refreshChannel();
       return false;
     }
     if (pipeline.getUnconfirmedCount() > 0) {
       return false;
     }
-    PaymentResult result =
-        PaymentResult.ofAbandonment(call.payment, violation, describeViolation(call, violation));
-    call.decision = result;
-    loop.execute(() -> call.result.complete(result));
+    reportAbandonment(call, violation);
     return true;
   }
 
-  private @Nullable AbandonReason findViolation(PaymentCall call) {
-    Payment payment = call.payment;
-    if (clock.getTimeMillis() > call.limits.notAfter()) {
-      return AbandonReason.INVOICE_EXPIRED;
-    }
-    Optional<Int128> refunded = sumEarlierRefunds(payment);
-    if (refunded.isPresent()
-        && refunded
-            .get()
-            .add(payment.amount())
-            .isGreaterThan(Int128.of(call.limits.refundableAmount()))) {
-      return AbandonReason.REFUND_EXCEEDS_PAYMENT;
-    }
-    if (Int128.of(payment.amount()).isGreaterThan(pipeline.getSpendableTotals().computeBalance())) {
-      return AbandonReason.INSUFFICIENT_FUNDS;
-    }
-    return null;
-  }
-
-  /** Returns nothing unless {@code payment} is a refund. */
-  private Optional<Int128> sumEarlierRefunds(Payment payment) {
-    return RefundReference.parse(payment.reference())
-        .map(refund -> pipeline.sumRefunds(payment.recipient(), refund.paymentId()));
-  }
-
-  private @Nullable String describeViolation(PaymentCall call, AbandonReason violation) {
-    return violation != AbandonReason.REFUND_EXCEEDS_PAYMENT
-        ? null
-        : "%s of %s is refunded already"
-            .formatted(
-                amounts.format(sumEarlierRefunds(call.payment).orElseThrow()),
-                amounts.format(call.limits.refundableAmount()));
+  private void reportAbandonment(PaymentCall call, PaymentResult abandonment) {
+    pipeline.report(
+        call,
+        wallet.findOrphan(call.key) == null
+            ? abandonment
+            : PaymentResult.ofUnknown(call.payment, ORPHAN_MESSAGE));
   }
 
   private boolean attachToEarlierTransfer(PaymentCall call) {
-    TrackedTransfer earlier = pipeline.findTransfer(call.payment.toKey());
+    TrackedTransfer earlier = pipeline.findTransfer(call.key);
     if (earlier == null) {
       return false;
     }
-    if (earlier.terms().amount() == call.payment.amount()) {
+    RuntimeException conflict = checks.findConflict(call.payment, earlier.terms());
+    if (conflict == null) {
       pipeline.attach(call, earlier);
     } else {
-      failCall(
-          call, new ReferenceConflictException(call.payment, earlier.terms().amount(), amounts));
+      failCall(call, conflict);
     }
     return true;
   }
 
-  private void expireCall(PaymentCall call) {
-    if (queue.remove(call)) {
-      onProgress();
-      if (!attachToEarlierTransfer(call)) {
-        call.decision =
-            pipeline.isBehind()
-                ? PaymentResult.ofUnknown(
-                    call.payment, "the search of the history for the reference is incomplete")
-                : PaymentResult.ofAbandonment(
-                    call.payment, AbandonReason.TIMEOUT, reading ? lastReadFailure : null);
-      }
-    }
-    if (call.decision != null) {
-      call.result.complete(call.decision);
-    } else if (call.transfer != null) {
-      call.result.complete(pipeline.detach(call, call.transfer));
-    }
-  }
-
   private void refreshChannel() {
-    if (!reading) {
-      long number = ++startedRefreshCount;
-      observeRead(
-          refresher.refreshFromZone(Deadline.after(loop, REFRESH_TIMEOUT)),
-          _ -> lastCompletedRefresh = number);
-    }
-  }
-
-  private void readHistory() {
-    if (reading) {
+    if (isReading) {
       return;
     }
-    long from = store.getConfirmedSequence() + 1;
-    Hash priorHash = store.getConfirmedHash();
-    ChannelReader reader = refresher.getZoneReader();
+    long number = ++startedRefreshCount;
+    PaymentCall first = queue.getFirst();
+    // A store that may lack states would need a search next, so starting it saves a round trip.
+    CompletableFuture<Void> search =
+        first.searchedSequence == 0 && (store.getLatestSequence() == 0 || store.getGapEnd() > 0)
+            ? searchHistory(first)
+            : CompletableFuture.completedFuture(null);
     observeRead(
-        reader
-            .readPage(Chain.STATES, from, ChannelReader.MAX_PAGE_SIZE, REFRESH_TIMEOUT)
-            .thenApply(
-                page -> {
-                  reader.requireConsecutive(Chain.STATES, page.records(), from, priorHash);
-                  if (page.records().isEmpty()) {
-                    throw new VerificationException(
-                        "the zone's history ends before state " + from + ", which it signed");
-                  }
-                  return page;
-                }),
-        page -> {
-          pipeline.observeSequence(page.headSequence());
-          page.records().forEach(pipeline::acceptHistory);
-          store.commit(() -> {});
+        wallet
+            .refresher()
+            .refreshAllChannels(Deadline.after(loop, READ_TIMEOUT))
+            .thenCompose(_ -> search)
+            .thenRun(() -> lastCompletedRefresh = number));
+  }
+
+  private void searchGap() {
+    if (isReading) {
+      return;
+    }
+    observeRead(
+        store.getGapEnd() - store.getGapStart() < (long) STATES_PER_SEARCH * queue.size()
+            ? wallet.zoneHistory().indexGap(READ_TIMEOUT)
+            : Futures.joinAll(
+                queue.stream()
+                    .filter(call -> call.searchedSequence < store.getGapEnd())
+                    .limit(MAX_CONCURRENT_SEARCHES)
+                    .map(this::searchHistory)
+                    .toList()));
+  }
+
+  private CompletableFuture<Void> searchHistory(PaymentCall call) {
+    HistoryIndexer history = wallet.zoneHistory();
+    Receipt refunded = call.terms.refunded();
+    return (refunded == null
+            ? history.searchPayment(call.key.recipient(), call.payment.reference(), READ_TIMEOUT)
+            : history.searchRefunds(refunded.debit().transfer().id(), READ_TIMEOUT))
+        .thenAccept(sequence -> call.searchedSequence = sequence);
+  }
+
+  /** Nothing can be paid any more, but the watchtowers may prove an earlier payment. */
+  private void resolveInSealedZone() {
+    if (isReading || queue.isEmpty()) {
+      return;
+    }
+    List<PaymentCall> calls = queue.stream().limit(MAX_CONCURRENT_SEARCHES).toList();
+    CompletableFuture<Void> searches =
+        Futures.joinAll(
+            calls.stream()
+                .map(
+                    call ->
+                        wallet
+                            .watchtowerHistory()
+                            .searchPayment(
+                                call.key.recipient(), call.payment.reference(), WATCHTOWER_TIMEOUT))
+                .toList());
+    observeRead(
+        store.commitAfter(
+            searches.exceptionally(_ -> null),
+            _ -> calls.stream().filter(queue::remove).forEach(this::endCallInSealedZone)));
+  }
+
+  private void endCallInSealedZone(PaymentCall call) {
+    if (pipeline.findTransfer(call.key) == null && wallet.findOrphan(call.key) == null) {
+      failCall(call, new ZoneSealedException(wallet.getZone()));
+    } else {
+      endCall(call);
+    }
+  }
+
+  /** Reads find a seal by themselves, but submissions do not. */
+  private void scheduleSealCheck() {
+    if (isSealCheckScheduled || openCalls.isEmpty()) {
+      return;
+    }
+    isSealCheckScheduled = true;
+    long confirmedSequence = store.getConfirmedSequence();
+    loop.schedule(
+        SealMonitor.CHECK_INTERVAL,
+        () -> {
+          isSealCheckScheduled = false;
+          if (pipeline.getUnconfirmedCount() > 0
+              && store.getConfirmedSequence() == confirmedSequence) {
+            Futures.observe(
+                loop, seals.checkSeal(wallet.getZone(), READ_TIMEOUT), _ -> onProgress(), _ -> {});
+          }
+          scheduleSealCheck();
         });
   }
 
-  private <T> void observeRead(CompletableFuture<T> read, Consumer<T> onSuccess) {
-    reading = true;
+  private void observeRead(CompletableFuture<?> read) {
+    isReading = true;
     Futures.observe(
         loop,
         read,
-        value -> {
-          reading = false;
-          lastReadFailure = NO_ANSWER;
-          onSuccess.accept(value);
+        _ -> {
+          isReading = false;
+          lastReadFailure = null;
           onProgress();
         },
         failure -> {
-          reading = false;
+          isReading = false;
           lastReadFailure = Futures.describeFailure(failure);
-          if (!Futures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
-            failWaiters(failure);
+          if (!Futures.hasCode(failure, ErrorCode.UNAVAILABLE)
+              && !(failure instanceof ZoneSealedException)) {
+            List.copyOf(queue).forEach(call -> failQueuedCall(call, failure));
           }
           onProgress();
         });
   }
 
-  private void failWaiters(Throwable failure) {
-    while (!queue.isEmpty()) {
-      failCall(queue.removeFirst(), failure);
-    }
-    CompletableFuture<Void> waiter = resolution;
-    resolution = null;
-    if (waiter != null) {
-      waiter.completeExceptionally(failure);
+  /** An exception must not hide a transfer that the call may have sent. */
+  private void failQueuedCall(PaymentCall call, Throwable failure) {
+    if (call.transferIds.isEmpty()) {
+      queue.remove(call);
+      failCall(call, failure);
+    } else {
+      endCall(call);
     }
   }
 

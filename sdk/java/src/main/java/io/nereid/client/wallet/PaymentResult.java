@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param duplicate true if the transfer was signed for an earlier request with the same reference
  * @param reason present exactly if the status is {@code ABANDONED}
- * @param message the cause, if the status is {@code ABANDONED} or {@code UNKNOWN}
+ * @param message the cause, if the status is {@code ABANDONED}, {@code UNKNOWN} or {@code NOT_SENT}
  * @param debit present once the sender's zone has signed
  * @param credit present once the recipient's zone has signed
  */
@@ -26,16 +26,19 @@ public record PaymentResult(
     @Nullable Countersignature credit) {
   /** The outcomes that a caller must tell apart. */
   public enum Status {
-    /** The recipient has the money. */
+    /** The recipient has the money, or the ledger pays it because its zone is sealed. */
     FINAL,
     /** The money has left irrevocably; its arrival is not confirmed yet. */
     PENDING,
-    /** This request paid nothing and never will. */
+    /** The zone has confirmed that the reference is not paid, and no transfer can pay it. */
     ABANDONED,
-    /** The payment may have happened, or may still. Repeat the request to find out. */
+    /** The payment may have happened, or may still. {@code getPayment} finds out. */
     UNKNOWN,
+
     /** The recipient's zone was sealed before it received the money, which came back. */
-    RECLAIMED
+    RECLAIMED,
+    /** This call paid nothing and never will. The zone did not say if another device has paid. */
+    NOT_SENT
   }
 
   static PaymentResult ofRecord(Payment payment, StateRecord record, boolean duplicate) {
@@ -59,11 +62,15 @@ public record PaymentResult(
     return new PaymentResult(Status.UNKNOWN, payment, false, null, message, null, null);
   }
 
+  static PaymentResult ofNotSent(Payment payment, String message) {
+    return new PaymentResult(Status.NOT_SENT, payment, false, null, message, null, null);
+  }
+
   PaymentResult withStatus(Status newStatus) {
     return new PaymentResult(newStatus, payment, duplicate, reason, message, debit, credit);
   }
 
-  /** Returns the receipt of a final payment. A withdrawal has none. */
+  /** Returns the receipt of a final payment. One that the ledger paid has none. */
   public Optional<Receipt> toReceipt() {
     return debit == null || credit == null
         ? Optional.empty()

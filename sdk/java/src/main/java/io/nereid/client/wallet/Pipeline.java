@@ -3,6 +3,10 @@ package io.nereid.client.wallet;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
+import io.nereid.client.submit.OutcomeListener;
+import io.nereid.client.submit.Submitter;
+import io.nereid.client.submit.SubmitterObserver;
+import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.RefundReference;
@@ -21,21 +25,24 @@ import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transfers between the wallet's confirmed state and its last signature.
+ * The transfers that open calls wait for. One whose last call ends becomes an orphan: no other
+ * payment sends it, and the next transfer competes for its sequence.
  *
- * <p>A reference is paid once because of one invariant: transfer n is signed only with transfers 1
- * to n - 1 known and indexed, and it names their hash. If another copy of the wallet has extended
- * the chain, the zone cannot sign transfer n, whatever this copy believes.
+ * <p>A reference is paid once because of one invariant: transfer n is signed only if states 1 to n
+ * - 1 lack the reference, and it names their hash. If an orphan or another copy of the wallet has
+ * extended the chain, the zone cannot sign transfer n, whatever this copy believes.
  */
 final class Pipeline {
   /** The margin to the protocol's maximum covers clock drift and a change of leader. */
@@ -45,8 +52,11 @@ final class Pipeline {
 
   /** Receives the pipeline's events. */
   interface Listener {
-    /** The transfers of {@code calls} were abandoned, and may be signed again. */
+    /** The transfers of {@code calls} were abandoned or orphaned, and may be signed again. */
     void onRetry(List<PaymentCall> calls);
+
+    /** The zone will never sign the latest transfer of {@code call}. */
+    void onRefusal(PaymentCall call, AbandonReason reason);
 
     void onProgress();
   }
@@ -56,15 +66,17 @@ final class Pipeline {
   private final ZoneClock clock;
   private final ReadCredentials owner;
   private final Listener listener;
-  private final TransferSender sender;
-  private final NavigableMap<Long, TrackedTransfer> tracked = new TreeMap<>();
-  private final Map<Payment.Key, TrackedTransfer> unconfirmedByKey = new HashMap<>();
-  private long foreignSequence;
+  private final Submitter submitter;
+  private final NavigableMap<Long, TrackedTransfer> unconfirmed = new TreeMap<>();
+
+  /** The unconfirmed transfers, and the pending ones that have calls. */
+  private final Map<Payment.Key, TrackedTransfer> trackedByKey = new HashMap<>();
+
+  private long conflictSequence;
 
   /** An abandonment voids every later signature, so the window shrinks then, and regrows. */
   private int window = MAX_WINDOW / 8;
 
-  /** Resumes the transfers that were in flight. They are resolved, but never signed again. */
   Pipeline(
       NetworkClient network,
       WalletStore store,
@@ -76,80 +88,94 @@ final class Pipeline {
     this.clock = clock;
     this.owner = owner;
     this.listener = listener;
-    this.sender =
-        new TransferSender(
-            network.getLoop(), network.getZone(owner.channel().zone()), this::acceptOutcome);
-    for (long sequence = store.getConfirmedSequence() + 1;
-        sequence <= store.getSignedSequence();
-        sequence++) {
-      sender.add(track(store.getSignedTransfer(sequence)).submission);
-    }
+    SubmitterObserver clockCorrector =
+        new SubmitterObserver() {
+          @Override
+          public void onOutcome(String url, Submission submission, Outcome outcome) {
+            if (outcome instanceof Outcome.Failed(ApiError error) && error.zoneTime() != null) {
+              clock.setTime(error.zoneTime());
+            }
+          }
+        };
+    this.submitter =
+        new Submitter(network, network.getHttpClient(), SubmitterOptions.DEFAULT, clockCorrector);
   }
 
   int getUnconfirmedCount() {
-    return (int) (store.getSignedSequence() - store.getConfirmedSequence());
+    return unconfirmed.size();
   }
 
   boolean isFull() {
-    return getUnconfirmedCount() >= window;
+    return unconfirmed.size() >= window;
   }
 
-  /** Returns true if the chain is known to have states that the wallet has not indexed. */
-  boolean isBehind() {
-    return store.getLatestSequence() > store.getSignedSequence()
-        || foreignSequence > store.getConfirmedSequence();
+  String getLastFailure() {
+    return submitter.getLastFailure(owner.channel().zone());
   }
 
-  /** Records that the chain has reached {@code sequence}, with states that the wallet must read. */
-  void observeSequence(long sequence) {
-    foreignSequence = Math.max(foreignSequence, sequence);
+  /** Builds on the latest stored state. Returns false if the zone is known to have a later one. */
+  boolean catchUp() {
+    if (store.getLatestSequence() > store.getSignedSequence()) {
+      orphanAll();
+      store.confirmLatestState();
+    }
+    return conflictSequence <= store.getLatestSequence();
+  }
+
+  void orphanAll() {
+    if (!unconfirmed.isEmpty()) {
+      removeTransfersFrom(unconfirmed.firstKey(), true);
+    }
   }
 
   /** Returns the totals after the last signed transfer, with every known credit absorbed. */
   Totals getSpendableTotals() {
     Totals last =
-        getUnconfirmedCount() == 0
+        unconfirmed.isEmpty()
             ? store.getConfirmedTotals()
-            : tracked.lastEntry().getValue().submission.opening().totals();
+            : unconfirmed.lastEntry().getValue().submission.opening().totals();
     Totals credits = store.getCreditTotals();
     return last.merge(new Totals(Int128.ZERO, credits.creditTotal(), credits.depositTotal()));
   }
 
-  /** Returns the sum of the confirmed and unconfirmed refunds of {@code paymentId}. */
+  /** Returns the sum of the stored and the unanswered refunds of {@code paymentId}. */
   Int128 sumRefunds(Address payer, Hash paymentId) {
     String prefix = RefundReference.PREFIX + paymentId;
-    Int128 sum = store.getRefundedAmount(payer, paymentId);
-    for (TrackedTransfer transfer : getUnconfirmed().values()) {
-      if (transfer.terms().reference().startsWith(prefix)) {
-        sum = sum.add(transfer.terms().amount());
+    Int128 sum = store.getIndex().getRefundedAmount(payer, paymentId);
+    for (Transfer terms : listUnanswered()) {
+      if (terms.reference().startsWith(prefix) && store.findState(terms.sequence()) == null) {
+        sum = sum.add(terms.amount());
       }
     }
     return sum;
   }
 
-  /** Returns the signed transfer that has {@code key}, whether or not it is confirmed. */
-  @Nullable TrackedTransfer findTransfer(Payment.Key key) {
-    TrackedTransfer transfer = unconfirmedByKey.get(key);
-    Long sequence = transfer == null ? store.findPayment(key.recipient(), key.reference()) : null;
-    if (sequence != null && (transfer = tracked.get(sequence)) == null) {
-      StateRecord record = store.getState(sequence);
-      transfer =
-          new TrackedTransfer(
-              new Submission(record.state().debit().transfer(), record.state().opening()));
-      transfer.record = record;
-    }
-    return transfer;
+  /** Returns the transfers in flight that the zone is not known to have signed. */
+  List<Transfer> listUnanswered() {
+    return unconfirmed.values().stream()
+        .filter(transfer -> transfer.record == null)
+        .map(TrackedTransfer::terms)
+        .toList();
   }
 
-  /** Makes {@code call} wait for {@code transfer}, which was signed for an earlier call. */
+  /** Returns the transfer with {@code key} that is in flight or in the chain. */
+  @Nullable TrackedTransfer findTransfer(Payment.Key key) {
+    TrackedTransfer transfer = trackedByKey.get(key);
+    StateRecord record =
+        transfer == null ? store.getIndex().findPayment(key.recipient(), key.reference()) : null;
+    return record == null ? transfer : TrackedTransfer.fromRecord(record);
+  }
+
+  /** Makes {@code call} wait for {@code transfer}, a result of {@link #findTransfer}. */
   void attach(PaymentCall call, TrackedTransfer transfer) {
     call.transfer = transfer;
-    call.duplicate = true;
     transfer.calls.add(call);
     if (transfer.isSettled()) {
       reportRecord(transfer);
-    } else if (tracked.putIfAbsent(transfer.getSequence(), transfer) == null) {
-      sender.add(transfer.submission);
+    } else if (transfer.record != null && transfer.calls.size() == 1) {
+      // The zone has signed it already, so a submission only asks for the receipt.
+      trackedByKey.put(transfer.key, transfer);
+      send(transfer);
     }
   }
 
@@ -167,59 +193,97 @@ final class Pipeline {
             payment.recipient(),
             payment.amount(),
             store.getSignedSequence() + 1,
-            getUnconfirmedCount() == 0
-                ? store.getConfirmedHash()
-                : tracked.lastEntry().getValue().terms().nextStateHash(),
+            getLastStateHash(),
             clock.getTimeMillis() + LIFETIME_MILLIS,
-            payment.reference(),
+            call.terms.signedReference(),
             opening);
-    Submission submission = new Submission(SignedTransfer.sign(terms, owner.key()), opening);
-    store.appendSignedTransfer(submission);
-    TrackedTransfer transfer = track(submission);
+    append(
+        call,
+        new TrackedTransfer(new Submission(SignedTransfer.sign(terms, owner.key()), opening)));
+  }
+
+  /**
+   * Sends an orphan of the repeated {@code call} again if it extends the pipeline, so that the zone
+   * decides it now rather than its expiry later. Returns false if there is none.
+   */
+  boolean resumeOrphan(PaymentCall call) {
+    Hash lastHash = getLastStateHash();
+    Optional<Submission> orphan =
+        store
+            .getOrphans()
+            .take(
+                terms ->
+                    terms.priorStateHash().equals(lastHash)
+                        && terms.amount() == call.payment.amount()
+                        && Payment.fromTransfer(terms).toKey().equals(call.key));
+    orphan.ifPresent(submission -> append(call, TrackedTransfer.fromOrphan(submission)));
+    return orphan.isPresent();
+  }
+
+  private Hash getLastStateHash() {
+    return unconfirmed.isEmpty()
+        ? store.getConfirmedHash()
+        : unconfirmed.lastEntry().getValue().terms().nextStateHash();
+  }
+
+  private void append(PaymentCall call, TrackedTransfer transfer) {
+
+    store.appendSignedTransfer(transfer.submission);
+    unconfirmed.put(transfer.getSequence(), transfer);
+    trackedByKey.put(transfer.key, transfer);
     transfer.calls.add(call);
     call.transfer = transfer;
-    call.duplicate = false;
+    call.transferIds.add(transfer.submission.transfer().id());
     store.commit(
         () -> {
-          if (findTracked(submission) != null) {
-            sender.add(submission);
+          if (isUnconfirmed(transfer)) {
+            send(transfer);
           }
         });
   }
 
-  /** Ends {@code call}'s wait for {@code transfer}, and returns what is known. */
-  PaymentResult detach(PaymentCall call, TrackedTransfer transfer) {
+  /**
+   * Ends the wait of {@code call} for {@code transfer}, and its submission if no other call waits.
+   */
+  void detach(PaymentCall call, TrackedTransfer transfer) {
+    call.transfer = null;
     transfer.calls.remove(call);
-    untrackIfUnused(transfer);
-    return transfer.record == null
-        ? PaymentResult.ofUnknown(call.payment, sender.getLastFailure())
-        : PaymentResult.ofRecord(call.payment, transfer.record, call.duplicate);
+    if (!transfer.calls.isEmpty()) {
+      return;
+    }
+    if (transfer.record == null) {
+      removeTransfersFrom(transfer.getSequence(), true);
+    } else {
+      transfer.stopSending();
+      untrackIfUnused(transfer);
+    }
   }
 
-  /** Adopts a verified state from the zone's history, which another copy may have signed. */
-  void acceptHistory(StateRecord record) {
-    long sequence = record.terms().sequence();
-    if (sequence <= store.getConfirmedSequence()) {
-      return;
-    }
-    TrackedTransfer own = tracked.get(sequence);
-    if (own != null && own.hasId(record.state().debit().transfer().id())) {
-      acceptRecord(own, record);
-      advance();
-      return;
-    }
-    if (own != null) {
-      abandonUnconfirmed(AbandonReason.CONFLICT);
-    }
-    store.putState(record);
-    store.confirmState(record.state());
+  /** Store, then report: a caller never holds a receipt that the wallet could lose. */
+  void report(PaymentCall call, PaymentResult result) {
+    call.decision = result;
+    store.commit(() -> call.result.complete(result));
   }
 
-  private void acceptOutcome(Submission submission, Outcome outcome) {
-    TrackedTransfer transfer = findTracked(submission);
-    if (transfer == null || transfer.isSettled()) {
-      return;
-    }
+  private void send(TrackedTransfer transfer) {
+    transfer.handle =
+        submitter.submit(
+            transfer.submission,
+            ChronoUnit.FOREVER.getDuration(),
+            new OutcomeListener() {
+              @Override
+              public void onOutcome(Outcome outcome) {
+                acceptOutcome(transfer, outcome);
+              }
+
+              @Override
+              public void onPending(Outcome.Pending pending) {
+                acceptOutcome(transfer, pending);
+              }
+            });
+  }
+
+  private void acceptOutcome(TrackedTransfer transfer, Outcome outcome) {
     switch (outcome) {
       case Outcome.Final(Receipt receipt) ->
           acceptDebit(transfer, receipt.debit(), StateRecord.Status.FINAL, receipt.credit());
@@ -233,66 +297,47 @@ final class Pipeline {
           acceptDebit(transfer, debit, StateRecord.Status.DELIVERED, null);
       case Outcome.Refused(RefusalReason reason, Inclusion inclusion) -> {
         clock.observeBlock(inclusion.header());
-        markAbandoned(transfer, AbandonReason.fromRefusal(reason));
+        transfer.abandonReason = AbandonReason.fromRefusal(reason);
       }
       case Outcome.Conflict _ -> {
-        observeSequence(transfer.getSequence());
-        markAbandoned(transfer, AbandonReason.CONFLICT);
-      }
-      case Outcome.Failed(ApiError error) -> {
-        if (error.zoneTime() != null) {
-          clock.setTime(error.zoneTime());
-        } else if (error.outcomeKnown()) {
-          markAbandoned(transfer, AbandonReason.REJECTED);
+        if (isUnconfirmed(transfer)) {
+          conflictSequence = Math.max(conflictSequence, transfer.getSequence());
         }
+        transfer.abandonReason = AbandonReason.CONFLICT;
       }
+      case Outcome.Failed _ -> transfer.abandonReason = AbandonReason.REJECTED;
     }
     advance();
   }
 
+  /** Stores the state at once, so that a pending transfer does not delay later receipts. */
   private void acceptDebit(
       TrackedTransfer transfer,
       DebitEvidence debit,
       StateRecord.Status status,
       @Nullable Countersignature credit) {
     clock.observeBlock(debit.inclusion().header());
-    acceptRecord(
-        transfer,
-        new StateRecord(new StateEvidence(debit, transfer.submission.opening()), status, credit));
-  }
-
-  /** Stores the state at once, so that a pending transfer does not delay later receipts. */
-  private void acceptRecord(TrackedTransfer transfer, StateRecord record) {
-    if (transfer.isSettled()
-        || (transfer.record != null && transfer.record.status() == record.status())) {
-      return;
-    }
+    StateRecord record =
+        new StateRecord(new StateEvidence(debit, transfer.submission.opening()), status, credit);
     transfer.record = record;
     store.putState(record);
     store.commit(() -> {});
     if (transfer.isSettled()) {
-      sender.remove(transfer.submission);
       reportRecord(transfer);
-    }
-  }
-
-  private void markAbandoned(TrackedTransfer transfer, AbandonReason reason) {
-    if (transfer.record == null) {
-      transfer.abandonReason = reason;
-      sender.remove(transfer.submission);
     }
   }
 
   /** Applies the known outcomes in sequence order. */
   private void advance() {
-    for (TrackedTransfer next; (next = tracked.get(store.getConfirmedSequence() + 1)) != null; ) {
+    while (!unconfirmed.isEmpty()) {
+      TrackedTransfer next = unconfirmed.firstEntry().getValue();
       if (next.record != null) {
         store.confirmState(next.record.state());
-        unconfirmedByKey.remove(next.getKey());
+        unconfirmed.remove(next.getSequence());
         untrackIfUnused(next);
         window = Math.min(MAX_WINDOW, window + 1);
       } else if (next.abandonReason != null) {
-        abandonUnconfirmed(next.abandonReason);
+        abandonTransfer(next, next.abandonReason);
       } else {
         break;
       }
@@ -301,24 +346,41 @@ final class Pipeline {
   }
 
   /** Abandons the first unconfirmed transfer, and with it every one that names its next state. */
-  private void abandonUnconfirmed(AbandonReason reason) {
-    boolean retriable = reason == AbandonReason.EXPIRED || reason == AbandonReason.CONFLICT;
-    List<PaymentCall> retries = new ArrayList<>();
-    for (TrackedTransfer transfer : getUnconfirmed().values()) {
-      sender.remove(transfer.submission);
-      boolean isFirst = transfer.getSequence() == store.getConfirmedSequence() + 1;
-      for (PaymentCall call : transfer.calls) {
-        call.transfer = null;
-        if (isFirst && !retriable && !call.duplicate) {
-          report(call, PaymentResult.ofAbandonment(call.payment, reason, null));
-        } else {
-          retries.add(call);
-        }
-      }
+  private void abandonTransfer(TrackedTransfer first, AbandonReason reason) {
+    boolean isRetriable = reason == AbandonReason.EXPIRED || reason == AbandonReason.CONFLICT;
+    List<PaymentCall> refused = isRetriable ? List.of() : List.copyOf(first.calls);
+    first.calls.removeAll(refused);
+
+    removeTransfersFrom(first.getSequence(), false);
+    for (PaymentCall call : refused) {
+      call.transfer = null;
+      listener.onRefusal(call, reason);
     }
-    getUnconfirmed().clear();
-    unconfirmedByKey.clear();
-    store.dropSignedTransfers();
+  }
+
+  /** Returns the calls to the queue. With {@code mayBeSigned}, sent transfers become orphans. */
+  private void removeTransfersFrom(long sequence, boolean mayBeSigned) {
+    NavigableMap<Long, TrackedTransfer> tail = unconfirmed.tailMap(sequence, true);
+    List<TrackedTransfer> removed = List.copyOf(tail.values());
+    tail.clear();
+    removed.forEach(TrackedTransfer::stopSending);
+    List<PaymentCall> retries = new ArrayList<>();
+    boolean isLive = mayBeSigned;
+    for (TrackedTransfer transfer : removed) {
+      isLive &= transfer.mayBeSent();
+      if (isLive) {
+        store.addOrphan(transfer.submission);
+      } else {
+        store.getOrphans().removeSuccessorsOf(transfer.terms());
+      }
+      trackedByKey.remove(transfer.key);
+      transfer.calls.forEach(call -> call.transfer = null);
+      retries.addAll(transfer.calls);
+    }
+    if (mayBeSigned) {
+      clock.invalidate();
+    }
+    store.dropSignedTransfersFrom(sequence);
     store.commit(() -> {});
     window = Math.max(1, window / 2);
     listener.onRetry(retries);
@@ -326,39 +388,18 @@ final class Pipeline {
 
   private void reportRecord(TrackedTransfer transfer) {
     StateRecord record = Objects.requireNonNull(transfer.record);
-    for (PaymentCall call : transfer.calls) {
-      report(call, PaymentResult.ofRecord(call.payment, record, call.duplicate));
-    }
+    transfer.calls.forEach(call -> report(call, call.createResult(record)));
     transfer.calls.clear();
     untrackIfUnused(transfer);
   }
 
-  /** Store, then report: a caller never holds a receipt that the wallet could lose. */
-  private void report(PaymentCall call, PaymentResult result) {
-    call.decision = result;
-    store.commit(() -> call.result.complete(result));
-  }
-
-  private TrackedTransfer track(Submission submission) {
-    TrackedTransfer transfer = new TrackedTransfer(submission);
-    tracked.put(transfer.getSequence(), transfer);
-    unconfirmedByKey.put(transfer.getKey(), transfer);
-    return transfer;
-  }
-
   private void untrackIfUnused(TrackedTransfer transfer) {
-    if (transfer.getSequence() <= store.getConfirmedSequence() && transfer.calls.isEmpty()) {
-      tracked.remove(transfer.getSequence());
-      sender.remove(transfer.submission);
+    if (transfer.calls.isEmpty() && !isUnconfirmed(transfer)) {
+      trackedByKey.remove(transfer.key, transfer);
     }
   }
 
-  private @Nullable TrackedTransfer findTracked(Submission submission) {
-    TrackedTransfer transfer = tracked.get(submission.terms().sequence());
-    return transfer != null && transfer.hasId(submission.transfer().id()) ? transfer : null;
-  }
-
-  private NavigableMap<Long, TrackedTransfer> getUnconfirmed() {
-    return tracked.tailMap(store.getConfirmedSequence(), false);
+  private boolean isUnconfirmed(TrackedTransfer transfer) {
+    return unconfirmed.get(transfer.getSequence()) == transfer;
   }
 }

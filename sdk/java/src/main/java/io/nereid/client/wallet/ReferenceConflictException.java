@@ -3,7 +3,8 @@ package io.nereid.client.wallet;
 import io.nereid.client.Amounts;
 
 /**
- * A payment whose recipient and reference were already used with another amount. Nothing is paid.
+ * A payment whose recipient and reference were already used with another amount, or may have been
+ * used. Nothing is paid.
  */
 public final class ReferenceConflictException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
@@ -16,5 +17,11 @@ public final class ReferenceConflictException extends IllegalArgumentException {
                 payment.recipient(),
                 amounts.format(earlierAmount),
                 amounts.format(payment.amount())));
+  }
+
+  ReferenceConflictException(Payment payment, String misdecodedReference) {
+    super(
+        "reference '%s' to %s may have been paid as '%s', under a locale that could not read it; check the history, and use another reference if it is a new payment"
+            .formatted(payment.reference(), payment.recipient(), misdecodedReference));
   }
 }

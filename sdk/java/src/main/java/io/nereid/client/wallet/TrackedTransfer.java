@@ -1,8 +1,8 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.submit.Submitter;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.StateRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** A signed transfer that is not in the confirmed chain yet, or that is pending and has callers. */
 final class TrackedTransfer {
   final Submission submission;
+  final Payment.Key key;
   final List<PaymentCall> calls = new ArrayList<>();
+
+  /** Its latest submission; null until the transfer is durable. */
+  Submitter.@Nullable Handle handle;
 
   /** The state, once the zone has signed it. */
   @Nullable StateRecord record;
@@ -19,8 +23,25 @@ final class TrackedTransfer {
   /** Why the zone never signs it. It takes effect once the earlier transfers are confirmed. */
   @Nullable AbandonReason abandonReason;
 
+  private boolean wasOrphan;
+
   TrackedTransfer(Submission submission) {
     this.submission = submission;
+    this.key = new Payment.Key(submission.terms().recipient(), submission.terms().reference());
+  }
+
+  static TrackedTransfer fromOrphan(Submission submission) {
+    TrackedTransfer transfer = new TrackedTransfer(submission);
+    transfer.wasOrphan = true;
+    return transfer;
+  }
+
+  static TrackedTransfer fromRecord(StateRecord record) {
+    TrackedTransfer transfer =
+        new TrackedTransfer(
+            new Submission(record.state().debit().transfer(), record.state().opening()));
+    transfer.record = record;
+    return transfer;
   }
 
   Transfer terms() {
@@ -31,12 +52,14 @@ final class TrackedTransfer {
     return terms().sequence();
   }
 
-  Payment.Key getKey() {
-    return new Payment.Key(terms().recipient(), terms().reference());
+  void stopSending() {
+    if (handle != null) {
+      handle.cancel();
+    }
   }
 
-  boolean hasId(Hash transferId) {
-    return submission.transfer().id().equals(transferId);
+  boolean mayBeSent() {
+    return wasOrphan || (handle != null && handle.mayBeSent());
   }
 
   /** Returns true if no later outcome can change the record. */

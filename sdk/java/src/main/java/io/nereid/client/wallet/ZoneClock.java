@@ -17,14 +17,14 @@ final class ZoneClock {
   private final EventLoop loop;
   private long sampleMillis;
   private long sampleNanoTime;
-  private boolean hasSample;
+  private boolean isCurrent;
 
   ZoneClock(EventLoop loop) {
     this.loop = loop;
   }
 
   boolean isSynchronized() {
-    return hasSample && loop.nanoTime() - sampleNanoTime < MAX_SAMPLE_AGE.toNanos();
+    return isCurrent && loop.nanoTime() - sampleNanoTime < MAX_SAMPLE_AGE.toNanos();
   }
 
   long getTimeMillis() {
@@ -34,13 +34,18 @@ final class ZoneClock {
   void setTime(long zoneTimeMillis) {
     sampleMillis = zoneTimeMillis;
     sampleNanoTime = loop.nanoTime();
-    hasSample = true;
+    isCurrent = true;
   }
 
   /** Uses a block's time, which may be old, only if it shows that the estimate is behind. */
   void observeBlock(BlockHeader header) {
-    if (hasSample && header.time() > getTimeMillis()) {
+    if (isCurrent && header.time() > getTimeMillis()) {
       setTime(header.time());
     }
+  }
+
+  /** Makes the next signature wait for an answer from the zone. */
+  void invalidate() {
+    isCurrent = false;
   }
 }

@@ -197,7 +197,7 @@ class MerchantTest {
                               .verify(
                                   headers.get("webhook-id"),
                                   headers.get("webhook-timestamp"),
-                                  headers.get("webhook-signature"),
+                                  "v1,b3RoZXI= " + headers.get("webhook-signature"),
                                   exchange.getRequest().body().array(),
                                   getTime());
                       assertThat(storedSequence).isGreaterThanOrEqualTo(event.data().sequence());

@@ -51,6 +51,7 @@ class PayoutFileTest {
         "\uFEFFRecipient;Amount (EUR);Reference\r\n@1;1.234,50;a\r\n@2;7,00;b\r\n;;\r\n",
         "sep=;\nJanuary payouts\n\nName;REF;Payee address;Amount\n\"Doe; J\";a;@1;1 234,5\n\nRoe;b;@2;7 EUR\nTotal;;;1241,50",
         "to\tamount\treference\tcurrency\r @1 \t\u20ac1,234.50\t a \teur\r@2\t7\tb\tEUR\r",
+        "ALL STAFF, in EUR\nrecipient,Amount (\u20ac),reference,Currency code,name\n@1,1234.50,a,EUR,USD\n@2,7,b,\u20ac,Bob",
         "\"recipient\", \"amount\", \"reference\",\n@1, \"1,234.50\", a,\n@2, 7, b,\n"
       })
   void readsFileAsSpreadsheetsSaveIt(String content) throws IOException {
@@ -88,6 +89,19 @@ class PayoutFileTest {
         "recipient,amount,reference,currency/@1,5,a,USD   # currency is 'USD'",
         "recipient,amount,reference/@1,5,a/Total,6,       # the total is 6.00 EUR",
         "recipient,amount,amount,reference/@1,5,6,a       # more than one column could be the amount",
+        "recipient,amount,reference,note/@1,1,234.50,a,   # the amount is '1' or '1,234.50'",
+        "recipient,amount,reference,note/@1,1,234.50,a    # the amount is '1' or '1,234.50'",
+        "recipient,amount,reference,/@1,12,50,a           # the amount is '12' or '12,50'",
+        "recipient,amount,reference,note/@1,1,234,a/@2,5,b # line 2: the amount is '1' or '1,234'",
+        "recipient,name,id,amount,reference,note/@1,Doe, J,7,5,a,/@2,Roe,8,5,b, # line 2: the row has 7 cells",
+        "recipient,amount,Currency code,reference/@1,5,JPY,a # line 2: Currency code is 'JPY'",
+        "recipient,amount,ref,sourceCurrency,targetCurrency/@1,5,a,EUR,JPY # targetCurrency is 'JPY'",
+        "recipient,amount,Devise,reference/@1,5,CHF,a     # line 2: Devise is 'CHF'",
+        "recipient,Amount ($),reference/@1,5,a            # has the unit '$'",
+        "recipient,Amount (000),reference/@1,5,a          # has the unit '000'",
+        "Salaries in JPY/recipient,amount,reference/@1,5,a # line 1 says 'JPY'",
+        "Amounts in cents/recipient,amount,reference/@1,5,a # line 1 says 'in cents'",
+        "recipient,amount,reference/@1,5,M\ufffdrz        # U+FFFD",
         "recipient,amount/@1,5                            # no 'reference' column",
         "@1,5,a/recipient,amount,reference/@2,5,a         # no header row",
         "recipient,amount,reference                       # row count is 0"

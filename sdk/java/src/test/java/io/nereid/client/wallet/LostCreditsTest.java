@@ -14,6 +14,7 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -107,8 +108,9 @@ class LostCreditsTest {
   private void payPending(TestWallet payer, long amount) {
     Int128 balance = readView(payer).balance();
     Payment payment = new Payment(shop.getAddress(), amount, "order " + amount);
-    assertThat(payer.join(payer.getCore().pay(payment, Duration.ofMillis(200))).status())
-        .isIn(Status.PENDING, Status.UNKNOWN);
+    CompletableFuture<PaymentResult> result = payer.getCore().pay(payment, Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(result).isNotDone();
     assertThat(readView(payer).balance()).isEqualTo(balance.subtract(amount));
   }
 

@@ -130,7 +130,7 @@ class PaymentTest {
   }
 
   @Test
-  void distinguishesUnknownFromAbandonedAtTheDeadline() {
+  void distinguishesUnknownFromNotSentAtTheDeadline() {
     alice.pay(shop, 1, "first");
     simulation.getNetwork().isolate(alice.getHost());
     Duration start = simulation.getElapsedTime();
@@ -139,7 +139,7 @@ class PaymentTest {
     assertThat(simulation.getElapsedTime().minus(start)).isBetween(TIMEOUT, TIMEOUT.plusMillis(10));
 
     alice.getHost().restart();
-    assertThat(alice.pay(shop, 6, "never signed").reason()).isEqualTo(AbandonReason.TIMEOUT);
+    assertThat(alice.pay(shop, 6, "never signed").status()).isEqualTo(Status.NOT_SENT);
     assertThat(alice.pay(shop, 5, "signed").status()).isEqualTo(Status.UNKNOWN);
 
     // Nobody waits for the expired transfer, so it is not signed again until a caller asks.

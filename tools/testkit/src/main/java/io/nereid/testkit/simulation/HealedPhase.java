@@ -294,7 +294,7 @@ final class HealedPhase {
   }
 
   private ChannelReader createReader(Address channel, ServerGroup servers) {
-    return network.createReader(
+    return network.createStaleReader(
         ReadCredentials.ofOwner(channel.zone(), wallets.getKey(channel)), servers);
   }
 }

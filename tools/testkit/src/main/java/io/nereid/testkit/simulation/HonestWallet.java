@@ -134,7 +134,7 @@ final class HonestWallet {
           if (result.status() == Status.PENDING) {
             pendingPayments.add(payment);
           }
-          if (result.status() == Status.UNKNOWN || result.status() == Status.PENDING) {
+          if (Set.of(Status.UNKNOWN, Status.PENDING, Status.NOT_SENT).contains(result.status())) {
             loop.schedule(RETRY_DELAY, () -> requestPayment(current, payment));
           } else {
             recordVerdict(result);

@@ -1,5 +1,6 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ApiException;
@@ -83,7 +84,7 @@ record RunContext(
 
   /** An API error is allowed during a fault; any other failure of a client's call is a bug. */
   void requireApiError(String call, Throwable failure) {
-    if (!(failure instanceof ApiException)) {
+    if (!(failure instanceof ApiException || failure instanceof ZoneSealedException)) {
       reportViolation("P4", "ClientCall", call + " failed with " + failure);
     }
   }

@@ -50,7 +50,11 @@ public record ProbeContext(
   }
 
   ChannelReader createReader(Address channel, ServerGroup servers) {
-    return network.createReader(new ReadCredentials(channel, keys.apply(channel), null), servers);
+    ReadCredentials owner = new ReadCredentials(channel, keys.apply(channel), null);
+    // A sealed zone may have one watchtower left, which cannot confirm that its answer is current.
+    return servers.equals(network.getWatchtowers(channel.zone()))
+        ? network.createStaleReader(owner, servers)
+        : network.createReader(owner, servers);
   }
 
   ReadAuthorization signToken(Address channel) {

@@ -1,0 +1,119 @@
+package io.nereid.cli.wallet;
+
+import io.nereid.cli.CommandException;
+import io.nereid.cli.Output;
+import io.nereid.client.Wallet;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentLookup;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code nereid wallet status}. */
+@Command(
+    description = "Shows what became of a payment, or lists the unresolved ones. It never pays.")
+@SuppressWarnings("NullAway.Init")
+final class PaymentStatusCommand implements Callable<Integer> {
+  private record Unpaid(
+      PaymentResult.Status status,
+      @Nullable AbandonReason reason,
+      @Nullable String message,
+      Address recipient,
+      String reference) {}
+
+  private record Unresolved(List<PaymentReport> payments) {}
+
+  @Mixin Output output;
+  @Mixin WalletOptions options;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "RECIPIENT",
+      description =
+          "An address, or an invoice's URI. Default: list the unresolved payments, offline.")
+  @Nullable String recipient;
+
+  @Option(
+      names = {"-r", "--reference"},
+      paramLabel = "TEXT",
+      description = "The payment's reference.")
+  @Nullable String reference;
+
+  @Override
+  public Integer call() {
+    if ((recipient != null && !recipient.contains(":")) != (reference != null)) {
+      throw new CommandException("give an address with --reference, an invoice, or neither");
+    }
+    try (Wallet wallet = options.open()) {
+      if (recipient == null) {
+        return printUnresolved(wallet);
+      }
+      if (reference != null) {
+        return printPayment(wallet, Address.parse(recipient), reference);
+      }
+      Invoice.Terms terms = Invoice.parseUri(recipient).terms();
+      return printPayment(wallet, terms.merchant(), terms.reference());
+    }
+  }
+
+  private int printPayment(Wallet wallet, Address address, String text) {
+    PaymentLookup lookup = wallet.getPayment(address, text);
+    DebitEvidence debit = lookup.debit();
+    if (debit != null) {
+      Receipt receipt = lookup.receipt();
+      Payment payment = new Payment(address, debit.terms().amount(), debit.terms().reference());
+      return PaymentReport.fromResult(
+              new PaymentResult(
+                  lookup.status(),
+                  payment,
+                  false,
+                  null,
+                  null,
+                  debit,
+                  receipt == null ? null : receipt.credit()),
+              wallet.getAmounts())
+          .print(output);
+    }
+    output.printResult(
+        new Unpaid(lookup.status(), lookup.reason(), lookup.message(), address, text),
+        PaymentReport.describeStatus(
+            lookup.status(),
+            false,
+            "'" + Terminal.sanitize(text) + "' to " + address,
+            lookup.message()));
+    return PaymentReport.getExitCode(lookup.status());
+  }
+
+  private int printUnresolved(Wallet wallet) {
+    List<PaymentReport> payments =
+        wallet.listUnresolvedPayments().stream()
+            .map(result -> PaymentReport.fromResult(result, wallet.getAmounts()))
+            .toList();
+    output.printResult(
+        new Unresolved(payments),
+        payments.isEmpty()
+            ? "No unresolved payments."
+            : payments.stream()
+                .map(
+                    payment ->
+                        "%-8s %16s  %s  %s"
+                            .formatted(
+                                Terminal.toLowerCase(payment.status()),
+                                wallet.getAmounts().format(payment.amount()),
+                                payment.recipient(),
+                                Terminal.sanitize(payment.reference())))
+                .collect(Collectors.joining("\n")));
+    return 0;
+  }
+}

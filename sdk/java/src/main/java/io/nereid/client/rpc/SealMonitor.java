@@ -1,0 +1,72 @@
+package io.nereid.client.rpc;
+
+import io.nereid.client.ZoneSealedException;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Tells a sealed zone from one that is only silent. It asks the ledger only once a zone has kept a
+ * caller waiting. Owned by the event loop.
+ */
+public final class SealMonitor {
+  /** How long a zone is silent before the ledger is asked, and how long that answer is used. */
+  public static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(4);
+
+  private final EventLoop loop;
+  private final LedgerHttpClient ledger;
+  private final RefreshingVerifier verifier;
+  private CompletableFuture<?> headRead = CompletableFuture.completedFuture(null);
+  private Deadline headExpiry;
+
+  SealMonitor(EventLoop loop, LedgerHttpClient ledger, RefreshingVerifier verifier) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.verifier = verifier;
+    this.headExpiry = Deadline.after(loop, Duration.ZERO);
+  }
+
+  /** Returns whether a ledger head that this client has read shows the seal. */
+  public boolean isSealed(int zone) {
+    return verifier.findHead().filter(head -> head.getZone(zone).isSealed()).isPresent();
+  }
+
+  /** Like {@link #isSealed}, after asking the ledger. Without an answer, the result is false. */
+  public CompletableFuture<Boolean> checkSeal(int zone, Duration timeout) {
+    if (isSealed(zone)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (headRead.isDone() && headExpiry.isExpired()) {
+      headExpiry = Deadline.after(loop, CHECK_INTERVAL);
+      headRead = ledger.getHead(LEDGER_TIMEOUT);
+    }
+    return Futures.limitWait(loop, headRead, timeout).handle((_, _) -> isSealed(zone));
+  }
+
+  /** Returns the result of {@code call} to {@code zone}, or fails with ZoneSealedException. */
+  <T> CompletableFuture<T> guardCall(
+      int zone, Duration timeout, Supplier<CompletableFuture<T>> call) {
+    if (isSealed(zone)) {
+      return CompletableFuture.failedFuture(new ZoneSealedException(zone));
+    }
+    CompletableFuture<T> result = call.get();
+    Cancellable timer =
+        loop.scheduleRepeating(
+            Duration.ofMillis(Math.clamp(timeout.toMillis() / 2, 1, CHECK_INTERVAL.toMillis())),
+            () ->
+                Futures.observe(
+                    loop,
+                    checkSeal(zone, LEDGER_TIMEOUT),
+                    isSealed -> {
+                      if (isSealed) {
+                        result.completeExceptionally(new ZoneSealedException(zone));
+                      }
+                    },
+                    _ -> {}));
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+}

@@ -1,0 +1,94 @@
+package io.nereid.client.rpc;
+
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * One stream of lines from the selected server. It ends with any failure, after two missed
+ * keep-alives, and when another server is selected. Owned by the event loop.
+ */
+final class StreamCall implements HttpClient.Listener, Cancellable {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MAX_DURATION = Duration.ofDays(1);
+
+  private final EventLoop loop;
+  private final ServerSelector servers;
+  private final String url;
+  private final FrameReader lines;
+  private final Runnable onClose;
+  private final Cancellable exchange;
+  private final Cancellable timer;
+  private long lastActivityTime;
+  private boolean isClosed;
+
+  /** {@code onClose} runs once, unless the call is cancelled. */
+  StreamCall(
+      ServerGroup group, HttpRequest request, Consumer<List<byte[]>> consumer, Runnable onClose) {
+    this.loop = group.loop();
+    this.servers = group.selector();
+    this.url = servers.getUrl();
+    this.lines = new FrameReader(FrameReader.Framing.LINES, consumer);
+    this.onClose = onClose;
+    this.lastActivityTime = loop.nanoTime();
+    this.exchange = group.http().send(servers.getStreamUrl(), request, MAX_DURATION, this);
+    this.timer = loop.scheduleRepeating(CHECK_INTERVAL, this::checkSilence);
+  }
+
+  @Override
+  public void onHeaders(int status, Map<String, String> headers) {
+    if (status != 200) {
+      onEnd();
+    }
+  }
+
+  @Override
+  public void onData(byte[] data) {
+    lastActivityTime = loop.nanoTime();
+    try {
+      lines.accept(data);
+    } catch (MalformedException _) {
+      onEnd();
+    }
+  }
+
+  @Override
+  public void onEnd() {
+    if (!isClosed) {
+      cancel();
+      onClose.run();
+    }
+  }
+
+  @Override
+  public void onFailure(IOException cause) {
+    onEnd();
+  }
+
+  @Override
+  public void cancel() {
+    isClosed = true;
+    exchange.cancel();
+    timer.cancel();
+  }
+
+  private void checkSilence() {
+    long silence = loop.nanoTime() - lastActivityTime;
+    if (silence < CHECK_INTERVAL.toNanos()) {
+      return;
+    }
+    if (!url.equals(servers.getUrl())
+        || silence > servers.getKeepAliveInterval().multipliedBy(9).dividedBy(4).toNanos()) {
+      onEnd();
+    } else {
+      servers.reportSlow(url);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.nereid.client.store;
+
+import io.nereid.client.References;
+import io.nereid.client.store.KeyValueLog.TrieKey;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transfers that may have been sent, and whose calls have ended without an outcome. Only a
+ * repeated call sends one again. Each stays here until the chain shows that it is paid or can no
+ * longer be.
+ */
+public final class OrphanedTransfers {
+  /**
+   * A zone reports a time at most this far ahead of its last block's, which no leader goes below.
+   */
+  private static final long MAX_ZONE_TIME_LEAD_MILLIS = 10_000;
+
+  private static final TrieKey KEY = TrieKey.ofName("orphans");
+
+  record Stored(List<Submission> submissions) {}
+
+  private final KeyValueLog log;
+
+  /** In sequence order. */
+  private final List<Submission> submissions = new ArrayList<>();
+
+  private boolean isChanged;
+
+  OrphanedTransfers(KeyValueLog log) {
+    this.log = log;
+    Stored stored = log.get(KEY, Stored.class);
+    if (stored != null) {
+      submissions.addAll(stored.submissions);
+    }
+  }
+
+  public List<Submission> listAll() {
+    return Collections.unmodifiableList(submissions);
+  }
+
+  /** Returns an orphan that pays {@code recipient} with the canonical {@code reference}. */
+  public @Nullable Transfer findTransfer(Address recipient, String reference) {
+    for (Submission submission : submissions) {
+      Transfer terms = submission.terms();
+      if (terms.recipient().equals(recipient)
+          && References.canonicalize(terms.reference()).equals(reference)) {
+        return terms;
+      }
+    }
+    return null;
+  }
+
+  /** Removes and returns the orphan that {@code condition} accepts, if there is one. */
+  public Optional<Submission> take(Predicate<Transfer> condition) {
+    Optional<Submission> found =
+        submissions.stream().filter(item -> condition.test(item.terms())).findFirst();
+    isChanged |= found.isPresent() && submissions.remove(found.get());
+    return found;
+  }
+
+  /** Removes those that depend on {@code abandoned}. */
+  public void removeSuccessorsOf(Transfer abandoned) {
+    removeWithSuccessors(terms -> terms.priorStateHash().equals(abandoned.nextStateHash()));
+  }
+
+  /** Removes those that {@code view} shows to have expired without the zone's signature. */
+  public void removeExpired(ChannelView view) {
+    removeWithSuccessors(
+        terms ->
+            terms.sequence() > view.sequence()
+                && view.zoneTime() > terms.expiresAt() + MAX_ZONE_TIME_LEAD_MILLIS);
+  }
+
+  void add(Submission submission) {
+    submissions.add(submission);
+    submissions.sort(Comparator.comparingLong(item -> item.terms().sequence()));
+    isChanged = true;
+  }
+
+  /** Removes those that the zone's signature on {@code state} decides. */
+  void removeDecidedBy(Transfer state) {
+    if (!submissions.isEmpty()) {
+      isChanged |= submissions.removeIf(submission -> submission.terms().equals(state));
+      removeWithSuccessors(
+          terms ->
+              terms.sequence() == state.sequence()
+                  || (terms.sequence() == state.sequence() + 1
+                      && !terms.priorStateHash().equals(state.nextStateHash())));
+    }
+  }
+
+  void writeChanges() {
+    if (isChanged) {
+      isChanged = false;
+      log.put(KEY, Stored.class, new Stored(submissions));
+    }
+  }
+
+  private void removeWithSuccessors(Predicate<Transfer> isAbandoned) {
+    Set<Hash> abandonedStates = new HashSet<>();
+    for (Iterator<Submission> iterator = submissions.iterator(); iterator.hasNext(); ) {
+      Transfer terms = iterator.next().terms();
+      if (isAbandoned.test(terms) || abandonedStates.contains(terms.priorStateHash())) {
+        abandonedStates.add(terms.nextStateHash());
+        iterator.remove();
+        isChanged = true;
+      }
+    }
+  }
+}

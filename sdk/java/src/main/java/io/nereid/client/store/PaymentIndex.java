@@ -1,0 +1,120 @@
+package io.nereid.client.store;
+
+import io.nereid.client.NearDuplicates;
+import io.nereid.client.References;
+import io.nereid.client.store.KeyValueLog.TrieKey;
+import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a key's stored payments by recipient and reference. Owned by the event loop. */
+public final class PaymentIndex {
+  private static final int MAX_SIMILAR_REFERENCES = 16;
+
+  /** The latest references that share one of {@link NearDuplicates#listKeys}. */
+  record SimilarReferences(List<String> references) {}
+
+  private final KeyValueLog log;
+  private final LongFunction<StateRecord> states;
+  private boolean hasOtherChannels;
+
+  PaymentIndex(KeyValueLog log, LongFunction<StateRecord> states, boolean hasOtherChannels) {
+    this.log = log;
+    this.states = states;
+    this.hasOtherChannels = hasOtherChannels;
+  }
+
+  /** Returns the payment with the canonical {@code reference}, from any channel of the key. */
+  public @Nullable StateRecord findPayment(Address recipient, String reference) {
+    Long sequence = log.get(createKey("reference", recipient, reference), Long.class);
+    if (sequence != null) {
+      return states.apply(sequence);
+    }
+    return hasOtherChannels
+        ? log.get(createKey("other-channel", recipient, reference), StateRecord.class)
+        : null;
+  }
+
+  /** Returns a paid reference of which the unpaid, canonical {@code reference} may be a rewrite. */
+  public Optional<String> findNearDuplicate(Address recipient, String reference) {
+    List<String> candidates = new ArrayList<>();
+    for (String key : NearDuplicates.listKeys(reference)) {
+      if (!key.equals(reference) && findPayment(recipient, key) != null) {
+        candidates.add(key);
+      }
+      candidates.addAll(listSimilarReferences(recipient, key));
+    }
+    return candidates.stream()
+        .filter(paid -> NearDuplicates.isNearDuplicate(paid, reference))
+        .findFirst();
+  }
+
+  /** Returns the sum of the stored refunds of {@code paymentId} to {@code payer}. */
+  public Int128 getRefundedAmount(Address payer, Hash paymentId) {
+    return Objects.requireNonNullElse(
+        log.get(createKey("refunded", payer, paymentId), Int128.class), Int128.ZERO);
+  }
+
+  /** Indexes a state of the wallet's channel. Call it once for each. */
+  void addState(Transfer terms) {
+    addReference(terms);
+    RefundReference.parse(terms.reference())
+        .ifPresent(
+            refund ->
+                log.put(
+                    createKey("refunded", terms.recipient(), refund.paymentId()),
+                    Int128.class,
+                    getRefundedAmount(terms.recipient(), refund.paymentId()).add(terms.amount())));
+  }
+
+  void addReference(Transfer terms) {
+    String reference = References.canonicalize(terms.reference());
+    log.put(createKey("reference", terms.recipient(), reference), Long.class, terms.sequence());
+    addSimilarReference(terms.recipient(), reference);
+  }
+
+  void putStateOfOtherChannel(StateRecord record) {
+    Address recipient = record.terms().recipient();
+    String reference = References.canonicalize(record.terms().reference());
+    hasOtherChannels = true;
+    log.put(createKey("other-channel", recipient, reference), StateRecord.class, record);
+    addSimilarReference(recipient, reference);
+  }
+
+  /** A reference that is its own key needs no entry, since the exact index finds it. */
+  private void addSimilarReference(Address recipient, String reference) {
+    for (String key : NearDuplicates.listKeys(reference)) {
+      if (!key.equals(reference)) {
+        List<String> references =
+            Stream.concat(Stream.of(reference), listSimilarReferences(recipient, key).stream())
+                .distinct()
+                .limit(MAX_SIMILAR_REFERENCES)
+                .toList();
+        log.put(
+            createKey("similar", recipient, key),
+            SimilarReferences.class,
+            new SimilarReferences(references));
+      }
+    }
+  }
+
+  private List<String> listSimilarReferences(Address recipient, String key) {
+    SimilarReferences stored =
+        log.get(createKey("similar", recipient, key), SimilarReferences.class);
+    return stored == null ? List.of() : stored.references;
+  }
+
+  private static TrieKey createKey(String table, Address address, Object suffix) {
+    return TrieKey.ofName(table + "/" + address.zone() + "/" + address.key() + "/" + suffix);
+  }
+}

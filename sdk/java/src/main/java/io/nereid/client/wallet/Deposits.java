@@ -1,0 +1,133 @@
+package io.nereid.client.wallet;
+
+import io.nereid.client.References;
+import io.nereid.client.ZoneSealedException;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.LedgerHttpClient;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.DepositOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Moves money from a ledger account to the wallet's channel, once in all the zones of its key. */
+record Deposits(WalletContext wallet) {
+  CompletableFuture<DepositResult> deposit(
+      SigningKey accountKey, long amount, String reference, Deadline deadline) {
+    DepositOrder order =
+        createOrder(accountKey, wallet.getZone(), amount, References.requireValid(reference));
+    CompletableFuture<?> discovery = wallet.otherChannels().discoverChannels(deadline);
+    CompletableFuture<DepositResult> result =
+        findEarlierOrder(accountKey, amount, reference, deadline)
+            .thenCompose(
+                earlier ->
+                    earlier.isPresent()
+                        ? waitForCredit(earlier.get(), deadline)
+                            .thenApply(
+                                status -> createResult(status, earlier.get(), reference, true))
+                        : submitOrder(order, accountKey, deadline)
+                            .thenApply(status -> createResult(status, order, reference, false)));
+    return Futures.emptyOn(ErrorCode.UNAVAILABLE, result)
+        .thenCombine(
+            discovery,
+            (known, _) -> known.orElse(createResult(Status.UNKNOWN, order, reference, false)));
+  }
+
+  private CompletableFuture<Optional<DepositOrder>> findEarlierOrder(
+      SigningKey accountKey, long amount, String reference, Deadline deadline) {
+    List<CompletableFuture<Optional<DepositOrder>>> lookups = new ArrayList<>();
+    int zoneCount = wallet.network().getGenesis().zones().size();
+    for (int i = 0; i < zoneCount; i++) {
+      for (String spelling : References.listSpellings(reference)) {
+        DepositOrder order =
+            createOrder(accountKey, (wallet.getZone() + i) % zoneCount, amount, spelling);
+        lookups.add(
+            getLedger()
+                .findDeposit(order.computeId(), deadline.getRemaining())
+                .thenApply(found -> found.map(_ -> order)));
+      }
+    }
+    return Futures.joinAll(lookups)
+        .thenApply(_ -> lookups.stream().flatMap(lookup -> lookup.join().stream()).findFirst());
+  }
+
+  private CompletableFuture<Status> submitOrder(
+      DepositOrder order, SigningKey accountKey, Deadline deadline) {
+    return requireOpenChannel(deadline)
+        .thenCompose(
+            _ ->
+                getLedger()
+                    .submitUntilFound(
+                        order.sign(accountKey),
+                        timeout -> getLedger().findDeposit(order.computeId(), timeout),
+                        deadline))
+        .thenCompose(
+            included ->
+                included.isEmpty()
+                    ? CompletableFuture.completedFuture(Status.UNKNOWN)
+                    : waitForCredit(order, deadline));
+  }
+
+  /** The ledger would accept a deposit to a closed channel, and pay it out again. */
+  private CompletableFuture<Void> requireOpenChannel(Deadline deadline) {
+    Address channel = wallet.owner().channel();
+    return getLedger()
+        .getHead(deadline.getRemaining())
+        .thenAcceptBoth(
+            getLedger().findExit(channel, deadline.getRemaining()),
+            (head, exit) -> {
+              if (head.getZone(channel.zone()).isSealed()) {
+                throw new ZoneSealedException(channel.zone());
+              }
+              if (exit.isPresent()) {
+                throw new ApiException(
+                    ErrorCode.CLAIM_REJECTED,
+                    "channel " + channel + " has exited; deposit to a new wallet instead");
+              }
+            });
+  }
+
+  private CompletableFuture<Status> waitForCredit(DepositOrder order, Deadline deadline) {
+    if (!order.recipient().equals(wallet.owner().channel())) {
+      return CompletableFuture.completedFuture(Status.FINAL);
+    }
+    ChannelReader reader = wallet.refresher().getZoneReader();
+    return wallet
+        .store()
+        .commitAfter(
+            getLedger()
+                .pollUntilFound(
+                    timeout -> reader.findDeposit(order.computeId(), timeout), deadline),
+            credit -> wallet.store().mergeEvidence(new ChannelEvidence(null, credit.orElse(null))))
+        .thenApply(credit -> credit.isPresent() ? Status.FINAL : Status.PENDING);
+  }
+
+  private DepositOrder createOrder(SigningKey accountKey, int zone, long amount, String reference) {
+    return new DepositOrder(
+        wallet.network().getNetworkId(),
+        accountKey.getPublicKey(),
+        new Address(zone, wallet.owner().channel().key()),
+        amount,
+        Domain.hashEncoded(reference.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static DepositResult createResult(
+      Status status, DepositOrder order, String reference, boolean duplicate) {
+    return new DepositResult(
+        status, order.computeId(), order.amount(), reference, order.recipient(), duplicate);
+  }
+
+  private LedgerHttpClient getLedger() {
+    return wallet.network().getLedger();
+  }
+}

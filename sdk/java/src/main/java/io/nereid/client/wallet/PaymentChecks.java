@@ -1,0 +1,63 @@
+package io.nereid.client.wallet;
+
+import io.nereid.client.Amounts;
+import io.nereid.client.MisdecodedText;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.StateRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The conditions that a payment must meet, given the wallet's history, before it is signed. */
+record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
+  /** Returns the error of a payment whose reference {@code earlier} has used for another amount. */
+  @Nullable ReferenceConflictException findConflict(Payment payment, @Nullable Transfer earlier) {
+    return earlier == null || earlier.amount() == payment.amount()
+        ? null
+        : new ReferenceConflictException(payment, earlier.amount(), getAmounts());
+  }
+
+  /** Returns the error of a payment that an earlier release may have made under a damaged text. */
+  @Nullable ReferenceConflictException findMisdecodedPayment(Payment payment) {
+    String misdecoded = MisdecodedText.decodeAsAscii(payment.toKey().reference());
+    StateRecord paid =
+        misdecoded.indexOf(MisdecodedText.REPLACEMENT) < 0
+            ? null
+            : wallet.store().getIndex().findPayment(payment.recipient(), misdecoded);
+    return paid == null || paid.terms().amount() != payment.amount()
+        ? null
+        : new ReferenceConflictException(payment, misdecoded);
+  }
+
+  /** Returns the abandonment of {@code call} if it cannot be signed now. */
+  @Nullable PaymentResult findViolation(PaymentCall call) {
+    Payment payment = call.payment;
+    if (wallet.clock().getTimeMillis() > call.terms.notAfter()) {
+      return PaymentResult.ofAbandonment(payment, AbandonReason.INVOICE_EXPIRED, null);
+    }
+    Receipt original = call.terms.refunded();
+    if (original != null) {
+      Int128 refunded = pipeline.sumRefunds(payment.recipient(), original.debit().transfer().id());
+      long limit = original.terms().amount();
+      if (refunded.add(payment.amount()).isGreaterThan(Int128.of(limit))) {
+        return PaymentResult.ofAbandonment(
+            payment,
+            AbandonReason.REFUND_EXCEEDS_PAYMENT,
+            "%s of %s is refunded already"
+                .formatted(getAmounts().format(refunded), getAmounts().format(limit)));
+      }
+    }
+    return Int128.of(payment.amount()).isGreaterThan(pipeline.getSpendableTotals().computeBalance())
+        ? PaymentResult.ofAbandonment(
+            payment,
+            wallet.store().isExiting()
+                ? AbandonReason.CHANNEL_EXITING
+                : AbandonReason.INSUFFICIENT_FUNDS,
+            null)
+        : null;
+  }
+
+  private Amounts getAmounts() {
+    return new Amounts(wallet.network().getGenesis().currency());
+  }
+}

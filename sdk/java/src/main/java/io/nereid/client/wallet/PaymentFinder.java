@@ -1,0 +1,112 @@
+package io.nereid.client.wallet;
+
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.StateRecord;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out what became of payments. It only reads: it never signs or sends a transfer. */
+record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperations ledger) {
+  private static final Duration MAX_WATCHTOWER_WAIT = Duration.ofSeconds(5);
+
+  CompletableFuture<PaymentLookup> getPayment(
+      Address recipient, String reference, Deadline deadline) {
+    Payment.Key key = new Payment.Key(recipient, reference);
+    StateRecord stored = findRecord(key);
+    if (stored != null && stored.status() != StateRecord.Status.PENDING) {
+      return describeRecord(stored, deadline);
+    }
+    Duration reserve =
+        Collections.min(List.of(MAX_WATCHTOWER_WAIT, deadline.getRemaining().dividedBy(3)));
+    Deadline zoneDeadline =
+        Deadline.after(wallet.getLoop(), deadline.getRemaining().minus(reserve));
+    return wallet
+        .refresher()
+        .refreshAllChannels(zoneDeadline)
+        .thenCompose(_ -> search(wallet.zoneHistory(), key, reference, zoneDeadline.getRemaining()))
+        .handle((_, failure) -> Optional.ofNullable(failure).map(Futures::unwrap))
+        .thenCompose(
+            failure ->
+                (failure.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : search(wallet.watchtowerHistory(), key, reference, reserve)
+                            .exceptionally(_ -> null))
+                    .thenCompose(_ -> describePayment(key, failure.orElse(null), deadline)));
+  }
+
+  /** Returns the stored payments that are unknown or pending. */
+  List<PaymentResult> listUnresolvedPayments() {
+    Map<Payment.Key, PaymentResult> results = new LinkedHashMap<>();
+    for (StateRecord record : wallet.store().listPendingStates()) {
+      Payment payment = Payment.fromTransfer(record.terms());
+      results.put(payment.toKey(), PaymentResult.ofRecord(payment, record, false));
+    }
+    Stream.concat(
+            wallet.store().getOrphans().listAll().stream().map(Submission::terms),
+            payments.getPipeline().listUnanswered().stream())
+        .map(Payment::fromTransfer)
+        .filter(payment -> findRecord(payment.toKey()) == null)
+        .forEach(
+            payment ->
+                results.put(
+                    payment.toKey(),
+                    PaymentResult.ofUnknown(payment, PaymentQueue.ORPHAN_MESSAGE)));
+    return List.copyOf(results.values());
+  }
+
+  private CompletableFuture<Void> search(
+      HistoryIndexer history, Payment.Key key, String reference, Duration timeout) {
+    StateRecord stored = findRecord(key);
+    if (stored == null) {
+      return history.searchPayment(key.recipient(), reference, timeout).thenApply(_ -> null);
+    }
+    return stored.status() == StateRecord.Status.PENDING
+            && stored.terms().sender().equals(wallet.owner().channel())
+        ? history.indexState(stored.terms().sequence(), timeout)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<PaymentLookup> describePayment(
+      Payment.Key key, @Nullable Throwable zoneFailure, Deadline deadline) {
+    StateRecord record = findRecord(key);
+    if (record != null) {
+      return describeRecord(record, deadline);
+    }
+    if (wallet.findOrphan(key) != null || !payments.listOpenCalls(key).isEmpty()) {
+      return CompletableFuture.completedFuture(
+          PaymentLookup.ofUnknown(PaymentQueue.ORPHAN_MESSAGE));
+    }
+    if (zoneFailure == null) {
+      return CompletableFuture.completedFuture(PaymentLookup.ofNotFound());
+    }
+    return Futures.hasCode(zoneFailure, ErrorCode.UNAVAILABLE)
+        ? CompletableFuture.completedFuture(
+            PaymentLookup.ofUnknown(Futures.describeFailure(zoneFailure)))
+        : CompletableFuture.failedFuture(zoneFailure);
+  }
+
+  private CompletableFuture<PaymentLookup> describeRecord(StateRecord record, Deadline deadline) {
+    PaymentResult result =
+        PaymentResult.ofRecord(Payment.fromTransfer(record.terms()), record, true);
+    CompletableFuture<PaymentResult> current =
+        record.terms().isWithdrawal()
+            ? ledger.checkWithdrawal(result, deadline)
+            : CompletableFuture.completedFuture(result);
+    return wallet.store().commitAfter(current, _ -> {}).thenApply(PaymentLookup::fromResult);
+  }
+
+  private @Nullable StateRecord findRecord(Payment.Key key) {
+    return wallet.store().getIndex().findPayment(key.recipient(), key.reference());
+  }
+}

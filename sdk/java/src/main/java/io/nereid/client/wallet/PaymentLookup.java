@@ -1,0 +1,36 @@
+package io.nereid.client.wallet;
+
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known about a recipient and a reference, without any attempt to pay.
+ *
+ * @param status never {@code NOT_SENT}
+ * @param reason present exactly if the status is {@code ABANDONED}
+ * @param message the cause, if the status is {@code ABANDONED} or {@code UNKNOWN}
+ * @param debit present once the sender's zone has signed; it has the amount
+ * @param receipt present once the recipient's zone has signed
+ */
+public record PaymentLookup(
+    PaymentResult.Status status,
+    @Nullable AbandonReason reason,
+    @Nullable String message,
+    @Nullable DebitEvidence debit,
+    @Nullable Receipt receipt) {
+  static PaymentLookup fromResult(PaymentResult result) {
+    return new PaymentLookup(
+        result.status(), null, null, result.debit(), result.toReceipt().orElse(null));
+  }
+
+  static PaymentLookup ofNotFound() {
+    AbandonReason reason = AbandonReason.NOT_FOUND;
+    return new PaymentLookup(
+        PaymentResult.Status.ABANDONED, reason, reason.getDescription(), null, null);
+  }
+
+  static PaymentLookup ofUnknown(String message) {
+    return new PaymentLookup(PaymentResult.Status.UNKNOWN, null, message, null, null);
+  }
+}

@@ -1,0 +1,51 @@
+package io.nereid.client.wallet;
+
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.WalletStore;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.Disk;
+import org.jspecify.annotations.Nullable;
+
+/** The parts that a wallet's operations share. Owned by the event loop. */
+record WalletContext(
+    NetworkClient network,
+    ReadCredentials owner,
+    WalletStore store,
+    ZoneClock clock,
+    HistoryIndexer zoneHistory,
+    HistoryIndexer watchtowerHistory,
+    OtherChannels otherChannels,
+    ChannelRefresher refresher) {
+  static WalletContext open(NetworkClient network, Disk directory, ReadCredentials owner) {
+    EventLoop loop = network.getLoop();
+    WalletStore store = new WalletStore(loop, directory, network.getNetworkId(), owner.channel());
+    ZoneClock clock = new ZoneClock(loop);
+    ChannelReader watchtowers = network.createWatchtowerReader(owner);
+    HistoryIndexer zoneHistory = new HistoryIndexer(loop, network.createReader(owner), store);
+    OtherChannels otherChannels = new OtherChannels(network, owner, store);
+    return new WalletContext(
+        network,
+        owner,
+        store,
+        clock,
+        zoneHistory,
+        new HistoryIndexer(loop, watchtowers, store),
+        otherChannels,
+        new ChannelRefresher(network, owner, store, clock, zoneHistory, otherChannels));
+  }
+
+  EventLoop getLoop() {
+    return network.getLoop();
+  }
+
+  int getZone() {
+    return owner.channel().zone();
+  }
+
+  @Nullable Transfer findOrphan(Payment.Key key) {
+    return store.getOrphans().findTransfer(key.recipient(), key.reference());
+  }
+}

@@ -1,0 +1,42 @@
+package io.nereid.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NearDuplicatesTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "000451               | 451                  | true",
+        "'1042                | 1042                 | true",
+        "1.10                 | 1,1                  | true",
+        "12e3                 | 12000                | true",
+        "12345678901234567891 | 12345678901234500000 | true",
+        "salary  jan          | Salary jan           | true",
+        "a\u200bb - \"c\"     | ab \u2013 \u201cc\u201d | true",
+        "2027-01-05           | 1/5/2027             | true",
+        "2027-01-05           | 05.01.27             | true",
+        "2027-01-05           | 05-01-2027           | true",
+        "01/05/2027           | 1/5/27               | true",
+        "2027-01              | Jan-27               | true",
+        "2027-01              | 2027-01-01           | true",
+        "2027-01-05           | 2027-05-01           | false",
+        "01/02/2027           | 02/01/2027           | false",
+        "2027-01              | 2027-02              | false",
+        "12345678901234567891 | 12345678901234567892 | false",
+        "inv-007              | inv-7                | false",
+        "451                  | 4510                 | false"
+      })
+  void recognizesRewrittenReferences(String first, String second, boolean expected) {
+    assertThat(NearDuplicates.isNearDuplicate(first, second)).isEqualTo(expected);
+    assertThat(NearDuplicates.isNearDuplicate(second, first)).isEqualTo(expected);
+    if (expected) {
+      assertThat(NearDuplicates.listKeys(first))
+          .containsAnyElementsOf(NearDuplicates.listKeys(second));
+    }
+  }
+}

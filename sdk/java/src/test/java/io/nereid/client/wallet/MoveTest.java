@@ -1,0 +1,113 @@
+package io.nereid.client.wallet;
+
+import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.client.TestWallet;
+import io.nereid.client.ZoneSealedException;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sealed zones, exits, and keys that go on in another zone. */
+class MoveTest {
+  private final SimulatedCluster cluster = TestWallet.startCluster(6);
+  private final Simulation simulation = cluster.getSimulation();
+  private final TestWallet alice = new TestWallet(cluster, 0);
+  private final TestWallet shop = new TestWallet(cluster, 1).fund(100);
+
+  @BeforeEach
+  void payRent() {
+    deposit(alice, "top-up");
+    alice.pay(shop, 70, "rent");
+  }
+
+  @Test
+  void movedKeyRepeatsNoDepositOrPayment() {
+    TestWallet moved = alice.restoreInZone(1);
+    DepositResult repeated = deposit(moved, "top-up");
+    assertThat(repeated.duplicate()).isTrue();
+    assertThat(repeated.recipient()).isEqualTo(alice.getAddress());
+    assertThat(moved.getBalance()).isZero();
+
+    deposit(moved, "second top-up");
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+    alice.pay(shop, 5, "after the move");
+    moved.getHost().restart();
+    assertThat(moved.pay(shop, 5, "after the move").duplicate()).isTrue();
+    assertThat(moved.pay(shop, 1, "new").duplicate()).isFalse();
+    assertThat(shop.getBalance()).isEqualTo(176);
+  }
+
+  @Test
+  void sealedZoneHasItsOwnErrorAndStillProvesPayments() {
+    Receipt received = alice.pay(shop, 70, "rent").toReceipt().orElseThrow();
+    TestWallet backup = alice.restoreFromKey();
+    TestWallet warm = alice.restoreFromKey();
+    sealZoneOfAlice();
+
+    assertThat(backup.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+    assertThat(warm.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
+    assertThatThrownBy(() -> backup.pay(shop, 1, "new")).isInstanceOf(ZoneSealedException.class);
+    assertThatThrownBy(() -> alice.pay(shop, 1, "new")).isInstanceOf(ZoneSealedException.class);
+    assertThatThrownBy(alice::getBalance).isInstanceOf(ZoneSealedException.class);
+    assertThatThrownBy(() -> deposit(alice, "late")).isInstanceOf(ZoneSealedException.class);
+    assertThat(shop.join(shop.getCore().refund(received, 1, "part", TIMEOUT)).reason())
+        .isEqualTo(AbandonReason.RECIPIENT_ZONE_SEALED);
+  }
+
+  @Test
+  void exitedMoneyIsNoBalanceAndPaysAgainInAnotherZone() {
+    sealZoneOfAlice();
+    alice.waitForExitPhase(ExitView.Phase.PAID);
+    alice.getHost().restart();
+    assertThat(alice.getCore().getStoredBalance().balance()).isZero();
+
+    TestWallet moved = alice.restoreInZone(1);
+    moved.join(moved.getCore().deposit(moved.getSigner().key(), 630, "payout", TIMEOUT));
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+    assertThat(moved.pay(shop, 630, "everything").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void exitedChannelTakesNoDeposit() {
+    alice.join(alice.getCore().exit(TIMEOUT));
+    assertThatThrownBy(() -> deposit(alice, "bounces")).hasMessageContaining("has exited");
+    assertThat(deposit(alice, "top-up").duplicate()).isTrue();
+  }
+
+  private DepositResult deposit(TestWallet wallet, String reference) {
+    return wallet.join(wallet.getCore().deposit(cluster.getTreasuryKey(), 700, reference, TIMEOUT));
+  }
+
+  private void sealZoneOfAlice() {
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.listReplicas(0).forEach(Host::crash);
+    alice.join(alice.getCore().exit(TIMEOUT));
+    TestWallet observer = new TestWallet(cluster, 1);
+    observer
+        .join(
+            observer
+                .getNetwork()
+                .getLedger()
+                .pollUntilFound(
+                    timeout ->
+                        observer
+                            .getNetwork()
+                            .getLedger()
+                            .getHead(timeout)
+                            .thenApply(
+                                head -> Optional.of(head).filter(_ -> head.getZone(0).isSealed())),
+                    Deadline.after(observer.getNetwork().getLoop(), Duration.ofMinutes(2))))
+        .orElseThrow();
+  }
+}
