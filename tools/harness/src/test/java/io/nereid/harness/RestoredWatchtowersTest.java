@@ -69,6 +69,22 @@ class RestoredWatchtowersTest extends ZoneFixture {
                     .isEqualTo(1));
   }
 
+  @Test
+  void zoneThatLostEveryDiskDoesNotStartItsChainAgain() {
+    pay(alice, bob, 700);
+    ledger.runForBlocks(8);
+    replicas.forEach(ZoneFixture::wipeDisk);
+    watchtowers.forEach(ZoneFixture::wipeDisk);
+    sentBlocks.clear();
+
+    watchtowers.forEach(Host::start);
+    replicas.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(sentBlocks).isEmpty();
+    assertThat(watchtowers).allSatisfy(host -> assertThat(host.getMetrics().getValue("nereid_watchtower_recovering", "zone", "0")).isEqualTo(1));
+  }
+
   private void restoreBackups() {
     watchtowers.forEach(Host::losePower);
     for (int index = 0; index < watchtowers.size(); index++) {

@@ -31,6 +31,17 @@ public enum FileFault {
     return path.replaceAll("[0-9a-f]{16}|[0-9]+", "N");
   }
 
+  /** Draws a kind and then a file of it, so that a kind with many files is no likelier than another. */
+  public static Optional<String> drawPath(List<String> paths, RandomGenerator random) {
+    List<String> kinds = paths.stream().map(FileFault::getKind).distinct().toList();
+    if (kinds.isEmpty()) {
+      return Optional.empty();
+    }
+    String kind = kinds.get(random.nextInt(kinds.size()));
+    List<String> candidates = paths.stream().filter(path -> getKind(path).equals(kind)).toList();
+    return Optional.of(candidates.get(random.nextInt(candidates.size())));
+  }
+
   /**
    * Returns the content of {@code path} after this fault, or empty if the file is deleted. Where no
    * file of its kind can supply the content, zeros do.

@@ -16,7 +16,7 @@ final class ZoneRecovery {
   private final List<NodeId> peers;
   private final Map<NodeId, Long> peerHeights = new HashMap<>();
   private long leaderHeight = UNKNOWN;
-  private boolean complete;
+  private long booksHeight = UNKNOWN; private long releasedHeight = UNKNOWN; private boolean complete;
 
   ZoneRecovery(List<NodeId> peers) {
     this.peers = peers;
@@ -32,6 +32,16 @@ final class ZoneRecovery {
     leaderHeight = Math.min(leaderHeight, height);
   }
 
+  /** Notes the height of the zone's books on the ledger. */
+  void addBooksHeight(long height) {
+    booksHeight = Math.min(booksHeight, height);
+  }
+
+  /** Notes the height that a leader has released. */
+  void addReleasedHeight(long height) {
+    releasedHeight = Math.min(releasedHeight, height);
+  }
+
   /** Forgets the heights, which a cut may have made void. */
   void clearHeights() {
     peerHeights.clear();
@@ -45,10 +55,10 @@ final class ZoneRecovery {
   }
 
   /**
-   * Returns whether the chain is as long as those of the peers that are not lost; one must remain.
+   * Returns whether the chain is as long as those of the peers that are not lost; one must remain. Peers that were all restored from backups agree with each other, so it must also reach the ledger's books and what a leader has released.
    */
   boolean hasCaughtUpWithPeers(long syncedHeight, Set<NodeId> lostPeers) {
-    return !lostPeers.containsAll(peers)
+    return !lostPeers.containsAll(peers) && syncedHeight >= booksHeight && (releasedHeight == UNKNOWN || syncedHeight >= releasedHeight)
         && peers.stream()
             .allMatch(
                 peer ->

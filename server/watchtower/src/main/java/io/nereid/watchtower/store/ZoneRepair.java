@@ -86,7 +86,7 @@ final class ZoneRepair {
   }
 
   void receiveReleasedHeight(long height) {
-    leaderReleasedHeight = height;
+    leaderReleasedHeight = height; tracker.receiveReleasedHeight(height);
   }
 
   /** Describes the released blocks that no node has supplied for a while, if there are any. */

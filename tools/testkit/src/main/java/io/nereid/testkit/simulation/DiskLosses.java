@@ -1,5 +1,8 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.simulator.FileFault;
+import io.nereid.simulator.SimulatedDrive;
+
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
@@ -28,8 +31,13 @@ final class DiskLosses {
   private final Map<Host, DiskImage> backups = new HashMap<>();
   private final Set<Host> recoveringHosts = new LinkedHashSet<>();
 
-  /** A watchtower finds a corrupt block only when it reads it, so it may never have recovered. */
-  private final Set<Host> corruptWatchtowers = new LinkedHashSet<>();
+  /** A node finds a damaged file only when it reads it, so it may never have recovered. */
+  private final Set<Host> corruptHosts = new LinkedHashSet<>();
+
+  private boolean hasLostServerDisk;
+
+  /** The replicas' journals held the only copies of some blocks, so no other disk is lost in this run. */
+  private boolean hasRestoredWatchtowers;
 
   private @Nullable Host lostWatchtower;
 
@@ -49,8 +57,8 @@ final class DiskLosses {
       return true;
     }
     recoveringHosts.removeIf(supervisor::hasRecovered);
-    return !host.equals(context.getLedgerHost())
-        && Stream.concat(recoveringHosts.stream(), corruptWatchtowers.stream())
+    return !host.equals(context.getLedgerHost()) && !hasRestoredWatchtowers
+        && Stream.concat(recoveringHosts.stream(), corruptHosts.stream())
             .noneMatch(other -> !other.equals(host) && shareGroup(host, other));
   }
 
@@ -59,25 +67,52 @@ final class DiskLosses {
     boolean isWallet = wallets.isWalletHost(host);
     if (isWallet) {
       wallets.recordDiskLoss(host);
-    } else {
-      recoveringHosts.add(host);
-    }
+    } else { recoveringHosts.add(host); hasLostServerDisk = true; }
     DiskImage backup = backups.get(host);
     if (fault == Fault.OLD_DISK && backup != null) {
       host.getDrive().restoreImage(backup);
     } else if (fault == Fault.CORRUPT_DISK && !isWallet) {
       host.getDrive().corruptRandomFile().ifPresent(path -> context.traceEvent("corrupt " + path));
-      supervisor.markDamaged(host);
-      if (host.getNodeId().role() == NodeId.Role.WATCHTOWER) {
-        corruptWatchtowers.add(host);
-      }
+      markCorrupt(host);
+    } else if (fault == Fault.BAD_FILE && !isWallet) {
+      damageFile(host);
     } else {
       host.getDrive().wipe();
     }
   }
 
-  /**
-   * The watchtower stays away to the end of the run, unless a rebuild or a restarted peer needs its
+  /** Gives one file of {@code server} a random fault, whether or not it runs. */
+  void damageFile(Host server) {
+    NodeId node = server.getNodeId();
+    Host other = context.drawElement(context.listServers().stream().filter(it -> !it.equals(server) && it.getNodeId().role() == node.role()).toList());
+    FileFault fault = context.drawElement(List.of(FileFault.values()));
+    SimulatedDrive drive = server.getDrive();
+    FileFault.drawPath(drive.listPaths(), context.getRandom())
+        .ifPresent(path -> {
+          context.traceEvent(fault + " " + server + ":" + path);
+          context.coverage().increment("file_fault", fault);
+          drive.injectFault(fault, path, backups.getOrDefault(server, drive.copyImage()), other.getDrive().copyImage());
+        });
+    markCorrupt(server);
+  }
+
+  /** A watchtower must never stop for a damaged file. */
+  private void markCorrupt(Host server) {
+    hasLostServerDisk = true;
+    corruptHosts.add(server);
+    if (server.getNodeId().role() == NodeId.Role.ZONE) {
+      supervisor.markDamaged(server);
+    }
+  }
+
+  /** Returns whether every replica is intact and stays so, which a restore of all watchtowers needs. */
+  boolean tryReserveForRestore() {
+    boolean isAllowed = !hasLostServerDisk && context.scenario().incidents().stream().allMatch(it -> it == Scenario.Incident.NONE);
+    hasRestoredWatchtowers |= isAllowed;
+    return isAllowed;
+  }
+
+  /** The watchtower stays away to the end of the run, unless a rebuild or a restarted peer needs its
    * replacement.
    */
   void loseWatchtower(Host watchtower) {

@@ -25,6 +25,14 @@ public enum Fault {
   EMPTY_DISK,
   OLD_DISK,
   CORRUPT_DISK,
+
+  /** One file of a stopped server is old, partly old, swapped, foreign, damaged or missing. */
+  BAD_FILE,
+  BAD_FILE_WHILE_RUNNING,
+
+  /** Every watchtower returns from its backup at once, while the replicas are intact. */
+  RESTORED_WATCHTOWERS,
+
   /** One member of a group lags; then a second loses its disk while the third is isolated. */
   DISK_LOSS_IN_QUORUM,
   CLOCK_SKEW

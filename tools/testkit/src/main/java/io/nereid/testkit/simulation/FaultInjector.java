@@ -1,5 +1,8 @@
 package io.nereid.testkit.simulation;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -21,7 +24,9 @@ final class FaultInjector {
   private static final Duration ELECTION_TIME = Duration.ofMillis(700);
   private static final int MAX_OPERATIONS_BEFORE_POWER_LOSS = 12;
 
-  private final RunContext context;
+  private static final Set<Fault> BACKUP_FAULTS = EnumSet.of(Fault.OLD_DISK, Fault.DISK_LOSS_IN_QUORUM, Fault.BAD_FILE, Fault.BAD_FILE_WHILE_RUNNING, Fault.RESTORED_WATCHTOWERS);
+
+ private final RunContext context;
   private final Supervisor supervisor;
   private final Partitions partitions;
   private final DiskLosses disks;
@@ -52,7 +57,7 @@ final class FaultInjector {
   void startRound(Duration length) {
     roundEnd = context.getSimulation().getElapsedTime().plus(length);
     List<Fault> faults = context.scenario().faults();
-    if (faults.contains(Fault.OLD_DISK) || faults.contains(Fault.DISK_LOSS_IN_QUORUM)) {
+    if (!Collections.disjoint(faults, BACKUP_FAULTS)) {
       hosts.stream().filter(_ -> random.nextInt(4) > 0).forEach(disks::takeBackup);
     }
     context.repeatWhile(
@@ -84,7 +89,9 @@ final class FaultInjector {
       case UNRELIABLE_NETWORK -> degradeNetwork();
       case SLOW_DISK -> slowDisk(host);
       case FULL_DISK -> fillDisk(host);
-      case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> loseDisk(fault, host);
+      case EMPTY_DISK, OLD_DISK, CORRUPT_DISK, BAD_FILE -> loseDisk(fault, host);
+      case BAD_FILE_WHILE_RUNNING -> damageRunningServer(context.drawElement(drawGroup(zone)));
+      case RESTORED_WATCHTOWERS -> restoreWatchtowers();
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(drawGroup(zone));
       case CLOCK_SKEW ->
           skewClock(random.nextBoolean() ? supervisor.findLeader(zone).orElse(host) : host);
@@ -227,6 +234,37 @@ final class FaultInjector {
             disks.loseDisk(host, fault);
           });
     }
+  }
+
+  private void damageRunningServer(Host server) {
+    if (disks.isLossAllowed(server)) {
+      context.coverage().increment("fault", Fault.BAD_FILE_WHILE_RUNNING);
+      disks.damageFile(server);
+    }
+  }
+
+  private void restoreWatchtowers() {
+    List<Host> watchtowers = context.listServers().stream().filter(it -> it.getNodeId().role() == NodeId.Role.WATCHTOWER).toList();
+    if (watchtowers.stream().allMatch(it -> it.isRunning() && !supervisor.isHeld(it)) && disks.tryReserveForRestore()) {
+      // Until they hear from the zone, three old disks look like three restarts, so the restore
+      // procedure keeps readers away.
+      List<Host> clients = new ArrayList<>(context.getSimulation().listHosts());
+      clients.removeAll(context.listServers());
+      cancelOnceCaughtUp(supervisor.listHighestSyncedHeights(), partitions.block(clients, watchtowers));
+      for (Host watchtower : watchtowers) {
+        holdHost(Fault.RESTORED_WATCHTOWERS, watchtower, () -> { watchtower.losePower(); disks.loseDisk(watchtower, Fault.OLD_DISK); });
+      }
+    }
+  }
+
+  private void cancelOnceCaughtUp(List<Long> priorHeights, Cancellable partition) {
+    context.schedule(ELECTION_TIME, () -> {
+      if (supervisor.haveAllWatchtowersSynced(priorHeights)) {
+        partition.cancel();
+      } else {
+        cancelOnceCaughtUp(priorHeights, partition);
+      }
+    });
   }
 
   private void loseDiskInQuorum(List<Host> group) {

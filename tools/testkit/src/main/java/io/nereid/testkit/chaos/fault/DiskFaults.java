@@ -148,7 +148,7 @@ public final class DiskFaults {
   }
 
   /** Payments go on without one of its peers only if {@code node} has really caught up. */
-  private static void expectQuorumMember(Round round, NodeId node) {
+  static void expectQuorumMember(Round round, NodeId node) {
     List<NodeId> group =
         node.role() == NodeId.Role.ZONE
             ? round.listReplicas()
