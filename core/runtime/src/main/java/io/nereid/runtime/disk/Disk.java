@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * A directory of files. Calls block and are thread-safe. A failure throws {@link
- * UncheckedIOException}. Servers catch only its subclass {@link CorruptDataException}.
+ * UncheckedIOException}. A server may survive a failed read, but never a failed write.
  */
 public interface Disk {
   /**

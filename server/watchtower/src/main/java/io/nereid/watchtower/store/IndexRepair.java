@@ -1,5 +1,7 @@
 package io.nereid.watchtower.store;
 
+import java.io.UncheckedIOException;
+
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.index.RunBuilder;
@@ -44,7 +46,7 @@ final class IndexRepair {
           try {
             scan.fillGap(fetchedBlocks);
             result.gap = scan.scanNext();
-          } catch (CorruptDataException e) {
+          } catch (UncheckedIOException e) {
             LOG.error("Restarting the rebuild of an index file: {}", e.getMessage());
             result.hasFailed = true;
             builder.discard();
@@ -52,7 +54,7 @@ final class IndexRepair {
         },
         () -> {
           if (result.hasFailed) {
-            store.getIndex().cancelRebuild();
+            loop.schedule(RETRY_DELAY, store.getIndex()::cancelRebuild);
           } else if (result.gap != null) {
             fetchGap(builder, scan, result.gap);
           } else if (scan.isComplete()) {

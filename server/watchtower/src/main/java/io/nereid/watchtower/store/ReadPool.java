@@ -1,5 +1,7 @@
 package io.nereid.watchtower.store;
 
+import java.io.UncheckedIOException;
+
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
@@ -177,7 +179,9 @@ final class ReadPool {
         LOG.error("A stored block of zone {} holds invalid evidence: {}", zone, e.getMessage());
       } catch (CorruptDataException e) {
         // The index run has marked itself as damaged, which starts its rebuild.
-      }
+ } catch (UncheckedIOException e) {
+   LOG.warn("A read of zone {} failed: {}", zone, e.getMessage());
+ }
     }
 
     void complete() {

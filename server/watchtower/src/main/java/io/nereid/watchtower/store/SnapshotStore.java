@@ -1,5 +1,7 @@
 package io.nereid.watchtower.store;
 
+import java.io.UncheckedIOException;
+
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.SnapshotId;
@@ -104,9 +106,7 @@ final class SnapshotStore {
     } catch (CorruptDataException | ForeignDataException | NewerVersionException e) {
       // The manifest is this node's own, so any other content is damage.
 
-      dropSnapshot(e.getMessage());
-      return null;
-    }
+      dropSnapshot(e.getMessage()); return null; } catch (UncheckedIOException e) { LOG.warn("A read of a snapshot failed: {}", e.getMessage()); return null; }
   }
 
   /** Returns the index of the chunk that is needed next. */

@@ -21,7 +21,7 @@ final class StoreRepair {
 
   private final StoreContext context;
   private final EventLoop loop;
-  private final Scrubber scrubber;
+  private final StoreScrubber scrubber;
   private final IndexRepair indexRepair;
   private final Map<Integer, BlockRestorer> restorers = new TreeMap<>();
   private long lastIntactNanos;
@@ -30,7 +30,7 @@ final class StoreRepair {
     this.context = context;
     this.loop = context.environment().loop();
     this.scrubber =
-        new Scrubber(
+        new StoreScrubber(
             loop,
             context.store(),
             (from, to) -> restorers.values().forEach(it -> it.addRange(from, to)));

@@ -1,5 +1,7 @@
 package io.nereid.watchtower.store;
 
+import java.util.HexFormat;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,7 +119,27 @@ class FileFaultTest {
   }
 
   @Test
-  void indexRunOfAnEarlierIndexIsRebuilt() {
+  void lackOfDescriptorsFailsAReadAndIsNotTakenForDamage() {
+    long logBytes = getLogBytes();
+    drive.setOutOfDescriptors(true);
+    assertThat(fixture.read(0, 0, history -> history.readHead(20))).isEmpty();
+    simulation.runFor(REPAIR_TIME);
+    drive.setOutOfDescriptors(false);
+
+    assertServesEverythingAlone();
+    assertThat(getLogBytes()).isEqualTo(logBytes);
+  }
+
+  /** Format version 1 has no identity, so only the manifest's digest rejects it. */
+  @Test
+  void snapshotChunkOfFormatVersion1IsRejectedUnderANewManifest() {
+    Bytes oldChunk = new Bytes(HexFormat.of().parseHex("4e52414600000001075fa59852"));
+    listPaths("/snapshots/zone-N/N-N-N").forEach(path -> drive.writeFile(path, oldChunk));
+
+    assertThat(downloadSnapshot().chunks()).containsExactlyElementsOf(snapshot.chunks());
+  }
+
+  @Test void indexRunOfAnEarlierIndexIsRebuilt() {
     DiskImage beforeRebuild = drive.copyImage();
     restartWithoutIndex();
     String path = listPaths("/archive/index/N.run").getFirst();

@@ -61,7 +61,7 @@ public final class StaleFile implements Scenario {
     boolean isReplica = node.role() == NodeId.Role.ZONE;
     JsonFiles.write(directory.path().resolve("node.json"),
         new NodeDirectory.Settings(settings.version(), node, settings.bindAddress(), settings.workerCount(),
-            isReplica ? ZONE_SETTINGS : null, isReplica ? null : STORE_SETTINGS, settings.fallbackWindow()));
+            isReplica ? ZONE_SETTINGS : null, isReplica ? null : STORE_SETTINGS, settings.fallbackWindow(), null));
     try (var _ = run.beginFault("restart", node)) {
       run.getCluster().restart(node);
     }

@@ -1,5 +1,10 @@
 package io.nereid.watchtower.store;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.io.UncheckedIOException;
+
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
@@ -15,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Reads the log and the index in the background, so that damage is repaired while the peers still
  * have their copies. A pass reads the newest segment first. Owned by the event loop.
  */
-final class Scrubber {
-  static final Duration PASS_INTERVAL = Duration.ofHours(24);
+final class StoreScrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreScrubber.class);
+ private static final Duration PASS_INTERVAL = Duration.ofHours(24);
 
   /** One step a tick reads 20 MiB/s of the log at most, and a quarter of that of the index. */
   private static final int STEP_BYTES = 1 << 20;
@@ -45,7 +51,7 @@ final class Scrubber {
   private long nextPassNanos;
   private boolean isReading;
 
-  Scrubber(EventLoop loop, BlockStore store, DamageListener listener) {
+  StoreScrubber(EventLoop loop, BlockStore store, DamageListener listener) {
     this.loop = loop;
     this.log = store.getLog();
     this.index = store.getIndex();
@@ -79,21 +85,29 @@ final class Scrubber {
       return;
     }
     List<DamagedRange> ranges = new ArrayList<>();
-    long stopPosition = current.getPosition() + STEP_BYTES;
+    AtomicBoolean hasFailed = new AtomicBoolean();
     loop.runBlocking(
-        () -> {
-          for (long position;
-              (position = current.getPosition()) < stopPosition && isInSegment(position); ) {
-            if (current.readNext() == null) {
-              ranges.add(new DamagedRange(position, current.getPosition()));
-            }
-          }
-        },
-        () -> {
+        () -> hasFailed.set(!readStep(current, ranges)),() -> {
           isReading = false;
-          cursor = isInSegment(current.getPosition()) ? current : null;
+          cursor = !hasFailed.get() && isInSegment(current.getPosition()) ? current : null;
           ranges.forEach(range -> listener.onDamagedRange(range.fromPosition, range.toPosition));
         });
+  }
+
+  /** Returns false if the segment cannot be opened now, which is no sign of damage. Blocks. */
+  private boolean readStep(LogCursor current, List<DamagedRange> ranges) {
+    long stopPosition = current.getPosition() + STEP_BYTES;
+    try {
+      for (long position; (position = current.getPosition()) < stopPosition && isInSegment(position); ) {
+        if (current.readNext() == null) {
+          ranges.add(new DamagedRange(position, current.getPosition()));
+        }
+      }
+      return true;
+    } catch (UncheckedIOException e) {
+      LOG.warn("Skipped a segment until the next pass: {}", e.getMessage());
+      return false;
+    }
   }
 
   private @Nullable LogCursor openNextSegment() {
