@@ -275,6 +275,11 @@ class ZoneOperatorTest {
     assertThat(cluster.await(replacement).keys().getLast().cutHeight())
         .isGreaterThan(report.releasedHeight());
 
+    // The restarted watchtower cannot tell that its disk is current, so it is no witness yet.
+    assertThat(simulation.tryRunUntil(payment::isDone, Duration.ofSeconds(3))).isFalse();
+    lost.getDrive().wipe();
+    lost.start();
+
     assertThat(cluster.await(payment).status()).isEqualTo(PaymentResult.Status.FINAL);
     assertZoneServes(1);
   }
