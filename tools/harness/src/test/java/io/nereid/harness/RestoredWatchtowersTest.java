@@ -82,7 +82,11 @@ class RestoredWatchtowersTest extends ZoneFixture {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(sentBlocks).isEmpty();
-    assertThat(watchtowers).allSatisfy(host -> assertThat(host.getMetrics().getValue("nereid_watchtower_recovering", "zone", "0")).isEqualTo(1));
+    assertThat(watchtowers)
+        .allSatisfy(
+            host ->
+                assertThat(host.getMetrics().getValue("nereid_watchtower_recovering", "zone", "0"))
+                    .isEqualTo(1));
   }
 
   private void restoreBackups() {

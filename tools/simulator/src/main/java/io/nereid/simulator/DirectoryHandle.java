@@ -23,7 +23,10 @@ final class DirectoryHandle implements Disk {
   }
 
   @Override
-  public DiskFile open(String name) { if (drive.isOutOfDescriptors()) { throw createFailure(name, "too many open files"); }
+  public DiskFile open(String name) {
+    if (drive.isOutOfDescriptors()) {
+      throw createFailure(name, "too many open files");
+    }
     FileState file = findFile(name);
     if (file == null) {
       drive.beginChange(generation, name.hashCode());

@@ -31,7 +31,9 @@ public enum FileFault {
     return path.replaceAll("[0-9a-f]{16}|[0-9]+", "N");
   }
 
-  /** Draws a kind and then a file of it, so that a kind with many files is no likelier than another. */
+  /**
+   * Draws a kind and then a file of it, so that a kind with many files is no likelier than another.
+   */
   public static Optional<String> drawPath(List<String> paths, RandomGenerator random) {
     List<String> kinds = paths.stream().map(FileFault::getKind).distinct().toList();
     if (kinds.isEmpty()) {

@@ -25,7 +25,8 @@ public final class SimulatedDrive {
   private final Map<String, DirectoryState> directories = new TreeMap<>();
   private Duration latency = DEFAULT_LATENCY;
   private Consumer<Bytes> syncObserver = _ -> {};
-  private boolean full; private boolean outOfDescriptors;
+  private boolean full;
+  private boolean outOfDescriptors;
   private int generation;
   private int openFileCount;
   private int operationsBeforeInterrupt;
@@ -53,11 +54,15 @@ public final class SimulatedDrive {
   }
 
   /** While {@code outOfDescriptors}, opening any file fails. */
- public void setOutOfDescriptors(boolean outOfDescriptors) { this.outOfDescriptors = outOfDescriptors; }
+  public void setOutOfDescriptors(boolean outOfDescriptors) {
+    this.outOfDescriptors = outOfDescriptors;
+  }
 
- boolean isOutOfDescriptors() { return outOfDescriptors; }
+  boolean isOutOfDescriptors() {
+    return outOfDescriptors;
+  }
 
- /** Calls {@code observer} with the bytes of each write, when a sync makes it durable. */
+  /** Calls {@code observer} with the bytes of each write, when a sync makes it durable. */
   public void addSyncObserver(Consumer<Bytes> observer) {
     syncObserver = syncObserver.andThen(observer);
   }

@@ -1,10 +1,8 @@
 package io.nereid.watchtower.store;
 
-import java.io.UncheckedIOException;
-
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.index.RunBuilder;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.nereid.watchtower.store;
 
-import java.io.UncheckedIOException;
-
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
@@ -10,6 +8,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.BlockReader.CorruptBlockException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -179,9 +178,9 @@ final class ReadPool {
         LOG.error("A stored block of zone {} holds invalid evidence: {}", zone, e.getMessage());
       } catch (CorruptDataException e) {
         // The index run has marked itself as damaged, which starts its rebuild.
- } catch (UncheckedIOException e) {
-   LOG.warn("A read of zone {} failed: {}", zone, e.getMessage());
- }
+      } catch (UncheckedIOException e) {
+        LOG.warn("A read of zone {} failed: {}", zone, e.getMessage());
+      }
     }
 
     void complete() {

@@ -1,7 +1,5 @@
 package io.nereid.watchtower.store;
 
-import java.io.UncheckedIOException;
-
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.SnapshotId;
@@ -17,6 +15,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.ForeignDataException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -106,7 +105,12 @@ final class SnapshotStore {
     } catch (CorruptDataException | ForeignDataException | NewerVersionException e) {
       // The manifest is this node's own, so any other content is damage.
 
-      dropSnapshot(e.getMessage()); return null; } catch (UncheckedIOException e) { LOG.warn("A read of a snapshot failed: {}", e.getMessage()); return null; }
+      dropSnapshot(e.getMessage());
+      return null;
+    } catch (UncheckedIOException e) {
+      LOG.warn("A read of a snapshot failed: {}", e.getMessage());
+      return null;
+    }
   }
 
   /** Returns the index of the chunk that is needed next. */

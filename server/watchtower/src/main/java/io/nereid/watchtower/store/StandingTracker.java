@@ -44,7 +44,8 @@ final class StandingTracker {
   /** Returns whether {@code newFence} is the first one, or has another key generation. */
   boolean updateFence(ZoneFence newFence) {
     boolean newGeneration = fence == null || fence.getGeneration() != newFence.getGeneration();
-    fence = newFence; recovery.addBooksHeight(newFence.account().booksHeight());
+    fence = newFence;
+    recovery.addBooksHeight(newFence.account().booksHeight());
     if (newGeneration) {
       recovery.clearHeights();
       lastBehindNanos = getNanos();
@@ -63,9 +64,11 @@ final class StandingTracker {
         : null;
   }
 
-  void receiveReleasedHeight(long height) { recovery.addReleasedHeight(height); }
+  void receiveReleasedHeight(long height) {
+    recovery.addReleasedHeight(height);
+  }
 
- void receiveRecoveryPoint(int generation, long height) {
+  void receiveRecoveryPoint(int generation, long height) {
     if (fence != null && generation == fence.getGeneration()) {
       recovery.addLeaderHeight(height);
     }

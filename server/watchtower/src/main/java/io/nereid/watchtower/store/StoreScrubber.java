@@ -1,20 +1,19 @@
 package io.nereid.watchtower.store;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.io.UncheckedIOException;
-
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.index.HistoryIndex;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the log and the index in the background, so that damage is repaired while the peers still
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(StoreScrubber.class);
- private static final Duration PASS_INTERVAL = Duration.ofHours(24);
+  private static final Duration PASS_INTERVAL = Duration.ofHours(24);
 
   /** One step a tick reads 20 MiB/s of the log at most, and a quarter of that of the index. */
   private static final int STEP_BYTES = 1 << 20;
@@ -87,7 +86,8 @@ final class StoreScrubber {
     List<DamagedRange> ranges = new ArrayList<>();
     AtomicBoolean hasFailed = new AtomicBoolean();
     loop.runBlocking(
-        () -> hasFailed.set(!readStep(current, ranges)),() -> {
+        () -> hasFailed.set(!readStep(current, ranges)),
+        () -> {
           isReading = false;
           cursor = !hasFailed.get() && isInSegment(current.getPosition()) ? current : null;
           ranges.forEach(range -> listener.onDamagedRange(range.fromPosition, range.toPosition));
@@ -98,7 +98,8 @@ final class StoreScrubber {
   private boolean readStep(LogCursor current, List<DamagedRange> ranges) {
     long stopPosition = current.getPosition() + STEP_BYTES;
     try {
-      for (long position; (position = current.getPosition()) < stopPosition && isInSegment(position); ) {
+      for (long position;
+          (position = current.getPosition()) < stopPosition && isInSegment(position); ) {
         if (current.readNext() == null) {
           ranges.add(new DamagedRange(position, current.getPosition()));
         }

@@ -16,7 +16,9 @@ final class ZoneRecovery {
   private final List<NodeId> peers;
   private final Map<NodeId, Long> peerHeights = new HashMap<>();
   private long leaderHeight = UNKNOWN;
-  private long booksHeight = UNKNOWN; private long releasedHeight = UNKNOWN; private boolean complete;
+  private long booksHeight = UNKNOWN;
+  private long releasedHeight = UNKNOWN;
+  private boolean complete;
 
   ZoneRecovery(List<NodeId> peers) {
     this.peers = peers;
@@ -55,10 +57,14 @@ final class ZoneRecovery {
   }
 
   /**
-   * Returns whether the chain is as long as those of the peers that are not lost; one must remain. Peers that were all restored from backups agree with each other, so it must also reach the ledger's books and what a leader has released.
+   * Returns whether the chain is as long as those of the peers that are not lost; one must remain.
+   * Peers that were all restored from backups agree with each other, so it must also reach the
+   * ledger's books and what a leader has released.
    */
   boolean hasCaughtUpWithPeers(long syncedHeight, Set<NodeId> lostPeers) {
-    return !lostPeers.containsAll(peers) && syncedHeight >= booksHeight && (releasedHeight == UNKNOWN || syncedHeight >= releasedHeight)
+    return !lostPeers.containsAll(peers)
+        && syncedHeight >= booksHeight
+        && (releasedHeight == UNKNOWN || syncedHeight >= releasedHeight)
         && peers.stream()
             .allMatch(
                 peer ->

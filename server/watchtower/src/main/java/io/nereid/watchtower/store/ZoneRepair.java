@@ -86,7 +86,8 @@ final class ZoneRepair {
   }
 
   void receiveReleasedHeight(long height) {
-    leaderReleasedHeight = height; tracker.receiveReleasedHeight(height);
+    leaderReleasedHeight = height;
+    tracker.receiveReleasedHeight(height);
   }
 
   /** Describes the released blocks that no node has supplied for a while, if there are any. */

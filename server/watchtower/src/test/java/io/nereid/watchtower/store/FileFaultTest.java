@@ -1,7 +1,5 @@
 package io.nereid.watchtower.store;
 
-import java.util.HexFormat;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,7 @@ import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.store.StoreFixture.Leader;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -139,7 +138,8 @@ class FileFaultTest {
     assertThat(downloadSnapshot().chunks()).containsExactlyElementsOf(snapshot.chunks());
   }
 
-  @Test void indexRunOfAnEarlierIndexIsRebuilt() {
+  @Test
+  void indexRunOfAnEarlierIndexIsRebuilt() {
     DiskImage beforeRebuild = drive.copyImage();
     restartWithoutIndex();
     String path = listPaths("/archive/index/N.run").getFirst();

@@ -2,10 +2,6 @@ package io.nereid.testkit.chaos;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.simulator.DiskImage;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
-
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -13,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -44,14 +43,20 @@ public final class Directories {
   /** Reads every file below {@code root}, by its relative path. */
   public static DiskImage readImage(Path root) {
     NavigableMap<String, Bytes> files = new TreeMap<>();
-    visitPaths(listPaths(root).stream().filter(Files::isRegularFile).toList(),
+    visitPaths(
+        listPaths(root).stream().filter(Files::isRegularFile).toList(),
         path -> files.put(root.relativize(path).toString(), new Bytes(Files.readAllBytes(path))));
     return new DiskImage(files);
   }
 
-  /** Overwrites {@code file} in place, so that open descriptors see it, or deletes it if {@code content} is empty. */
+  /**
+   * Overwrites {@code file} in place, so that open descriptors see it, or deletes it if {@code
+   * content} is empty.
+   */
   public static void replaceContent(Path file, Optional<Bytes> content) {
-    visitPaths(List.of(file), content.isPresent() ? path -> Files.write(path, content.get().array()) : Files::delete);
+    visitPaths(
+        List.of(file),
+        content.isPresent() ? path -> Files.write(path, content.get().array()) : Files::delete);
   }
 
   /** Inverts one byte of {@code file} that is not part of its zero-filled tail. */

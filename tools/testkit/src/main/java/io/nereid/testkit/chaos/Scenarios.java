@@ -1,7 +1,5 @@
 package io.nereid.testkit.chaos;
 
-import io.nereid.testkit.chaos.fault.StaleFile;
-
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nereid.testkit.chaos.exit.ExitOptions;
 import io.nereid.testkit.chaos.exit.ExitScenarios;
@@ -12,6 +10,7 @@ import io.nereid.testkit.chaos.fault.ProcessFaults;
 import io.nereid.testkit.chaos.fault.RandomFaults;
 import io.nereid.testkit.chaos.fault.RepeatedFault;
 import io.nereid.testkit.chaos.fault.SlowClients;
+import io.nereid.testkit.chaos.fault.StaleFile;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -61,8 +60,12 @@ public final class Scenarios {
             "corrupt-disk",
             "Inverts bytes on a disk. The node catches up before it serves.",
             new RepeatedFault(DiskFaults::corruptDisk, 4)),
-        new Definition("stale-file", "Makes single files old, foreign or damaged; then a key rotation and a rebuild.", new StaleFile()),
- new Definition( "disk-full",
+        new Definition(
+            "stale-file",
+            "Makes single files old, foreign or damaged; then a key rotation and a rebuild.",
+            new StaleFile()),
+        new Definition(
+            "disk-full",
             "Makes a node's writes fail. It logs the cause and stops; payments go on.",
             new RepeatedFault(DiskFaults::fillDisk, 2)),
         new Definition(

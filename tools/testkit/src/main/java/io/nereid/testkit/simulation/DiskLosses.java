@@ -1,11 +1,10 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.simulator.FileFault;
-import io.nereid.simulator.SimulatedDrive;
-
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
+import io.nereid.simulator.FileFault;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedDrive;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,7 +35,10 @@ final class DiskLosses {
 
   private boolean hasLostServerDisk;
 
-  /** The replicas' journals held the only copies of some blocks, so no other disk is lost in this run. */
+  /**
+   * The replicas' journals held the only copies of some blocks, so no other disk is lost in this
+   * run.
+   */
   private boolean hasRestoredWatchtowers;
 
   private @Nullable Host lostWatchtower;
@@ -57,7 +59,8 @@ final class DiskLosses {
       return true;
     }
     recoveringHosts.removeIf(supervisor::hasRecovered);
-    return !host.equals(context.getLedgerHost()) && !hasRestoredWatchtowers
+    return !host.equals(context.getLedgerHost())
+        && !hasRestoredWatchtowers
         && Stream.concat(recoveringHosts.stream(), corruptHosts.stream())
             .noneMatch(other -> !other.equals(host) && shareGroup(host, other));
   }
@@ -67,7 +70,10 @@ final class DiskLosses {
     boolean isWallet = wallets.isWalletHost(host);
     if (isWallet) {
       wallets.recordDiskLoss(host);
-    } else { recoveringHosts.add(host); hasLostServerDisk = true; }
+    } else {
+      recoveringHosts.add(host);
+      hasLostServerDisk = true;
+    }
     DiskImage backup = backups.get(host);
     if (fault == Fault.OLD_DISK && backup != null) {
       host.getDrive().restoreImage(backup);
@@ -84,15 +90,24 @@ final class DiskLosses {
   /** Gives one file of {@code server} a random fault, whether or not it runs. */
   void damageFile(Host server) {
     NodeId node = server.getNodeId();
-    Host other = context.drawElement(context.listServers().stream().filter(it -> !it.equals(server) && it.getNodeId().role() == node.role()).toList());
+    Host other =
+        context.drawElement(
+            context.listServers().stream()
+                .filter(it -> !it.equals(server) && it.getNodeId().role() == node.role())
+                .toList());
     FileFault fault = context.drawElement(List.of(FileFault.values()));
     SimulatedDrive drive = server.getDrive();
     FileFault.drawPath(drive.listPaths(), context.getRandom())
-        .ifPresent(path -> {
-          context.traceEvent(fault + " " + server + ":" + path);
-          context.coverage().increment("file_fault", fault);
-          drive.injectFault(fault, path, backups.getOrDefault(server, drive.copyImage()), other.getDrive().copyImage());
-        });
+        .ifPresent(
+            path -> {
+              context.traceEvent(fault + " " + server + ":" + path);
+              context.coverage().increment("file_fault", fault);
+              drive.injectFault(
+                  fault,
+                  path,
+                  backups.getOrDefault(server, drive.copyImage()),
+                  other.getDrive().copyImage());
+            });
     markCorrupt(server);
   }
 
@@ -105,14 +120,19 @@ final class DiskLosses {
     }
   }
 
-  /** Returns whether every replica is intact and stays so, which a restore of all watchtowers needs. */
+  /**
+   * Returns whether every replica is intact and stays so, which a restore of all watchtowers needs.
+   */
   boolean tryReserveForRestore() {
-    boolean isAllowed = !hasLostServerDisk && context.scenario().incidents().stream().allMatch(it -> it == Scenario.Incident.NONE);
+    boolean isAllowed =
+        !hasLostServerDisk
+            && context.scenario().incidents().stream().allMatch(it -> it == Scenario.Incident.NONE);
     hasRestoredWatchtowers |= isAllowed;
     return isAllowed;
   }
 
-  /** The watchtower stays away to the end of the run, unless a rebuild or a restarted peer needs its
+  /**
+   * The watchtower stays away to the end of the run, unless a rebuild or a restarted peer needs its
    * replacement.
    */
   void loseWatchtower(Host watchtower) {

@@ -1,8 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import java.util.EnumSet;
-import java.util.Set;
-
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -12,7 +9,9 @@ import io.nereid.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -24,9 +23,15 @@ final class FaultInjector {
   private static final Duration ELECTION_TIME = Duration.ofMillis(700);
   private static final int MAX_OPERATIONS_BEFORE_POWER_LOSS = 12;
 
-  private static final Set<Fault> BACKUP_FAULTS = EnumSet.of(Fault.OLD_DISK, Fault.DISK_LOSS_IN_QUORUM, Fault.BAD_FILE, Fault.BAD_FILE_WHILE_RUNNING, Fault.RESTORED_WATCHTOWERS);
+  private static final Set<Fault> BACKUP_FAULTS =
+      EnumSet.of(
+          Fault.OLD_DISK,
+          Fault.DISK_LOSS_IN_QUORUM,
+          Fault.BAD_FILE,
+          Fault.BAD_FILE_WHILE_RUNNING,
+          Fault.RESTORED_WATCHTOWERS);
 
- private final RunContext context;
+  private final RunContext context;
   private final Supervisor supervisor;
   private final Partitions partitions;
   private final DiskLosses disks;
@@ -244,27 +249,40 @@ final class FaultInjector {
   }
 
   private void restoreWatchtowers() {
-    List<Host> watchtowers = context.listServers().stream().filter(it -> it.getNodeId().role() == NodeId.Role.WATCHTOWER).toList();
-    if (watchtowers.stream().allMatch(it -> it.isRunning() && !supervisor.isHeld(it)) && disks.tryReserveForRestore()) {
+    List<Host> watchtowers =
+        context.listServers().stream()
+            .filter(it -> it.getNodeId().role() == NodeId.Role.WATCHTOWER)
+            .toList();
+    if (watchtowers.stream().allMatch(it -> it.isRunning() && !supervisor.isHeld(it))
+        && disks.tryReserveForRestore()) {
       // Until they hear from the zone, three old disks look like three restarts, so the restore
       // procedure keeps readers away.
       List<Host> clients = new ArrayList<>(context.getSimulation().listHosts());
       clients.removeAll(context.listServers());
-      cancelOnceCaughtUp(supervisor.listHighestSyncedHeights(), partitions.block(clients, watchtowers));
+      cancelOnceCaughtUp(
+          supervisor.listHighestSyncedHeights(), partitions.block(clients, watchtowers));
       for (Host watchtower : watchtowers) {
-        holdHost(Fault.RESTORED_WATCHTOWERS, watchtower, () -> { watchtower.losePower(); disks.loseDisk(watchtower, Fault.OLD_DISK); });
+        holdHost(
+            Fault.RESTORED_WATCHTOWERS,
+            watchtower,
+            () -> {
+              watchtower.losePower();
+              disks.loseDisk(watchtower, Fault.OLD_DISK);
+            });
       }
     }
   }
 
   private void cancelOnceCaughtUp(List<Long> priorHeights, Cancellable partition) {
-    context.schedule(ELECTION_TIME, () -> {
-      if (supervisor.haveAllWatchtowersSynced(priorHeights)) {
-        partition.cancel();
-      } else {
-        cancelOnceCaughtUp(priorHeights, partition);
-      }
-    });
+    context.schedule(
+        ELECTION_TIME,
+        () -> {
+          if (supervisor.haveAllWatchtowersSynced(priorHeights)) {
+            partition.cancel();
+          } else {
+            cancelOnceCaughtUp(priorHeights, partition);
+          }
+        });
   }
 
   private void loseDiskInQuorum(List<Host> group) {

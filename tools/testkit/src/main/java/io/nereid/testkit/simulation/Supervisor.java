@@ -1,7 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import java.util.stream.IntStream;
-
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedMetrics;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Restarts the hosts that stop by themselves, as a service manager does, and samples the servers'
@@ -81,16 +80,24 @@ final class Supervisor {
 
   /** Returns, by zone, the highest block that a running watchtower has synced. */
   List<Long> listHighestSyncedHeights() {
-    return IntStream.range(0, context.getZoneCount()).mapToObj(zone -> summarizeSyncedHeights(zone).getMax()).toList();
+    return IntStream.range(0, context.getZoneCount())
+        .mapToObj(zone -> summarizeSyncedHeights(zone).getMax())
+        .toList();
   }
 
   boolean haveAllWatchtowersSynced(List<Long> heights) {
-    return IntStream.range(0, heights.size()).allMatch(zone -> summarizeSyncedHeights(zone).getMin() >= heights.get(zone));
+    return IntStream.range(0, heights.size())
+        .allMatch(zone -> summarizeSyncedHeights(zone).getMin() >= heights.get(zone));
   }
 
   private LongSummaryStatistics summarizeSyncedHeights(int zone) {
     return context.cluster().listWatchtowers(zone).stream()
-        .mapToLong(host -> host.isRunning() ? host.getMetrics().getValue("nereid_watchtower_synced_height", "zone", Integer.toString(zone)) : 0)
+        .mapToLong(
+            host ->
+                host.isRunning()
+                    ? host.getMetrics()
+                        .getValue("nereid_watchtower_synced_height", "zone", Integer.toString(zone))
+                    : 0)
         .summaryStatistics();
   }
 
@@ -109,9 +116,12 @@ final class Supervisor {
       } else if (process.node.role() == NodeId.Role.WATCHTOWER) {
         listZoneValues(process.node, metrics, "nereid_watchtower_repaired_blocks_total")
             .forEach(count -> coverage.add("watchtower.blocks_repaired", count));
-        listZoneValues(process.node, metrics, "nereid_watchtower_restored_blocks_total").forEach(count -> coverage.add("watchtower.blocks_restored", count));
- coverage.add("watchtower.index_runs_rebuilt", metrics.getValue("nereid_watchtower_rebuilt_index_runs_total"));
- coverage.add("watchtower.index_runs", metrics.getValue("nereid_watchtower_index_runs"));
+        listZoneValues(process.node, metrics, "nereid_watchtower_restored_blocks_total")
+            .forEach(count -> coverage.add("watchtower.blocks_restored", count));
+        coverage.add(
+            "watchtower.index_runs_rebuilt",
+            metrics.getValue("nereid_watchtower_rebuilt_index_runs_total"));
+        coverage.add("watchtower.index_runs", metrics.getValue("nereid_watchtower_index_runs"));
         coverage.add(
             "watchtower.index_bytes_archived",
             metrics.getValue("nereid_watchtower_index_bytes", "tier", "archive"));

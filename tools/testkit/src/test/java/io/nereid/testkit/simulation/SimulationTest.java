@@ -2,6 +2,8 @@ package io.nereid.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.simulator.Simulation;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -57,13 +59,26 @@ class SimulationTest {
 
   @Test
   void settlesALostZoneThatEveryOwnerHasLeft() {
-    // Each reached that case once. Several are listed, since a change to the servers alters a run.
+    // Any change to the servers or the faults alters a run, so the seed is searched for.
     assertThat(
-            LongStream.of(3111962, 3145041, 3152263, 3153307, 3157078, 3173631)
+            LongStream.iterate(1, seed -> seed + 1)
+                .filter(SimulationTest::mayEmptyItsZone)
+                .limit(150)
                 .mapToObj(seed -> SimulationRun.runSeed(seed, _ -> {}))
-                .toList())
-        .allMatch(result -> result.violations().isEmpty())
-        .anyMatch(result -> result.coverage().containsKey("incident.decommissioning"));
+                .filter(
+                    result ->
+                        !result.violations().isEmpty()
+                            || result.coverage().containsKey("incident.decommissioning"))
+                .findFirst())
+        .hasValueSatisfying(result -> assertThat(result.violations()).isEmpty());
+  }
+
+  private static boolean mayEmptyItsZone(long seed) {
+    Scenario scenario = Scenario.draw(new Simulation(seed).getRandom());
+    return scenario.incidents().equals(List.of(Scenario.Incident.DESTRUCTION))
+        && scenario.walletsPerZone() == 1
+        && scenario.minRoundCount() == 1
+        && scenario.hasExits();
   }
 
   private static String[] listNames(String prefix, Enum<?>[] values) {

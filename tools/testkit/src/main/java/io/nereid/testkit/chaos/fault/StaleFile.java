@@ -1,25 +1,25 @@
 package io.nereid.testkit.chaos.fault;
 
-import io.nereid.testkit.chaos.ChaosRun;
-import io.nereid.cluster.operator.DeploymentKeyStore;
-import io.nereid.testkit.chaos.Directories;
-import io.nereid.simulator.DiskImage;
-import io.nereid.simulator.FileFault;
-import io.nereid.runtime.config.JsonFiles;
-import java.util.List;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.NodeDirectory;
-import io.nereid.runtime.net.NodeId;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import io.nereid.testkit.chaos.Scenario;
-import io.nereid.replication.SnapshotPolicy;
 import io.nereid.cluster.deploy.StoreSettings;
-import java.util.stream.Stream;
-import io.nereid.testkit.chaos.Waits;
-import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.cluster.deploy.ZoneSettings;
+import io.nereid.cluster.operator.DeploymentKeyStore;
+import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.replication.SnapshotPolicy;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.DiskImage;
+import io.nereid.simulator.FileFault;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Directories;
+import io.nereid.testkit.chaos.Scenario;
+import io.nereid.testkit.chaos.Waits;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Gives one file of a replica or a watchtower each {@link FileFault} in turn, and then makes the
@@ -27,19 +27,26 @@ import io.nereid.cluster.deploy.ZoneSettings;
  * snapshot chunk is old.
  */
 public final class StaleFile implements Scenario {
-  /** Small enough that every kind of file exists, in several versions, after a few seconds of load. */
-  private static final ZoneSettings ZONE_SETTINGS = new ZoneSettings(new SnapshotPolicy(200, 64 << 10), 200L, null);
+  /**
+   * Small enough that every kind of file exists, in several versions, after a few seconds of load.
+   */
+  private static final ZoneSettings ZONE_SETTINGS =
+      new ZoneSettings(new SnapshotPolicy(200, 64 << 10), 200L, null);
 
-  private static final StoreSettings STORE_SETTINGS = new StoreSettings(500, null, 64L << 10, 128 << 10, 2, 1L << 20);
-  private static final List<FileFault> FAULTS = Stream.of(FileFault.values()).filter(fault -> fault != FileFault.UNREADABLE).toList();
+  private static final StoreSettings STORE_SETTINGS =
+      new StoreSettings(500, null, 64L << 10, 128 << 10, 2, 1L << 20);
+  private static final List<FileFault> FAULTS =
+      Stream.of(FileFault.values()).filter(fault -> fault != FileFault.UNREADABLE).toList();
   private static final int MAX_ELECTIONS = 6;
 
   @Override
   public void run(ChaosRun run) {
-    Round round = new Round(run, run.getOptions().workload().findBusiestZone(), 0, true, run.getRandom());
+    Round round =
+        new Round(run, run.getOptions().workload().findBusiestZone(), 0, true, run.getRandom());
     List<NodeId> watchtowers = round.listWatchtowers(round.zone());
     run.waitUntilHealthy();
-    Stream.concat(round.listReplicas().stream(), watchtowers.stream()).forEach(node -> shrinkFiles(run, node));
+    Stream.concat(round.listReplicas().stream(), watchtowers.stream())
+        .forEach(node -> shrinkFiles(run, node));
     // The counts are coprime, so a long run gives each fault to both roles, stopped and running.
     for (int index = 0; index < FAULTS.size() || !run.isDurationElapsed(); index++) {
       List<NodeId> group = index % 2 == 0 ? watchtowers : round.listReplicas();
@@ -59,19 +66,34 @@ public final class StaleFile implements Scenario {
     NodeDirectory directory = run.getCluster().getDeployment().getNodeDirectory(node);
     NodeDirectory.Settings settings = directory.readSettings();
     boolean isReplica = node.role() == NodeId.Role.ZONE;
-    JsonFiles.write(directory.path().resolve("node.json"),
-        new NodeDirectory.Settings(settings.version(), node, settings.bindAddress(), settings.workerCount(),
-            isReplica ? ZONE_SETTINGS : null, isReplica ? null : STORE_SETTINGS, settings.fallbackWindow(), null));
+    JsonFiles.write(
+        directory.path().resolve("node.json"),
+        new NodeDirectory.Settings(
+            settings.version(),
+            node,
+            settings.bindAddress(),
+            settings.workerCount(),
+            isReplica ? ZONE_SETTINGS : null,
+            isReplica ? null : STORE_SETTINGS,
+            settings.fallbackWindow(),
+            null));
     try (var _ = run.beginFault("restart", node)) {
       run.getCluster().restart(node);
     }
     run.waitUntilHealthy();
   }
 
-  private static void injectFault(Round round, List<NodeId> group, NodeId node, FileFault fault, boolean isRunning, Predicate<String> isEligible) {
+  private static void injectFault(
+      Round round,
+      List<NodeId> group,
+      NodeId node,
+      FileFault fault,
+      boolean isRunning,
+      Predicate<String> isEligible) {
     LocalCluster cluster = round.getCluster();
     DiskImage earlier = copyState(round, node);
-    DiskImage otherNode = copyState(round, round.chooseNode(Round.excludeNodes(group, List.of(node))));
+    DiskImage otherNode =
+        copyState(round, round.chooseNode(Round.excludeNodes(group, List.of(node))));
     round.holdFault();
     try (var _ = round.run().beginFault("stale-file", node)) {
       if (isRunning) {
@@ -80,16 +102,29 @@ public final class StaleFile implements Scenario {
         cluster.kill(node);
       }
       DiskImage current = Directories.readImage(getStateDirectory(round, node));
-      Optional<String> path = FileFault.drawPath(current.files().keySet().stream().filter(isEligible).toList(), round.random());
+      Optional<String> path =
+          FileFault.drawPath(
+              current.files().keySet().stream().filter(isEligible).toList(), round.random());
       round.run().require(path.isPresent(), "Coverage", node + " has no eligible file");
-      path.ifPresent(it -> {
-        round.run().printProgress(fault + " " + it + " of " + node + (isRunning ? ", running" : ", stopped"));
-        Directories.replaceContent(getStateDirectory(round, node).resolve(it), fault.computeContent(it, current, earlier, otherNode, round.random()));
-      });
+      path.ifPresent(
+          it -> {
+            round
+                .run()
+                .printProgress(
+                    fault + " " + it + " of " + node + (isRunning ? ", running" : ", stopped"));
+            Directories.replaceContent(
+                getStateDirectory(round, node).resolve(it),
+                fault.computeContent(it, current, earlier, otherNode, round.random()));
+          });
       if (isRunning) {
         cluster.resume(node);
         round.expectPayments();
-        round.run().require(cluster.isRunning(node), "NoSpuriousStop", node + " stopped after " + fault + " " + path);
+        round
+            .run()
+            .require(
+                cluster.isRunning(node),
+                "NoSpuriousStop",
+                node + " stopped after " + fault + " " + path);
         cluster.kill(node); // A start reads the files that the running process did not.
       }
       cluster.start(node);
@@ -136,20 +171,28 @@ public final class StaleFile implements Scenario {
     String chunkPattern = "snapshots/zone-" + round.zone() + "/[0-9]+-[0-9a-f]+-[0-9]+";
     // A zone's downloads start at this watchtower.
     NodeId source = watchtowers.get(round.zone() % watchtowers.size());
-    injectFault(round, watchtowers, source, FileFault.OLD, false, path -> path.matches(chunkPattern));
+    injectFault(
+        round, watchtowers, source, FileFault.OLD, false, path -> path.matches(chunkPattern));
     try (var _ = run.beginFault(losesReplicas ? "rebuild" : "rotate-key", "zone " + round.zone())) {
       if (losesReplicas) {
         round.listReplicas().forEach(cluster::kill);
-        round.listReplicas().forEach(node -> Directories.deleteTree(cluster.getDataDirectory(node)));
+        round
+            .listReplicas()
+            .forEach(node -> Directories.deleteTree(cluster.getDataDirectory(node)));
         round.listReplicas().forEach(cluster::start);
         run.waitUntilListening(round.listReplicas());
       }
       ZoneOperator.KeyStore keys = new DeploymentKeyStore(cluster.getDeployment(), round.zone());
-      run.getClients().call(
-          network -> {
-            ZoneOperator operator = new ZoneOperator(network, cluster.getOperatorKey(), round.zone(), run::printProgress);
-            return losesReplicas ? operator.replaceKey(keys, null, Waits.RECOVERY_TIMEOUT) : operator.rotateKey(keys, null, Waits.RECOVERY_TIMEOUT);
-          });
+      run.getClients()
+          .call(
+              network -> {
+                ZoneOperator operator =
+                    new ZoneOperator(
+                        network, cluster.getOperatorKey(), round.zone(), run::printProgress);
+                return losesReplicas
+                    ? operator.replaceKey(keys, null, Waits.RECOVERY_TIMEOUT)
+                    : operator.rotateKey(keys, null, Waits.RECOVERY_TIMEOUT);
+              });
       round.expectPayments();
     }
     run.waitUntilHealthy();
