@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.cluster.deploy.Placement;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.runtime.config.Topology;
@@ -32,8 +33,14 @@ final class AddGatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Deployment deployment = options.getDeployment();
-    Topology.Node gateway =
-        deployment.addGateway(new NetworkSpec.Machine(host, peerPort, httpPort, streamPort, null));
+    NetworkSpec.Machine machine =
+        new NetworkSpec.Machine(host, peerPort, httpPort, streamPort, null);
+    if (options.isDryRun) {
+      Topology.Node planned =
+          Placement.addGateway(deployment.readNetwork().topology(), machine).nodes().getLast();
+      return options.printPlan(output, "issue " + planned.name() + " at " + planned.url());
+    }
+    Topology.Node gateway = deployment.addGateway(machine);
     output.printResult(
         gateway,
         "Issued %s. Copy client.json to every other node, then start %s from it."

@@ -5,12 +5,14 @@ import picocli.CommandLine.Command;
 /** {@code nereid operator}. */
 @Command(
     name = "operator",
-    description = "Tops up bonds, rebuilds zones, rotates keys and adds or replaces nodes.",
+    description = "Tops up bonds, rebuilds zones, rotates keys and adds, restarts or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
       ReplaceKeyCommand.Rebuild.class,
       ReplaceKeyCommand.Rotate.class,
       AddGatewayCommand.class,
-      ReplaceNodeCommand.class
+      ReplaceNodeCommand.class,
+      RestartCommand.class,
+      DeclareLostCommand.class
     })
 final class OperatorCommand {}

@@ -1,5 +1,7 @@
 package io.nereid.cli;
 
+import java.util.Map;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.client.Connection;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.ZoneOperator;
@@ -20,6 +22,16 @@ final class OperatorOptions {
           "The output of 'nereid init', or a development cluster's directory or cluster.json.")
   Path path;
 
+  @Option(names = "--dry-run", description = "Check every precondition, and change nothing.")
+  boolean isDryRun;
+
+  /** Prints the result of a dry run, and returns its exit code. */
+  int printPlan(Output output, String plan) {
+    output.printResult(
+        Map.of("dry_run", true, "plan", plan), "Every check passed. The command would " + plan + ".");
+    return 0;
+  }
+
   Deployment getDeployment() {
     return new Deployment(Files.isRegularFile(path) ? path.resolveSibling("") : path);
   }
@@ -30,6 +42,12 @@ final class OperatorOptions {
 
   ZoneOperator createOperator(Connection connection, int zone, Output output) {
     SigningKey key = KeyFiles.read(getDeployment().getOperatorKeyFile());
+    PublicKey expected = connection.getNetwork().getGenesis().operatorKey();
+    if (!key.getPublicKey().equals(expected)) {
+      throw new CommandException(
+          "%s holds the key %s, but the genesis names %s"
+              .formatted(getDeployment().getOperatorKeyFile(), key.getPublicKey(), expected));
+    }
     return new ZoneOperator(connection.getNetwork(), key, zone, output::printProgress);
   }
 }

@@ -1,5 +1,9 @@
 package io.nereid.cli;
 
+import io.nereid.cluster.operator.ProcedureRecord;
+import io.nereid.cluster.operator.ZoneOperator.KeyChange;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.client.Connection;
 import io.nereid.cluster.operator.DeploymentKeyStore;
 import io.nereid.cluster.operator.ZoneOperator;
@@ -28,23 +32,24 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
           "Restores a zone from its watchtowers under a new key, and fences its old replicas.")
   static final class Rebuild extends ReplaceKeyCommand {
     @Override
-    CompletableFuture<ZoneAccount> startReplacement(
-        ZoneOperator operator, DeploymentKeyStore keys, @Nullable NodeId lost) {
-      return operator.replaceKey(keys, lost, timeout);
+    KeyChange getChange() {
+      return noWait ? KeyChange.REVOCATION : KeyChange.REBUILD;
     }
   }
 
   /** {@code nereid operator rotate-key}. */
   @Command(
       name = "rotate-key",
-      description = "Retires a zone's key and registers a new one, unless a seal is near.")
+      description = "Retires a zone's key and registers a new one, if the zone can resume at once.")
   static final class Rotate extends ReplaceKeyCommand {
     @Override
-    CompletableFuture<ZoneAccount> startReplacement(
-        ZoneOperator operator, DeploymentKeyStore keys, @Nullable NodeId lost) {
-      return operator.rotateKey(keys, lost, timeout);
+    KeyChange getChange() {
+      return KeyChange.ROTATION;
     }
   }
+
+  /** The generation that a run set out to register, and the ledger's height at its start. */
+  private record Intent(int generation, long ledgerHeight) {}
 
   private record Prepared(int zone, int generation, PublicKey key, List<String> keyFiles) {}
 
@@ -70,7 +75,7 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-wait",
-      description = "Return once the key is registered, without waiting for the zone's leader.")
+      description = "Return once the key is registered, without waiting for the zone's leader. A rebuild then does not check the replicas.")
   boolean noWait;
 
   @Option(names = "--timeout", defaultValue = "2m", description = "Default: ${DEFAULT-VALUE}.")
@@ -81,17 +86,66 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
     DeploymentKeyStore keys = new DeploymentKeyStore(options.getDeployment(), zone);
     try (Connection connection = options.openConnection()) {
       ZoneOperator operator = options.createOperator(connection, zone, output);
-      if (prepareOnly) {
-        prepareKey(keys, connection.await(() -> operator.readAccount(timeout)).getGeneration() + 1);
-      } else {
-        replaceKey(connection, operator, keys);
+      NodeId lost = lostWatchtower == null ? null : NodeId.parse(lostWatchtower);
+      LedgerHead head = connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
+      ZoneAccount account = head.getZone(zone);
+      ProcedureRecord<Intent> record =
+          ProcedureRecord.of(options.getDeployment(), "key-of-zone-" + zone, Intent.class);
+      int window = connection.getNetwork().getGenesis().challengeWindow();
+      // An old record must not make a later change of a stolen key do nothing.
+      boolean isRegistered =
+          !prepareOnly
+              && !account.isKeyRetired()
+              && record
+                  .findUnfinished()
+                  .filter(intent -> intent.generation == account.getGeneration())
+                  .filter(intent -> head.getHeight() - intent.ledgerHeight <= window)
+                  .isPresent();
+      int next = account.getGeneration() + 1;
+      if (options.isDryRun) {
+        return options.printPlan(
+            output,
+            isRegistered
+                ? "finish the interrupted change to generation " + account.getGeneration()
+                : checkChange(connection, operator, keys, lost, next));
+      } else if (prepareOnly) {
+        prepareKey(keys, next);
+        return 0;
       }
+      ZoneAccount registered = account;
+      if (isRegistered) {
+        output.printProgress(
+            "An interrupted run registered generation %d, so this one retires no key."
+                .formatted(account.getGeneration()));
+      } else {
+        record.recordStart(new Intent(next, head.getHeight()));
+        registered = connection.await(() -> operator.changeKey(getChange(), keys, lost, timeout));
+      }
+      finishChange(connection, operator, keys, registered);
+      record.recordCompletion();
       return 0;
     }
   }
 
-  abstract CompletableFuture<ZoneAccount> startReplacement(
-      ZoneOperator operator, DeploymentKeyStore keys, @Nullable NodeId lost);
+  abstract KeyChange getChange();
+
+  /** Returns the plan of a dry run. */
+  private String checkChange(
+      Connection connection,
+      ZoneOperator operator,
+      DeploymentKeyStore keys,
+      @Nullable NodeId lost,
+      int generation) {
+    if (prepareOnly) {
+      return "write " + keys.listKeyFiles(generation);
+    }
+    SigningKey key = keys.findKey(generation);
+    PublicKey prepared = key == null ? null : key.getPublicKey();
+    connection.await(() -> operator.checkKeyChange(getChange(), _ -> prepared, lost, timeout));
+    return "retire the key of zone %d and register generation %d%s"
+        .formatted(
+            zone, generation, key == null ? ", once the replicas hold the key from --prepare" : "");
+  }
 
   private void prepareKey(DeploymentKeyStore keys, int generation) {
     List<String> files = keys.listKeyFiles(generation).stream().map(Path::toString).toList();
@@ -101,9 +155,8 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
             + String.join("\n  ", files));
   }
 
-  private void replaceKey(Connection connection, ZoneOperator operator, DeploymentKeyStore keys) {
-    NodeId lost = lostWatchtower == null ? null : NodeId.parse(lostWatchtower);
-    ZoneAccount account = connection.await(() -> startReplacement(operator, keys, lost));
+  private void finishChange(
+      Connection connection, ZoneOperator operator, DeploymentKeyStore keys, ZoneAccount account) {
     int generation = account.getGeneration();
     if (!noWait) {
       output.printProgress("Waiting for the replicas to load " + keys.listKeyFiles(generation));

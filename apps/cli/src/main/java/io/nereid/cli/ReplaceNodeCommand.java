@@ -1,5 +1,7 @@
 package io.nereid.cli;
 
+import io.nereid.cluster.StatusClient;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.client.Connection;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.NodeReplacement;
@@ -39,9 +41,11 @@ final class ReplaceNodeCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     NodeId node = NodeId.parse(name);
-    try (Connection connection = options.openConnection()) {
+    Deployment deployment = options.getDeployment();
+    ClientConfig network = deployment.readNetwork();
+    try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
       List<NodeId> unready =
-          connection.await(() -> NodeReplacement.listUnreadyPeers(connection.getNetwork(), node));
+          NodeReplacement.listUnreadyPeers(network.topology(), client.assessNetwork(), node);
       if (!unready.isEmpty() && !force) {
         throw new CommandException(
             ("a new %s copies its data from peers, but %s are not ready. Start them first."
@@ -50,9 +54,14 @@ final class ReplaceNodeCommand implements Callable<Integer> {
                 .formatted(node, unready));
       }
     }
-    Deployment deployment = options.getDeployment();
+    NodeReplacement.Target target =
+        NodeReplacement.chooseTarget(network.topology(), node, host, peerPort, httpPort);
+    if (options.isDryRun) {
+      return options.printPlan(
+          output, "issue a new %s on %s, and revoke the old one".formatted(node, target.machine().host()));
+    }
     output.printResult(
-        NodeReplacement.reissueNode(deployment, node, host, peerPort, httpPort),
+        deployment.reissueNode(node, target.machine(), target.isolation()),
         "Issued %s. Copy revoked.json and client.json to every other node, then start the new %s from it."
             .formatted(deployment.getNodeDirectory(node).path(), node));
     return 0;

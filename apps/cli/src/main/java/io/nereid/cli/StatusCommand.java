@@ -25,7 +25,7 @@ final class StatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-14s %-12s %9s  %s";
 
   /** Includes the start-up of TLS in a new JVM, which takes seconds on a busy machine. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private record Result(
       boolean healthy,

@@ -1,5 +1,9 @@
 package io.nereid.cli;
 
+import io.nereid.cluster.operator.ProcedureRecord;
+import java.util.Optional;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
 import io.nereid.cluster.operator.ZoneOperator;
@@ -37,7 +41,7 @@ final class TopUpBondCommand implements Callable<Integer> {
   @Option(
       names = "--nonce",
       paramLabel = "HEX",
-      description = "The nonce of an interrupted run, so that the top-up happens once.")
+      description = "Makes the top-up happen once. Default: that of an interrupted run, or a new one.")
   @Nullable String nonceText;
 
   @Option(
@@ -54,18 +58,54 @@ final class TopUpBondCommand implements Callable<Integer> {
     try (Connection connection = options.openConnection()) {
       Amounts amounts = new Amounts(connection.getNetwork().getGenesis().currency());
       long amount = amounts.parse(amountText);
-      Hash nonce = nonceText == null ? Hash.generate(new SecureRandom()) : Hash.parse(nonceText);
+      Ranges.requirePositive("AMOUNT in minor units", amount);
       ZoneOperator operator = options.createOperator(connection, zone, output);
-      output.printProgress("If this run is interrupted, repeat it with --nonce " + nonce);
-      if (sourceKeyFile != null) {
-        SigningKey sourceKey = KeyFiles.read(sourceKeyFile);
+      SigningKey sourceKey = sourceKeyFile == null ? null : KeyFiles.read(sourceKeyFile);
+      ProcedureRecord<Hash> record =
+          ProcedureRecord.of(
+              options.getDeployment(), "top-up-of-zone-" + zone + "-by-" + amount, Hash.class);
+      Optional<Hash> earlierNonce =
+          Optional.ofNullable(nonceText).map(Hash::parse).or(record::findUnfinished);
+      // An earlier run may have moved the money already.
+      if (earlierNonce.isEmpty()) {
+        requireBalance(connection, sourceKey, amount, amounts);
+      }
+      if (options.isDryRun) {
+        return options.printPlan(
+            output, "raise the bond of zone " + zone + " by " + amounts.format(amount));
+      }
+      Hash nonce = earlierNonce.orElseGet(() -> Hash.generate(new SecureRandom()));
+      record.recordStart(nonce);
+      output.printProgress("The nonce is " + nonce + ". If this run is interrupted, repeat it.");
+      if (sourceKey != null) {
         connection.await(() -> operator.fundAccount(sourceKey, amount, nonce, timeout));
       }
       Int128 bond = connection.await(() -> operator.topUpBond(amount, nonce, timeout)).bond();
       output.printResult(
           new Result(zone, amount, nonce, bond),
           "The bond of zone " + zone + " is " + amounts.format(bond) + ".");
+      record.recordCompletion();
       return 0;
+    }
+  }
+
+  private void requireBalance(
+      Connection connection, @Nullable SigningKey sourceKey, long amount, Amounts amounts) {
+    PublicKey payer =
+        sourceKey == null
+            ? connection.getNetwork().getGenesis().operatorKey()
+            : sourceKey.getPublicKey();
+    long balance =
+        connection
+            .await(() -> connection.getNetwork().getLedger().getAccount(payer, timeout))
+            .balance();
+    if (balance < amount) {
+      throw new CommandException(
+          "AMOUNT is %s, but the ledger account of %s holds %s; name another with --fund-from"
+              .formatted(
+                  amounts.format(amount),
+                  sourceKey == null ? "the operator" : sourceKeyFile,
+                  amounts.format(balance)));
     }
   }
 }

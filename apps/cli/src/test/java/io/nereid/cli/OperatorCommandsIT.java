@@ -90,6 +90,45 @@ class OperatorCommandsIT {
     cluster.waitUntilReady();
   }
 
+  @Test
+  void repeatedRotationFinishesTheInterruptedOneAndADryRunChangesNothing() throws IOException {
+    cluster.waitUntilReady();
+    runCommand(0, "operator", "rotate-key", "--zone", "0", "--dry-run");
+    int next = runCommand(0, "operator", "rotate-key", "--zone", "0", "--prepare").get("generation").asInt();
+    NodeId replica = NodeId.ofReplica(0, 2);
+    cluster.kill(replica);
+    assertThat(runCommand(1, "operator", "rotate-key", "--zone", "0").toString())
+        .contains("zone-0-2 does not answer");
+    Path record = cluster.getDeployment().path().resolve("operator/unfinished/key-of-zone-0.json");
+    byte[] intent = Files.readAllBytes(record);
+    cluster.start(replica);
+    cluster.waitUntilReady();
+    JsonNode first = runCommand(0, "operator", "rotate-key", "--zone", "0");
+
+    // A run that is killed after the registration leaves its record.
+    Files.write(record, intent);
+    assertThat(first.get("generation").asInt()).isEqualTo(next);
+    assertThat(runCommand(0, "operator", "rotate-key", "--zone", "0")).isEqualTo(first);
+    assertThat(record).doesNotExist();
+  }
+
+  @Test
+  void restartRefusesANodeThatItsZoneNeedsAndResumes() {
+    NodeId stopped = NodeId.ofWatchtower(1);
+    cluster.waitUntilReady();
+    cluster.kill(stopped);
+    assertThat(runCommand(1, "operator", "restart", "watchtower-0", "--command", "true").toString())
+        .contains("watchtower-0 was not stopped", "watchtower-1");
+
+    String[] restart = {"operator", "restart", "watchtower-1", "--command", "exit 7"};
+    assertThat(runCommand(1, restart).toString()).contains("exited with 7");
+    cluster.start(stopped);
+    cluster.waitUntilReady();
+    assertThat(runCommand(0, restart).get("restarted")).isEmpty();
+    assertThat(runCommand(1, "operator", "declare-lost", "watchtower-1").toString())
+        .contains("answers, so it is not lost");
+  }
+
   private static JsonNode runCommand(int expectedExitCode, String... command) {
     String[] arguments =
         Stream.concat(

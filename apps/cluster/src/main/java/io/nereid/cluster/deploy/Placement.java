@@ -60,7 +60,7 @@ public final class Placement {
   }
 
   /** Returns {@code topology} with the node {@code name} on {@code machine}. */
-  static Topology moveNode(
+  public static Topology moveNode(
       Topology topology, NodeId name, NetworkSpec.Machine machine, Isolation isolation) {
     Topology.Node previous = topology.getNode(name);
     List<Topology.Node> nodes = new ArrayList<>(topology.nodes());
@@ -76,7 +76,7 @@ public final class Placement {
   }
 
   /** Returns {@code topology} with one more gateway, which is its last node. */
-  static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
+  public static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
     NodeId name = NodeId.ofGateway(topology.listNames(NodeId.Role.GATEWAY).size());
     boolean usesHttps = topology.getNode(NodeId.LEDGER).url().startsWith("https:");
     List<Topology.Node> nodes = new ArrayList<>(topology.nodes());

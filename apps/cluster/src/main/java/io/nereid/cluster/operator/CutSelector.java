@@ -30,6 +30,7 @@ final class CutSelector {
   private Map<NodeId, WatchtowerStatus.Zone> reports = Map.of();
   private List<NodeId> laggingWatchtowers = List.of();
   private long minLedgerHeight;
+  private long minCutHeight;
 
   CutSelector(NetworkClient network, int zone, @Nullable NodeId lostWatchtower) {
     List<NodeId> assigned = network.getTopology().getWatchtowers(zone);
@@ -44,13 +45,16 @@ final class CutSelector {
   }
 
   /**
-   * Waits until each watchtower has recovered and has seen block {@code ledgerHeight}. One that has
-   * lost the ledger would never see the retirement, and the zone would be sealed.
+   * Checks that a cut could follow a retirement. Each watchtower must have recovered and have seen
+   * block {@code ledgerHeight}, or it would never see the retirement. Their chain must reach {@code
+   * releasedHeight}, or the ledger would reject the cut, or it would void final payments.
    */
-  CompletableFuture<?> checkReachable(long ledgerHeight, Deadline deadline) {
+  CompletableFuture<?> checkFeasible(long ledgerHeight, long releasedHeight, Deadline deadline) {
     minLedgerHeight = ledgerHeight;
-    return waitForReports(
+    minCutHeight = releasedHeight;
+    return waitForHead(
         report -> report.state() != State.RECOVERING,
+        _ -> true,
         Deadline.after(network.getLoop(), deadline.clamp(REACHABILITY_TIMEOUT)));
   }
 
@@ -62,23 +66,34 @@ final class CutSelector {
    * waits until a second watchtower has copied and synced it.
    */
   CompletableFuture<WatchtowerStatus.Zone> selectCut(int generation, Deadline deadline) {
-    Predicate<WatchtowerStatus.Zone> isRetired =
-        report -> report.state() == State.RETIRED && report.generation() == generation;
-    return network
-        .getLedger()
-        .pollUntilFound(_ -> findReplicatedHead(isRetired, deadline), deadline)
-        .thenApply(found -> found.orElseThrow(() -> describeTimeout(isRetired)));
+    return waitForHead(
+        report -> report.state() == State.RETIRED && report.generation() == generation,
+        this::isReplicated,
+        deadline);
   }
 
-  private CompletableFuture<Optional<WatchtowerStatus.Zone>> findReplicatedHead(
-      Predicate<WatchtowerStatus.Zone> condition, Deadline deadline) {
+  private CompletableFuture<WatchtowerStatus.Zone> waitForHead(
+      Predicate<WatchtowerStatus.Zone> reportCondition,
+      Predicate<WatchtowerStatus.Zone> headCondition,
+      Deadline deadline) {
+    return network
+        .getLedger()
+        .pollUntilFound(
+            _ -> findHead(reportCondition).thenApply(head -> head.filter(headCondition)), deadline)
+        .thenApply(found -> found.orElseThrow(() -> describeTimeout(reportCondition)));
+  }
+
+  private CompletableFuture<Optional<WatchtowerStatus.Zone>> findHead(
+      Predicate<WatchtowerStatus.Zone> condition) {
     return fetchReports(condition)
         .thenCompose(
             accepted ->
                 accepted.isEmpty()
                     ? CompletableFuture.completedFuture(Optional.empty())
-                    : selectHead(deadline)
-                        .thenApply(head -> Optional.of(head).filter(this::isReplicated)));
+                    : selectHead(Deadline.after(network.getLoop(), REACHABILITY_TIMEOUT))
+                        .thenApply(
+                            head ->
+                                Optional.of(head).filter(it -> it.storedHeight() >= minCutHeight)));
   }
 
   private boolean isReplicated(WatchtowerStatus.Zone head) {
@@ -129,14 +144,6 @@ final class CutSelector {
         .thenApply(block -> block.hash().equals(head.storedHash()));
   }
 
-  private CompletableFuture<List<WatchtowerStatus.Zone>> waitForReports(
-      Predicate<WatchtowerStatus.Zone> condition, Deadline deadline) {
-    return network
-        .getLedger()
-        .pollUntilFound(_ -> fetchReports(condition), deadline)
-        .thenApply(found -> found.orElseThrow(() -> describeTimeout(condition)));
-  }
-
   private CompletableFuture<Optional<List<WatchtowerStatus.Zone>>> fetchReports(
       Predicate<WatchtowerStatus.Zone> condition) {
     return NodeProbes.fetchStatuses(network, watchtowers, WatchtowerStatus.class)
@@ -165,7 +172,7 @@ final class CutSelector {
       if (report == null) {
         problems.add(node + " does not answer");
       } else if (!condition.test(report)) {
-        problems.add(node + " is in state " + report.state());
+        problems.add(node + " is in state " + report.state() + " at block " + report.storedHeight());
       } else if (laggingWatchtowers.contains(node)) {
         problems.add(node + " has not seen ledger block " + minLedgerHeight);
       }
@@ -173,8 +180,8 @@ final class CutSelector {
     if (problems.isEmpty()) {
       List<Long> heights = reports.values().stream().map(it -> it.storedHeight()).toList();
       return new ClusterException(
-          "the cut of zone %d must be on two watchtowers, but %s have stored the heights %s. Restore the connections between them, and repeat the command."
-              .formatted(zone, reports.keySet(), heights));
+          "the cut of zone %d must include the released block %d and be on two watchtowers, but %s have stored the heights %s. Let them copy the rest from each other or from the replicas, and repeat the command."
+              .formatted(zone, minCutHeight, reports.keySet(), heights));
     }
     boolean awaitsLostPeer =
         lostWatchtower != null

@@ -1,5 +1,6 @@
 package io.nereid.cluster.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
@@ -12,12 +13,15 @@ import java.util.List;
 public record DeploymentKeyStore(Deployment deployment, int zone) implements ZoneOperator.KeyStore {
   @Override
   public PublicKey prepareKey(int generation) {
-    // Replica 0 is written first, so it has the key if an interrupted run wrote any.
-    SigningKey stored =
-        deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).findSigningKey(generation);
+    SigningKey stored = findKey(generation);
     SigningKey key = stored == null ? SigningKey.generate(new SecureRandom()) : stored;
     deployment.writeZoneKey(zone, generation, key);
     return key.getPublicKey();
+  }
+
+  /** Replica 0 is written first, so it has the key if an interrupted run wrote any. */
+  public @Nullable SigningKey findKey(int generation) {
+    return deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).findSigningKey(generation);
   }
 
   public List<Path> listKeyFiles(int generation) {

@@ -13,25 +13,29 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads the status of several nodes at once. */
 final class NodeProbes {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private NodeProbes() {}
 
   /** Returns the {@code GET /v1/status} of each of {@code nodes} that answers, in their order. */
   static <T> CompletableFuture<Map<NodeId, T>> fetchStatuses(
       NetworkClient network, List<NodeId> nodes, Class<T> type) {
-    return fetchStatuses(network, nodes, type, DEFAULT_TIMEOUT);
+    return fetchAll(network, nodes, "/v1/status", type);
   }
 
-  static <T> CompletableFuture<Map<NodeId, T>> fetchStatuses(
-      NetworkClient network, List<NodeId> nodes, Class<T> type, Duration timeout) {
+  /** Like {@link #fetchStatuses}, for {@code path}. A node without that route is left out. */
+  static <T> CompletableFuture<Map<NodeId, T>> fetchAll(
+      NetworkClient network, List<NodeId> nodes, String path, Class<T> type) {
     CompletableFuture<Map<NodeId, T>> result =
         CompletableFuture.completedFuture(new LinkedHashMap<>());
     for (NodeId node : nodes) {
       CompletableFuture<Optional<T>> status =
           Futures.emptyOn(
-              ErrorCode.UNAVAILABLE,
-              network.getServer(node).getJson("/v1/status", Map.of(), type, timeout));
+                  ErrorCode.NOT_FOUND,
+                  Futures.emptyOn(
+                      ErrorCode.UNAVAILABLE,
+                      network.getServer(node).getJson(path, Map.of(), type, TIMEOUT)))
+              .thenApply(found -> found.flatMap(body -> body));
       result =
           result.thenCombine(
               status,

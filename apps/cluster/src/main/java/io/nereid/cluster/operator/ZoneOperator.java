@@ -1,5 +1,7 @@
 package io.nereid.cluster.operator;
 
+import java.util.List;
+import java.util.function.IntFunction;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
@@ -32,6 +34,16 @@ public final class ZoneOperator {
   public interface KeyStore {
     /** Returns the key of {@code generation}, having created and durably stored it if absent. */
     PublicKey prepareKey(int generation);
+  }
+
+  /** Why a key is replaced, which decides what must hold before it is retired. */
+  public enum KeyChange {
+    /** The zone must come back at once: its replicas are ready, and no seal is near. */
+    ROTATION,
+    /** The replicas must be ready only if the zone still serves, since that would stop it. */
+    REBUILD,
+    /** The key may be stolen, so the replicas can follow later. */
+    REVOCATION
   }
 
   /** A healthy zone answers a countdown within about 6 blocks. */
@@ -73,6 +85,28 @@ public final class ZoneOperator {
     return executeOrder(new OperatorOrder.TopUpBond(amount, nonce), deadline);
   }
 
+  /** Revokes the key of {@code watchtower} for this zone. */
+  public CompletableFuture<?> declareLost(NodeId watchtower, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    int slot = network.getTopology().getWatchtowers(zone).indexOf(watchtower);
+    return ledger
+        .getHead(timeout)
+        .thenApply(head -> head.getDisputes(zone).slots().get(slot).generation())
+        .thenCompose(it -> executeOrder(new OperatorOrder.DeclareSlotLost(slot, it), deadline));
+  }
+
+  /** Checks, then performs, a {@link KeyChange#REVOCATION}. */
+  public CompletableFuture<ZoneAccount> replaceKey(
+      KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
+    return changeKey(KeyChange.REVOCATION, keys, lostWatchtower, timeout);
+  }
+
+  /** Checks, then performs, a {@link KeyChange#ROTATION}. */
+  public CompletableFuture<ZoneAccount> rotateKey(
+      KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
+    return changeKey(KeyChange.ROTATION, keys, lostWatchtower, timeout);
+  }
+
   /**
    * Replaces the zone's key at the highest block that its watchtowers hold. Replicas that have the
    * new key then rebuild themselves from the watchtowers, and those that lack it are fenced.
@@ -80,38 +114,95 @@ public final class ZoneOperator {
    * @param lostWatchtower a watchtower whose disk is gone for good, and whose head is not awaited
    * @return the account after the registration
    */
-  public CompletableFuture<ZoneAccount> replaceKey(
-      KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
+  public CompletableFuture<ZoneAccount> changeKey(
+      KeyChange change, KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
     Deadline deadline = Deadline.after(network.getLoop(), timeout);
     CutSelector selector = new CutSelector(network, zone, lostWatchtower);
-    return ledger
-        .getHead(timeout)
+    return checkPreconditions(change, keys::prepareKey, selector, deadline)
         .thenCompose(
-            head -> {
-              ZoneAccount account = head.getZone(zone);
-              if (account.isSealed()) {
-                throw new ClusterException(
-                    "zone %d was sealed at ledger block %d, so its users must exit"
-                        .formatted(zone, account.sealedAt()));
-              }
-              int generation = account.getGeneration();
-              PublicKey key = keys.prepareKey(generation + 1);
-              // Retirement starts the seal countdown, so first check that the rest can follow.
-              return selector
-                  .checkReachable(head.getHeight(), deadline)
-                  .thenCompose(_ -> retireKey(generation, deadline))
-                  .thenCompose(_ -> selector.selectCut(generation, deadline))
-                  .thenCompose(cut -> registerKey(generation + 1, key, cut, deadline));
-            });
+            generation ->
+                retireKey(generation, deadline)
+                    .thenCompose(_ -> selector.selectCut(generation, deadline))
+                    .thenCompose(
+                        cut ->
+                            registerKey(
+                                generation + 1, keys.prepareKey(generation + 1), cut, deadline)));
   }
 
   /**
-   * Like {@link #replaceKey}, for a running zone. The zone cannot answer a seal countdown until it
-   * has rebuilt, so this retires no key unless three quarters of the challenge window remain.
+   * Fails where {@link #changeKey} would refuse, and changes nothing.
+   *
+   * @param findKey returns the prepared key of a generation, or null to leave key files unchecked
    */
-  public CompletableFuture<ZoneAccount> rotateKey(
-      KeyStore keys, @Nullable NodeId lostWatchtower, Duration timeout) {
-    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+  public CompletableFuture<?> checkKeyChange(
+      KeyChange change,
+      IntFunction<@Nullable PublicKey> findKey,
+      @Nullable NodeId lostWatchtower,
+      Duration timeout) {
+    CutSelector selector = new CutSelector(network, zone, lostWatchtower);
+    return checkPreconditions(change, findKey, selector, Deadline.after(network.getLoop(), timeout));
+  }
+
+  /**
+   * A retirement stops the zone and starts its seal countdown, so everything after it is checked
+   * before it. Returns the generation to retire.
+   */
+  private CompletableFuture<Integer> checkPreconditions(
+      KeyChange change,
+      IntFunction<@Nullable PublicKey> findKey,
+      CutSelector selector,
+      Deadline deadline) {
+    CompletableFuture<LedgerHead> current =
+        change == KeyChange.ROTATION
+            ? waitUntilRotatable(deadline)
+            : ledger.getHead(deadline.getRemaining());
+    return current.thenCompose(
+        head -> {
+          ZoneAccount account = head.getZone(zone);
+          if (account.isSealed()) {
+            throw new ClusterException(
+                "zone %d was sealed at ledger block %d, so its users must exit"
+                    .formatted(zone, account.sealedAt()));
+          }
+          PublicKey nextKey = findKey.apply(account.getGeneration() + 1);
+          return NodeProbes.fetchStatuses(network, NodeId.listReplicas(zone), ReplicaStatus.class)
+              .thenCompose(
+                  statuses -> {
+                    List<ReplicaStatus> replicas =
+                        statuses.values().stream()
+                            .filter(status -> status.generation() == account.getGeneration())
+                            .toList();
+                    long releasedHeight =
+                        replicas.stream()
+                            .mapToLong(ReplicaStatus::releasedHeight)
+                            .reduce(account.booksHeight(), Math::max);
+                    CompletableFuture<?> replicaChecks =
+                        needsReadyReplicas(change, account, replicas)
+                            ? new ReplicaChecks(network, zone, head, nextKey).requireReady(deadline)
+                            : CompletableFuture.completedFuture(true);
+                    return replicaChecks.thenCompose(
+                        _ -> selector.checkFeasible(head.getHeight(), releasedHeight, deadline));
+                  })
+              .thenApply(_ -> account.getGeneration());
+        });
+  }
+
+  /** Once the key is retired the zone has stopped, and only a registration ends the countdown. */
+  private static boolean needsReadyReplicas(
+      KeyChange change, ZoneAccount account, List<ReplicaStatus> replicas) {
+    return !account.isKeyRetired()
+        && switch (change) {
+          case ROTATION -> true;
+          case REBUILD -> replicas.stream().anyMatch(ReplicaStatus::leader);
+          case REVOCATION -> false;
+        };
+  }
+
+  /**
+   * The zone cannot answer a seal countdown until it has rebuilt, so a rotation needs three
+   * quarters of the challenge window to remain.
+   */
+  private CompletableFuture<LedgerHead> waitUntilRotatable(Deadline deadline) {
     Duration answerTimeout =
         Duration.ofMillis(
             (long) ANSWER_TIMEOUT_BLOCKS * network.getGenesis().blockIntervalMillis());
@@ -121,7 +212,7 @@ public final class ZoneOperator {
                 ledger.getHead(remaining).thenApply(it -> Optional.of(it).filter(this::canRotate)),
             Deadline.after(network.getLoop(), deadline.clamp(answerTimeout)))
         .thenCompose(_ -> ledger.getHead(deadline.getRemaining()))
-        .thenCompose(
+        .thenApply(
             head -> {
               if (!canRotate(head)) {
                 throw new ClusterException(
@@ -130,7 +221,7 @@ public final class ZoneOperator {
                             + " command once it has answered; if it cannot, use 'operator rebuild'.")
                         .formatted(zone, computeSealHeight(head), head.getHeight()));
               }
-              return replaceKey(keys, lostWatchtower, deadline.getRemaining());
+              return head;
             });
   }
 

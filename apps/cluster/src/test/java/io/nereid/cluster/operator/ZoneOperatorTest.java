@@ -1,5 +1,6 @@
 package io.nereid.cluster.operator;
 
+import io.nereid.runtime.health.HealthProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,17 +84,19 @@ class ZoneOperatorTest {
   @Test
   void rotationLateInASealCountdownWaitsForTheZonesAnswer() {
     pauseZoneDuringCountdown(cluster.getGenesis().challengeWindow() - 8);
-    SigningKey key = SigningKey.generate(simulation.getRandom());
+    ZoneOperator pausingOperator =
+        new ZoneOperator(
+            network, cluster.getOperatorKey(), 0, _ -> cluster.listReplicas(0).forEach(Host::pause));
     CompletableFuture<ZoneAccount> rotation =
-        operator.rotateKey(_ -> key.getPublicKey(), null, TIMEOUT);
+        pausingOperator.rotateKey(this::prepareKey, null, TIMEOUT);
     runBlocks(3);
     cluster.listReplicas(0).forEach(Host::resume);
     cluster.await(rotation);
 
-    // The replicas get the key late, so the rebuild outlasts what remained of the countdown.
+    // The replicas pause at the retirement, so the rebuild outlasts the rest of the countdown.
     runBlocks(10);
     assertThat(cluster.await(operator.readAccount(TIMEOUT)).isSealed()).isFalse();
-    cluster.installZoneKey(0, 1, key);
+    cluster.listReplicas(0).forEach(Host::resume);
     assertZoneServes(1);
   }
 
@@ -117,6 +120,48 @@ class ZoneOperatorTest {
     runBlocks(cluster.getGenesis().challengeWindow() / 2);
     cluster.await(operator.rotateKey(this::prepareKey, null, TIMEOUT));
     assertZoneServes(1);
+  }
+
+  @Test
+  void workingZoneKeepsItsKeyWhileAReplicaIsDown() {
+    cluster.listReplicas(0).getLast().crash();
+    cluster.waitForLeader(0);
+    runBlocks(4);
+    for (var change : List.of(ZoneOperator.KeyChange.ROTATION, ZoneOperator.KeyChange.REBUILD)) {
+      assertThatThrownBy(
+              () -> cluster.await(operator.changeKey(change, this::prepareKey, null, TIMEOUT)))
+          .hasMessageContainingAll("zone-0-2 does not answer", "No key was retired");
+    }
+    assertZoneServes(0);
+  }
+
+  @Test
+  void rotationIsRefusedUntilTheReplicasHoldTheNextKey() {
+    PublicKey withheld = SigningKey.generate(simulation.getRandom()).getPublicKey();
+    assertThatThrownBy(() -> cluster.await(operator.rotateKey(_ -> withheld, null, TIMEOUT)))
+        .hasMessageContaining("zone-0-0 cannot read the prepared signing-1.key");
+    assertZoneServes(0);
+  }
+
+  @Test
+  void retiresNoKeyWhileTheWatchtowersLackReleasedBlocks() {
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    var backups = watchtowers.stream().map(it -> it.getDrive().copyImage()).toList();
+    cluster.await(startPayment());
+    runBlocks(8);
+    simulation.getNetwork().partition(cluster.listReplicas(0), watchtowers);
+    for (int index = 0; index < watchtowers.size(); index++) {
+      watchtowers.get(index).losePower();
+      watchtowers.get(index).getDrive().restoreImage(backups.get(index));
+    }
+    watchtowers.forEach(Host::start);
+    runBlocks(4);
+
+    assertThatThrownBy(() -> replaceKey(null)).hasMessageContaining("the cut of zone 0");
+    assertThat(cluster.await(operator.readAccount(TIMEOUT)).isKeyRetired()).isFalse();
+    simulation.getNetwork().heal();
+    runBlocks(20);
+    assertZoneServes(0);
   }
 
   /** Starts a countdown by a close request, which the paused zone leaves for {@code blockCount}. */
@@ -351,7 +396,8 @@ class ZoneOperatorTest {
   }
 
   private List<NodeId> listUnreadyPeers(NodeId node) {
-    return cluster.await(NodeReplacement.listUnreadyPeers(network, node));
+    HealthProbe probe = new HealthProbe(host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology(), TIMEOUT);
+    return NodeReplacement.listUnreadyPeers(cluster.getTopology(), cluster.await(probe.assessNetwork()), node);
   }
 
   /** Checks that the zone kept every payment, makes new ones, and passes the audit. */
