@@ -5,6 +5,10 @@ tests:
   - name: a healthy network fires no alert
     interval: 1m
     input_series:
+      - { values: 0+0x30, series: 'nereid_health_check_failed{instance="watchtower-0", role="watchtower", check="disk_stalled"}' }
+      - { values: 9+0x30, series: 'nereid_watchtower_synced_height{instance="watchtower-0", zone="7"}' }
+      - { values: 9+0x30, series: 'nereid_zone_released_height{instance="zone-7-0", zone="7"}' }
+      - { values: 2+0x30, series: 'nereid_gateway_zones_with_leader{instance="gateway-0"}' }
       - { values: 1+0x30, series: 'up{job="nereid", instance="zone-0-0", role="zone", zone="0"}' }
       - { values: 0+0x30, series: 'nereid_audit_failed{instance="watchtower-0"}' }
       - { values: 3+0x30, series: 'nereid_audit_age_blocks{instance="watchtower-0"}' }
@@ -48,6 +52,10 @@ tests:
   - name: every alert fires on its fault
     interval: 1m
     input_series:
+      - { values: 1+0x30, series: 'nereid_health_check_failed{instance="watchtower-0", role="watchtower", check="disk_stalled"}' }
+      - { values: 3+0x30, series: 'nereid_watchtower_synced_height{instance="watchtower-0", zone="7"}' }
+      - { values: 9+0x30, series: 'nereid_zone_released_height{instance="zone-7-0", zone="7"}' }
+      - { values: 0+0x30, series: 'nereid_gateway_zones_with_leader{instance="gateway-0"}' }
       - { values: 0+0x30, series: 'up{job="nereid", instance="zone-0-0", role="zone", zone="0"}' }
       - { values: 1+0x30, series: 'nereid_audit_failed{instance="watchtower-0"}' }
       - { values: 40+0x30, series: 'nereid_audit_age_blocks{instance="watchtower-0"}' }
@@ -106,6 +114,9 @@ tests:
           - { value: 1, labels: '{alertname="ZoneOverloaded"}' }
           - { value: 1, labels: '{alertname="ChannelLimitNearlyReached"}' }
           - { value: 1, labels: '{alertname="BlocksRejected"}' }
+          - { value: 1, labels: '{alertname="HealthCheckFailed"}' }
+          - { value: 1, labels: '{alertname="NodeLagging"}' }
+          - { value: 1, labels: '{alertname="GatewayWithoutLeader"}' }
           - { value: 1, labels: '{alertname="NodeDown"}' }
           - { value: 1, labels: '{alertname="NodeRestarting"}' }
           - { value: 1, labels: '{alertname="NodeRecovering"}' }

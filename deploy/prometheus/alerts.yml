@@ -174,6 +174,37 @@ groups:
 
   - name: nereid-nodes
     rules:
+      # A node fails a check only after the condition has lasted, so this needs no delay.
+      - alert: HealthCheckFailed
+        expr: |
+          nereid_health_check_failed == 1
+          unless on (role, zone) (up{role="zone"} and on (zone) nereid_ledger_zone_sealed == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} fails the check {{ $labels.check }}."
+          runbook: docs/runbooks.md#healthcheckfailed
+
+      - alert: NodeLagging
+        expr: |
+          (
+            nereid_zone_ledger_height < on () group_left () max(nereid_ledger_height offset 20s)
+            or nereid_watchtower_synced_height
+              < on (zone) group_left () max by (zone) (nereid_zone_released_height offset 20s)
+          )
+          unless on (zone) nereid_ledger_zone_sealed == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is more than 20 s behind in zone {{ $labels.zone }}."
+          runbook: docs/runbooks.md#nodelagging
+
+      - alert: GatewayWithoutLeader
+        expr: nereid_gateway_zones_with_leader < on () group_left () count(max by (zone) (nereid_zone_serving) == 1)
+        for: 20s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches the leaders of only {{ $value }} zones."
+          runbook: docs/runbooks.md#gatewaywithoutleader
+
       - alert: NodeDown
         expr: up{job="nereid"} == 0
         for: 1m
@@ -218,7 +249,9 @@ groups:
           runbook: docs/runbooks.md#heapnearlyfull
 
       - alert: CertificateExpiring
-        expr: nereid_certificate_expiry_time_seconds - time() < 30 * 86400
+        expr: |
+          nereid_certificate_expiry_time_seconds - time() < 30 * 86400
+          or nereid_gateway_certificate_expiry_time_seconds - time() < 14 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

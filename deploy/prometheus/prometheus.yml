@@ -1,7 +1,7 @@
 # Copy ca.crt and prometheus-targets.json from the output of `nereid init` to this directory.
 global:
-  scrape_interval: 10s
-  evaluation_interval: 10s
+  scrape_interval: 5s
+  evaluation_interval: 5s
 
 rule_files:
   - alerts.yml

@@ -1,8 +1,8 @@
 package io.nereid.cli;
 
-import io.nereid.cluster.deploy.Placement;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.deploy.NetworkSpec;
+import io.nereid.cluster.deploy.Placement;
 import io.nereid.runtime.config.Topology;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,8 @@ import picocli.CommandLine.Command;
 /** {@code nereid operator}. */
 @Command(
     name = "operator",
-    description = "Tops up bonds, rebuilds zones, rotates keys and adds, restarts or replaces nodes.",
+    description =
+        "Tops up bonds, rebuilds zones, rotates keys and adds, restarts or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
       ReplaceKeyCommand.Rebuild.class,

@@ -1,14 +1,14 @@
 package io.nereid.cli;
 
-import java.util.Map;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.client.Connection;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.KeyFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The options of every {@code nereid operator} command. */
@@ -28,7 +28,8 @@ final class OperatorOptions {
   /** Prints the result of a dry run, and returns its exit code. */
   int printPlan(Output output, String plan) {
     output.printResult(
-        Map.of("dry_run", true, "plan", plan), "Every check passed. The command would " + plan + ".");
+        Map.of("dry_run", true, "plan", plan),
+        "Every check passed. The command would " + plan + ".");
     return 0;
   }
 

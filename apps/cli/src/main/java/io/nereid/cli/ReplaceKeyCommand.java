@@ -1,14 +1,14 @@
 package io.nereid.cli;
 
-import io.nereid.cluster.operator.ProcedureRecord;
-import io.nereid.cluster.operator.ZoneOperator.KeyChange;
-import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.protocol.core.SigningKey;
 import io.nereid.client.Connection;
 import io.nereid.cluster.operator.DeploymentKeyStore;
+import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.cluster.operator.ZoneOperator.KeyChange;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.runtime.net.NodeId;
@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,7 +74,8 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-wait",
-      description = "Return once the key is registered, without waiting for the zone's leader. A rebuild then does not check the replicas.")
+      description =
+          "Return once the key is registered, without waiting for the zone's leader. A rebuild then does not check the replicas.")
   boolean noWait;
 
   @Option(names = "--timeout", defaultValue = "2m", description = "Default: ${DEFAULT-VALUE}.")
@@ -87,7 +87,8 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
     try (Connection connection = options.openConnection()) {
       ZoneOperator operator = options.createOperator(connection, zone, output);
       NodeId lost = lostWatchtower == null ? null : NodeId.parse(lostWatchtower);
-      LedgerHead head = connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
+      LedgerHead head =
+          connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
       ZoneAccount account = head.getZone(zone);
       ProcedureRecord<Intent> record =
           ProcedureRecord.of(options.getDeployment(), "key-of-zone-" + zone, Intent.class);

@@ -1,10 +1,9 @@
 package io.nereid.cli;
 
 import io.nereid.cluster.StatusClient;
-import io.nereid.runtime.config.ClientConfig;
-import io.nereid.client.Connection;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.NodeReplacement;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -58,7 +57,8 @@ final class ReplaceNodeCommand implements Callable<Integer> {
         NodeReplacement.chooseTarget(network.topology(), node, host, peerPort, httpPort);
     if (options.isDryRun) {
       return options.printPlan(
-          output, "issue a new %s on %s, and revoke the old one".formatted(node, target.machine().host()));
+          output,
+          "issue a new %s on %s, and revoke the old one".formatted(node, target.machine().host()));
     }
     output.printResult(
         deployment.reissueNode(node, target.machine(), target.isolation()),

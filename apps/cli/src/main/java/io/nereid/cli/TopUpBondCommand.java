@@ -1,19 +1,19 @@
 package io.nereid.cli;
 
-import io.nereid.cluster.operator.ProcedureRecord;
-import java.util.Optional;
-import io.nereid.protocol.core.PublicKey;
-import io.nereid.protocol.core.Ranges;
 import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
+import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.KeyFiles;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,7 +41,8 @@ final class TopUpBondCommand implements Callable<Integer> {
   @Option(
       names = "--nonce",
       paramLabel = "HEX",
-      description = "Makes the top-up happen once. Default: that of an interrupted run, or a new one.")
+      description =
+          "Makes the top-up happen once. Default: that of an interrupted run, or a new one.")
   @Nullable String nonceText;
 
   @Option(

@@ -94,7 +94,10 @@ class OperatorCommandsIT {
   void repeatedRotationFinishesTheInterruptedOneAndADryRunChangesNothing() throws IOException {
     cluster.waitUntilReady();
     runCommand(0, "operator", "rotate-key", "--zone", "0", "--dry-run");
-    int next = runCommand(0, "operator", "rotate-key", "--zone", "0", "--prepare").get("generation").asInt();
+    int next =
+        runCommand(0, "operator", "rotate-key", "--zone", "0", "--prepare")
+            .get("generation")
+            .asInt();
     NodeId replica = NodeId.ofReplica(0, 2);
     cluster.kill(replica);
     assertThat(runCommand(1, "operator", "rotate-key", "--zone", "0").toString())

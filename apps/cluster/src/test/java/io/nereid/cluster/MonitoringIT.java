@@ -36,7 +36,8 @@ class MonitoringIT {
     StringBuilder exported = new StringBuilder();
     try (LocalCluster cluster =
         LocalCluster.start(
-            directory, ClusterOptions.ofZones(1).withBlockInterval(Duration.ofMillis(200)))) {
+            directory,
+            ClusterOptions.ofZones(1).withGateways(1).withBlockInterval(Duration.ofMillis(200)))) {
       JsonNode groups = Json.MAPPER.readTree(directory.resolve("prometheus-targets.json"));
       assertThat(groups).hasSameSizeAs(cluster.listNodes());
       for (JsonNode group : groups) {

@@ -172,7 +172,8 @@ final class CutSelector {
       if (report == null) {
         problems.add(node + " does not answer");
       } else if (!condition.test(report)) {
-        problems.add(node + " is in state " + report.state() + " at block " + report.storedHeight());
+        problems.add(
+            node + " is in state " + report.state() + " at block " + report.storedHeight());
       } else if (laggingWatchtowers.contains(node)) {
         problems.add(node + " has not seen ledger block " + minLedgerHeight);
       }

@@ -1,6 +1,5 @@
 package io.nereid.cluster.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
@@ -8,6 +7,7 @@ import io.nereid.runtime.net.NodeId;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a zone's keys in the directories of its three replicas. */
 public record DeploymentKeyStore(Deployment deployment, int zone) implements ZoneOperator.KeyStore {

@@ -1,21 +1,14 @@
 package io.nereid.cluster.operator;
 
-import io.nereid.runtime.health.NetworkHealth;
-import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.ClusterException;
-import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.cluster.deploy.Placement;
-import io.nereid.protocol.api.ReplicaStatus;
-import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.net.NodeId;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +23,8 @@ public final class NodeReplacement {
    * Returns the nodes that the replacement of {@code node} must copy from and that are not ready.
    * While there is one, the old node's disk may hold the only other copy of a block.
    */
-  public static List<NodeId> listUnreadyPeers(Topology topology, NetworkHealth health, NodeId node) {
+  public static List<NodeId> listUnreadyPeers(
+      Topology topology, NetworkHealth health, NodeId node) {
     if (topology.getNode(node).name().equals(NodeId.LEDGER)) {
       throw new ClusterException("node is ledger, which cannot be replaced");
     }

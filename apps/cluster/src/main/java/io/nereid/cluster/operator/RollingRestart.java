@@ -1,7 +1,5 @@
 package io.nereid.cluster.operator;
 
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import io.nereid.cluster.ClusterException;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -10,6 +8,7 @@ import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.health.Problem;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Restarts nodes one at a time, and never one that a zone needs. Calls block. */
 public final class RollingRestart {
@@ -154,8 +154,7 @@ public final class RollingRestart {
         .toList();
   }
 
-  private static boolean hasRestarted(
-      NetworkHealth health, NodeId node, @Nullable Long startTime) {
+  private static boolean hasRestarted(NetworkHealth health, NodeId node, @Nullable Long startTime) {
     long current = getStartTime(health, node);
     return startTime != null && current != 0 && current != startTime;
   }

@@ -1,7 +1,5 @@
 package io.nereid.cluster.operator;
 
-import java.util.List;
-import java.util.function.IntFunction;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
@@ -20,9 +18,11 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +140,8 @@ public final class ZoneOperator {
       @Nullable NodeId lostWatchtower,
       Duration timeout) {
     CutSelector selector = new CutSelector(network, zone, lostWatchtower);
-    return checkPreconditions(change, findKey, selector, Deadline.after(network.getLoop(), timeout));
+    return checkPreconditions(
+        change, findKey, selector, Deadline.after(network.getLoop(), timeout));
   }
 
   /**

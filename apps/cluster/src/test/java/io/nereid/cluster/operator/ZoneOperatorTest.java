@@ -1,6 +1,5 @@
 package io.nereid.cluster.operator;
 
-import io.nereid.runtime.health.HealthProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +28,7 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.health.HealthProbe;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -86,7 +86,10 @@ class ZoneOperatorTest {
     pauseZoneDuringCountdown(cluster.getGenesis().challengeWindow() - 8);
     ZoneOperator pausingOperator =
         new ZoneOperator(
-            network, cluster.getOperatorKey(), 0, _ -> cluster.listReplicas(0).forEach(Host::pause));
+            network,
+            cluster.getOperatorKey(),
+            0,
+            _ -> cluster.listReplicas(0).forEach(Host::pause));
     CompletableFuture<ZoneAccount> rotation =
         pausingOperator.rotateKey(this::prepareKey, null, TIMEOUT);
     runBlocks(3);
@@ -396,8 +399,15 @@ class ZoneOperatorTest {
   }
 
   private List<NodeId> listUnreadyPeers(NodeId node) {
-    HealthProbe probe = new HealthProbe(host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology(), TIMEOUT);
-    return NodeReplacement.listUnreadyPeers(cluster.getTopology(), cluster.await(probe.assessNetwork()), node);
+    HealthProbe probe =
+        new HealthProbe(
+            host.getLoop(),
+            host.getHttpClient(),
+            cluster.getGenesis(),
+            cluster.getTopology(),
+            TIMEOUT);
+    return NodeReplacement.listUnreadyPeers(
+        cluster.getTopology(), cluster.await(probe.assessNetwork()), node);
   }
 
   /** Checks that the zone kept every payment, makes new ones, and passes the audit. */
