@@ -25,7 +25,7 @@ export type { Invoice } from './merchant/invoice.js';
 export type { InvoiceState } from './merchant/invoice-state.js';
 export type { WebhookEvent, WebhookRequest } from './merchant/webhook.js';
 export type { ChannelView, ErrorCode } from './protocol/api-types.js';
-export type { AuditResult, Liabilities, ZoneAudit } from './protocol/audit.js';
+export type { AuditExpectation, AuditResult, Liabilities, ZoneAudit } from './protocol/audit.js';
 export {
   ChannelEvidence,
   CreditRecord,

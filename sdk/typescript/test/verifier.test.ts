@@ -20,7 +20,7 @@ import { SignedTransfer } from '../src/protocol/channel-types.js';
 import { LedgerHeader, LedgerSummary, type ZoneAccount } from '../src/protocol/ledger-types.js';
 import { encodeMessage, hashMessage, Tag } from '../src/protocol/messages.js';
 import { ZoneKeys } from '../src/protocol/zone-keys.js';
-import { listMutations, recorded, vectors } from './support/fixtures.js';
+import { evidenceVectors, listMutations, recorded, vectors } from './support/fixtures.js';
 
 const vectorVerifier = new Verifier(Genesis.fromJson(vectors.genesis));
 const recordedVerifier = new Verifier(Genesis.fromJson(recorded.genesis));
@@ -45,8 +45,8 @@ const scenarios: [string, Json | undefined, (json: unknown) => Promise<unknown>]
   ],
   [
     'a title proof',
-    recorded.title_proof,
-    (json) => recordedVerifier.verifyTitleProof(TitleProof.fromJson(json)),
+    evidenceVectors.cases.find(({ type, valid }) => type === 'title_proof' && valid)?.evidence,
+    (json) => vectorVerifier.verifyTitleProof(TitleProof.fromJson(json)),
   ],
   ['an audit', recorded.audit, (json) => recordedVerifier.verifyAudit(AuditProof.fromJson(json))],
 ];
@@ -97,13 +97,13 @@ test('the audit arithmetic rejects inconsistent terms even if they are signed', 
   }
 });
 
-test("an audit accepts a zone's latest block, but not the omission of its books", async () => {
+test("a partial audit accepts a zone's latest block, but not the omission of its books", async () => {
   const proof = AuditProof.fromJson(recorded.audit);
   const [first] = proof.zones;
   assert.ok(first?.position.type === 'checkpoint');
   const { block, checkpoint } = first.position.evidence;
   const verifyWithPosition = (position: AuditProof['zones'][number]['position']) =>
-    recordedVerifier.verifyAudit({ ...proof, zones: proof.zones.with(0, { ...first, position }) });
+    recordedVerifier.verifyPartialAudit({ ...proof, zones: proof.zones.with(0, { ...first, position }) });
 
   const result = await verifyWithPosition({ type: 'latest_block', block, books: checkpoint.books });
   assert.deepEqual(

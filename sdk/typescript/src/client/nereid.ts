@@ -1,7 +1,7 @@
 import { formatAddress } from '../encoding/address.js';
 import { checkField } from '../encoding/codec.js';
 import { type Hex, u64 } from '../encoding/primitives.js';
-import { NereidError, requireEqual } from '../errors.js';
+import { NereidError, requireEvidence } from '../errors.js';
 import { formatAmount, parseAmount } from '../merchant/amounts.js';
 import { type Invoice, parseInvoice } from '../merchant/invoice.js';
 import { verifyWebhook, type WebhookEvent, type WebhookRequest } from '../merchant/webhook.js';
@@ -73,7 +73,7 @@ export class Nereid {
     return new Channel(this.#network, { ...options, address });
   }
 
-  /** Fetches a proof of solvency from a watchtower, and verifies it. */
+  /** Fetches a proof of solvency from a watchtower, and verifies it. An old cut is an error, unless `epoch` names it. */
   async getAudit(options: AuditOptions = {}): Promise<AuditResult & { readonly proof: AuditProof }> {
     const { epoch } = options;
     const query =
@@ -83,6 +83,7 @@ export class Nereid {
           ? '?after=now'
           : `?epoch=${checkField('epoch', u64, epoch)}`;
     const idleTimeoutMillis = 4000 + (epoch === 'next' ? 3 * this.genesis.blockIntervalMillis : 0);
+    const knownHeight = this.verifier.ledgerHeight;
     const proof = await this.#network.runCall(options, (signal) =>
       this.#network.watchtowers.fetchJson(AuditProof, {
         path: `/v1/audit${query}`,
@@ -90,8 +91,12 @@ export class Nereid {
         idleTimeoutMillis,
       }),
     );
-    if (typeof epoch === 'bigint') requireEqual('epoch', proof.epoch, epoch);
-    return { ...(await this.verifier.verifyAudit(proof)), proof };
+    requireEvidence(
+      epoch !== 'next' || proof.epoch >= knownHeight,
+      `epoch is ${proof.epoch}, but the ledger was at block ${knownHeight} before the request`,
+    );
+    const expected = typeof epoch === 'bigint' ? { epoch } : { now: new Date() };
+    return { ...(await this.verifier.verifyAudit(proof, expected)), proof };
   }
 
   /** Decodes an invoice's URI, and verifies its network and its merchant's signature. */

@@ -1,9 +1,13 @@
 // The arithmetic of docs/audit.md. `Verifier.verifyAudit` checks the signatures and the hashes.
 import { requireEqual, requireEvidence } from '../errors.js';
-import type { BlockHeader, Books } from './channel-types.js';
+import type { BlockHeader, Books, Checkpoint } from './channel-types.js';
 import type { AuditProof, ZoneAccount, ZoneStatement } from './ledger-types.js';
 
 const PROOF_VERSION = 1;
+const MAX_AGE_BLOCKS = 10;
+/** With short block intervals, 10 blocks would not outlast a zone's election. */
+const MIN_AGE_LIMIT_MILLIS = 20_000;
+const MAX_CLOCK_SKEW_MILLIS = 10_000;
 
 /** The terms of the pool equation, of one zone or of the network. */
 export interface Liabilities {
@@ -14,18 +18,22 @@ export interface Liabilities {
   /** Transfers that were sent, and neither received nor reclaimed. They count for the sender's zone. */
   readonly inFlight: bigint;
   readonly unpaidWithdrawals: bigint;
+  /** What the pool has left for the zones whose books are unavailable, and for their links. */
+  readonly unverifiedRemainder: bigint;
 }
 
 interface ExitPayouts {
   /** Consumed before a checkpoint, whose sum tree would reveal an overpayment. */
   readonly provedExitPayouts: bigint;
-  /** Compared with the titles only by watchtowers, without a signature. */
+  /** The ledger signed their sum, but nothing proves that each was within its channel's title. */
   readonly attestedExitPayouts: bigint;
 }
 
 export interface ZoneAudit extends Liabilities, ExitPayouts {
   readonly slice: bigint;
   readonly hasCheckpoint: boolean;
+  /** Only `proved` is verified. A zone that is `unproved` has neither a checkpoint nor a seal. */
+  readonly status: 'proved' | 'sealed' | 'unproved';
 }
 
 export interface AuditResult extends Liabilities, ExitPayouts {
@@ -35,6 +43,15 @@ export interface AuditResult extends Liabilities, ExitPayouts {
   readonly ageBlocks: bigint;
   readonly pool: bigint;
   readonly zones: readonly ZoneAudit[];
+  /** The zones without a checkpoint in the cut, whose titles nothing proves. */
+  readonly unverifiedZones: readonly number[];
+}
+
+export interface AuditExpectation {
+  /** Requires the cut of this epoch, and accepts it at any age. */
+  readonly epoch?: bigint;
+  /** The time at which the proof was fetched, which reveals a replayed one. */
+  readonly now?: Date;
 }
 
 type LinkTotals = Books['ledger'];
@@ -61,17 +78,20 @@ export function checkAuditTerms(proof: AuditProof): AuditResult {
   const cut = proof.zones.map((statement, index) => {
     const account = accounts[index] as ZoneAccount;
     const zone = { index, account, statement, books: getBooks(statement, accounts.length) };
+    requireEqual(`zone ${index}'s peer count`, zone.books.peers.length, accounts.length);
     checkPosition(zone, epoch);
-    checkBooks(zone, accounts.length);
+    checkBooks(index, zone.books);
     return zone;
   });
   const zones = cut.map((zone) => auditZone(zone, cut));
-  const sumTerm = (term: Exclude<keyof ZoneAudit, 'hasCheckpoint'>) => sum(zones.map((zone) => zone[term]));
+  const sumTerm = (term: Exclude<keyof ZoneAudit, 'hasCheckpoint' | 'status'>) =>
+    sum(zones.map((zone) => zone[term]));
   const liabilities = {
     titles: sumTerm('titles'),
     uncreditedDeposits: sumTerm('uncreditedDeposits'),
     inFlight: sumTerm('inFlight'),
     unpaidWithdrawals: sumTerm('unpaidWithdrawals'),
+    unverifiedRemainder: requireNonNegative('the remainder of the pool', sumTerm('unverifiedRemainder')),
   };
   requireEqual('the sum of the slices', sumTerm('slice'), pool);
   requireEqual('the sum of the liabilities', sum(Object.values(liabilities)), pool);
@@ -84,7 +104,43 @@ export function checkAuditTerms(proof: AuditProof): AuditResult {
     provedExitPayouts: sumTerm('provedExitPayouts'),
     attestedExitPayouts: sumTerm('attestedExitPayouts'),
     zones,
+    unverifiedZones: zones.flatMap(({ hasCheckpoint }, index) => (hasCheckpoint ? [] : [index])),
   };
+}
+
+/** Requires that every unsealed zone is proved, and that the cut is recent or the expected one. */
+export function checkCompleteness(
+  result: AuditResult,
+  blockIntervalMillis: number,
+  { epoch, now }: AuditExpectation,
+): void {
+  const unproved = result.unverifiedZones.filter((zone) => result.zones[zone]?.status === 'unproved');
+  requireEvidence(
+    unproved.length === 0,
+    `zones [${unproved.join(', ')}] are unproved: they are not sealed, and the cut has no checkpoint of theirs`,
+  );
+  if (epoch !== undefined) {
+    requireEqual('epoch', result.epoch, epoch);
+    return;
+  }
+  const maxAgeMillis = Math.max(MIN_AGE_LIMIT_MILLIS, MAX_AGE_BLOCKS * blockIntervalMillis);
+  const maxAgeBlocks = Math.floor(maxAgeMillis / blockIntervalMillis);
+  requireEvidence(
+    result.ageBlocks <= maxAgeBlocks,
+    `the cut of epoch ${result.epoch} is ${result.ageBlocks} blocks old, expected at most ${maxAgeBlocks}; name the epoch to verify a past cut`,
+  );
+  const ageMillis = now === undefined ? 0 : now.getTime() - result.time.getTime();
+  const limitMillis = maxAgeMillis + MAX_CLOCK_SKEW_MILLIS;
+  requireEvidence(
+    ageMillis <= limitMillis,
+    `the cut of epoch ${result.epoch} is ${Math.floor(ageMillis / 1000)} s old by this device's clock, expected at most ${limitMillis / 1000} s`,
+  );
+}
+
+/** The tree counts a negative title as zero, so an overpaid exit raises its sum above the books. */
+export function checkCheckpoint(zone: number, { books, titlesRoot }: Checkpoint): void {
+  checkBooks(zone, books);
+  requireEqual(`the sum of zone ${zone}'s title tree`, titlesRoot.sum, books.titlesTotal);
 }
 
 function getBooks({ position }: ZoneStatement, zoneCount: number): Books {
@@ -101,6 +157,7 @@ function getHeader({ position }: ZoneStatement): Pick<BlockHeader, 'height' | 'e
 
 /** The zone's block must be inside the cut of `epoch`, and no older than its books on the ledger. */
 function checkPosition({ index, account, statement }: ZoneInCut, epoch: bigint): void {
+  if (!isAvailable(statement)) return;
   const header = getHeader(statement);
   requireEvidence(header.epoch <= epoch, `zone ${index}'s block has epoch ${header.epoch}, above ${epoch}`);
   requireEvidence(
@@ -108,20 +165,41 @@ function checkPosition({ index, account, statement }: ZoneInCut, epoch: bigint):
     `zone ${index}'s height ${header.height} is below its books_height ${account.booksHeight}`,
   );
   if (statement.position.type !== 'checkpoint') return;
+  checkCheckpoint(index, statement.position.evidence.checkpoint);
   const { nextEpoch } = statement.position.evidence.checkpoint;
   requireEvidence(nextEpoch > epoch, `zone ${index}'s next_epoch ${nextEpoch} does not close epoch ${epoch}`);
 }
 
-function checkBooks({ index, books, statement: { position } }: ZoneInCut, zoneCount: number): void {
-  requireEqual(`zone ${index}'s peer count`, books.peers.length, zoneCount);
+function isAvailable({ position }: ZoneStatement): boolean {
+  return position.type !== 'unavailable';
+}
+
+function checkBooks(zone: number, books: Books): void {
   const netInflow = sum([books.ledger, ...books.peers].map((link) => link.receivedAmount - link.sentAmount));
-  requireEqual(`zone ${index}'s titles_total`, books.titlesTotal, netInflow - books.exitPayoutsSeen);
-  if (position.type !== 'checkpoint') return;
-  const treeSum = position.evidence.checkpoint.titlesRoot.sum;
-  requireEqual(`the sum of zone ${index}'s title tree`, treeSum, books.titlesTotal);
+  requireEqual(`zone ${zone}'s titles_total`, books.titlesTotal, netInflow - books.exitPayoutsSeen);
+  requireEvidence(
+    Object.values(books.peers[zone] ?? UNUSED_LINK).every((total) => total === 0n),
+    `the books of zone ${zone} have a link to itself`,
+  );
 }
 
 function auditZone(zone: ZoneInCut, cut: readonly ZoneInCut[]): ZoneAudit {
+  const { account, books, statement } = zone;
+  // The comparison is unsigned, so it can fail an audit but proves nothing.
+  requireEqual(`zone ${zone.index}'s overpaid_total`, statement.exits.overpaidTotal, 0n);
+  const hasCheckpoint = statement.position.type === 'checkpoint';
+  const provedExitPayouts = hasCheckpoint ? books.exitPayoutsSeen : 0n;
+  return {
+    slice: account.slice,
+    hasCheckpoint,
+    status: hasCheckpoint ? 'proved' : account.sealedAt > 0n ? 'sealed' : 'unproved',
+    ...(isAvailable(statement) ? computeLiabilities(zone, cut) : computeRemainder(zone, cut)),
+    provedExitPayouts,
+    attestedExitPayouts: account.exitPayoutsPaid - provedExitPayouts,
+  };
+}
+
+function computeLiabilities(zone: ZoneInCut, cut: readonly ZoneInCut[]): Liabilities {
   const { index, account, books, statement } = zone;
   const requireTerm = (name: string, value: bigint) => requireNonNegative(`zone ${index}'s ${name}`, value);
   const unseenPayouts = requireTerm('unseen exit payouts', account.exitPayoutsPaid - books.exitPayoutsSeen);
@@ -137,29 +215,45 @@ function auditZone(zone: ZoneInCut, cut: readonly ZoneInCut[]): ZoneAudit {
   const titles = books.titlesTotal - unseenPayouts;
   requireTerm('titles with uncredited deposits', titles + uncreditedDeposits);
   requireEqual(`zone ${index}'s compared_total`, statement.exits.comparedTotal, account.exitPayoutsPaid);
-  requireEqual(`zone ${index}'s overpaid_total`, statement.exits.overpaidTotal, 0n);
-
-  const hasCheckpoint = statement.position.type === 'checkpoint';
-  const provedExitPayouts = hasCheckpoint ? books.exitPayoutsSeen : 0n;
+  const sumLinks = (available: boolean) =>
+    sum(
+      cut
+        .filter((peer) => isAvailable(peer.statement) === available)
+        .map((peer) => computeInFlight(zone, peer)),
+    );
   return {
-    slice: account.slice,
-    hasCheckpoint,
     titles,
     uncreditedDeposits,
-    inFlight: sum(cut.map((recipient) => computeInFlight(zone, recipient))),
+    inFlight: sumLinks(true),
     unpaidWithdrawals,
-    provedExitPayouts,
-    attestedExitPayouts: account.exitPayoutsPaid - provedExitPayouts,
+    unverifiedRemainder: sumLinks(false),
   };
+}
+
+/** An unavailable zone has empty books, so only the sum of its terms and its links' has a meaning. */
+function computeRemainder(zone: ZoneInCut, cut: readonly ZoneInCut[]): Liabilities {
+  const { depositsTotal, withdrawalsPaid, exitPayoutsPaid } = zone.account;
+  const links = sum(cut.map((peer) => computeInFlight(zone, peer)));
+  const unverifiedRemainder = depositsTotal - withdrawalsPaid - exitPayoutsPaid + links;
+  return { titles: 0n, uncreditedDeposits: 0n, inFlight: 0n, unpaidWithdrawals: 0n, unverifiedRemainder };
 }
 
 function computeInFlight(sender: ZoneInCut, recipient: ZoneInCut): bigint {
   const { sentCount, sentAmount } = sender.books.peers[recipient.index] as LinkTotals;
   const { receivedCount, receivedAmount } = recipient.books.peers[sender.index] as LinkTotals;
   const reclaimed = sender.account.reclaimed.find(({ recipientZone }) => recipientZone === recipient.index);
+  const count = sentCount - receivedCount - (reclaimed?.count ?? 0n);
+  const amount = sentAmount - receivedAmount - (reclaimed?.amount ?? 0n);
+  if (!isAvailable(sender.statement) || !isAvailable(recipient.statement)) return amount;
   const link = `in flight from zone ${sender.index} to zone ${recipient.index}`;
-  requireNonNegative(`the count ${link}`, sentCount - receivedCount - (reclaimed?.count ?? 0n));
-  return requireNonNegative(`the amount ${link}`, sentAmount - receivedAmount - (reclaimed?.amount ?? 0n));
+  requireNonNegative(`the count ${link}`, count);
+  requireNonNegative(`the amount ${link}`, amount);
+  // Every transfer has a positive amount.
+  requireEvidence(
+    amount >= count && (count > 0n || amount === 0n),
+    `${count} transfers of total amount ${amount} are ${link}`,
+  );
+  return amount;
 }
 
 function requireNonNegative(name: string, value: bigint): bigint {

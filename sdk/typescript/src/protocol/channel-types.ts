@@ -184,6 +184,6 @@ export const TitleProof = struct({
   title: int128,
   salt: hash,
   index: u32,
-  path: list(SumNode),
+  path: list(hash),
 });
 export type TitleProof = ValueOf<typeof TitleProof>;

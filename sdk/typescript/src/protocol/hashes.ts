@@ -12,7 +12,6 @@ import {
   type Inclusion,
   RefusalReason,
   StateOpening,
-  SumNode,
   type TitleProof,
   Transfer,
   transferPrefixFields,
@@ -22,6 +21,7 @@ import { Genesis } from './ledger-types.js';
 import { hashBytes, hashMessage, Tag } from './messages.js';
 
 const CHECKPOINT_VARIANT = 8;
+const TITLE_NODE_VERSION = 2;
 
 const State = struct({ ...transferPrefixFields, ...transferSuffixFields, opening: StateOpening });
 const InitialState = struct({ networkId: hash, channel: address });
@@ -29,7 +29,7 @@ const DebitLeaf = struct({ id: hash, linkSequence: u64 });
 const CreditLeaf = struct({ id: hash, creditStateHash: hash });
 const RefusalLeaf = struct({ id: hash, reason: RefusalReason });
 const TitleLeaf = struct({ channel: address, title: int128, salt: hash });
-const TitleNode = struct({ left: SumNode, right: SumNode });
+const TitleNode = struct({ left: hash, right: hash });
 
 export const computeNetworkId = (genesis: Genesis): Hex => hashMessage(Tag.GENESIS, Genesis, genesis);
 
@@ -82,15 +82,14 @@ export function computeMerkleRoot(leaf: Hex, { block, index, path }: Inclusion):
   return encodeHex(node);
 }
 
-/** Returns the root of the sum tree that the proof's title and path yield. */
-export function computeTitlesRoot(proof: TitleProof): SumNode {
+/** Returns the root of the tree that the proof's title and path yield. */
+export function computeTitlesRoot(proof: TitleProof): Hex {
   requireEvidence(proof.title >= 0n, `title ${proof.title} is negative`);
-  let node: SumNode = { hash: hashMessage(Tag.TITLE_LEAF, TitleLeaf, proof), sum: proof.title };
+  let node = hashMessage(Tag.TITLE_LEAF, TitleLeaf, proof);
   let index = proof.index;
   for (const sibling of proof.path) {
-    requireEvidence(sibling.sum >= 0n, `a sibling's sum ${sibling.sum} is negative`);
     const children = (index & 1) === 1 ? { left: sibling, right: node } : { left: node, right: sibling };
-    node = { hash: hashMessage(Tag.TITLE_NODE, TitleNode, children), sum: node.sum + sibling.sum };
+    node = hashBytes(encode(TitleNode, children, [Tag.TITLE_NODE, TITLE_NODE_VERSION]));
     index >>>= 1;
   }
   requireEvidence(index === 0, `index ${proof.index} does not fit a path of ${proof.path.length} nodes`);

@@ -85,6 +85,7 @@ export const ZoneStatement = struct({
     checkpoint: struct({ evidence: CheckpointEvidence }),
     latest_block: struct({ block: SignedHeader, books: Books }),
     no_block: struct({}),
+    unavailable: struct({}),
   }),
   exits: struct({ comparedTotal: int128, overpaidTotal: int128 }),
 });

@@ -2,7 +2,13 @@ import { BoundedCache } from '../bounded-cache.js';
 import { LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import type { Hex } from '../encoding/primitives.js';
 import { requireEqual, requireEvidence } from '../errors.js';
-import { type AuditResult, checkAuditTerms } from './audit.js';
+import {
+  type AuditExpectation,
+  type AuditResult,
+  checkAuditTerms,
+  checkCheckpoint,
+  checkCompleteness,
+} from './audit.js';
 import {
   BlockHeader,
   type Books,
@@ -39,6 +45,7 @@ import { type RefreshOptions, ZoneKeys } from './zone-keys.js';
 export class Verifier {
   readonly networkId: Hex;
   readonly #zoneKeys: ZoneKeys;
+  readonly #blockIntervalMillis: number;
   /** A block holds many entries, so each header's signature is checked once. */
   readonly #headerChecks = new BoundedCache<string, Promise<boolean>>(1024);
 
@@ -49,6 +56,12 @@ export class Verifier {
   constructor(genesis: Genesis, fetchLedgerHead?: () => Promise<LedgerHead>, options?: RefreshOptions) {
     this.#zoneKeys = new ZoneKeys(genesis, fetchLedgerHead, options);
     this.networkId = this.#zoneKeys.networkId;
+    this.#blockIntervalMillis = genesis.blockIntervalMillis;
+  }
+
+  /** The height of the newest ledger head that this verifier has verified, or -1. */
+  get ledgerHeight(): bigint {
+    return this.#zoneKeys.ledgerHeight;
   }
 
   /** Also adopts the head's zone keys if it is the newest so far. */
@@ -91,12 +104,26 @@ export class Verifier {
   async verifyStateRecord({ state: { debit, opening }, status, credit }: StateRecord): Promise<Hex> {
     const { terms } = debit.transfer;
     requireEqual('next_state_hash', terms.nextStateHash, hashState(terms, opening));
+    const [senderZone, recipientZone] = [parseAddress(terms.sender).zone, parseAddress(terms.recipient).zone];
+    const isByLedger = status === 'reclaimed' || status === 'delivered';
     requireEvidence(
-      (status === 'withdrawal') === (parseAddress(terms.recipient).zone === LEDGER_ZONE) &&
-        (status === 'final') === (credit !== undefined),
+      (status === 'withdrawal') === (recipientZone === LEDGER_ZONE) &&
+        (status === 'final') === (credit !== undefined) &&
+        !(isByLedger && senderZone === recipientZone),
       `status ${status} contradicts the evidence of state ${terms.sequence}`,
     );
-    return credit ? this.verifyReceipt({ debit, credit }) : this.verifyDebit(debit);
+    const id = await (credit ? this.verifyReceipt({ debit, credit }) : this.verifyDebit(debit));
+    if (isByLedger) {
+      // No signature covers the status, so the ledger's head must allow it.
+      await this.#zoneKeys.requireConfirmed(
+        (accounts) =>
+          status === 'reclaimed'
+            ? accounts[senderZone]?.reclaimed.some((link) => link.recipientZone === recipientZone) === true
+            : [senderZone, recipientZone].some((zone) => (accounts[zone]?.sealedAt ?? 0n) > 0n),
+        `the ledger's head does not allow status ${status} on the link from zone ${senderZone} to zone ${recipientZone}`,
+      );
+    }
+    return id;
   }
 
   /** Verifies an element of a credit chain. Returns its credit state's hash. */
@@ -115,17 +142,41 @@ export class Verifier {
     return creditStateHash;
   }
 
-  /** Proves that a channel's title is inside the sum that its zone signed at a checkpoint. */
-  async verifyTitleProof(proof: TitleProof): Promise<void> {
-    const root = computeTitlesRoot(proof);
-    const { titlesRoot } = proof.checkpoint.checkpoint;
-    requireEqual("the sum tree's root", root.hash, titlesRoot.hash);
-    requireEqual("the sum tree's sum", root.sum, titlesRoot.sum);
-    await this.#verifyCheckpoint(parseAddress(proof.channel).zone, proof.checkpoint);
+  /**
+   * Proves that a channel's title is a leaf of the tree that its zone signed at a checkpoint. With
+   * `audit`, a verified proof, that checkpoint must be the one in its cut.
+   */
+  async verifyTitleProof(proof: TitleProof, audit?: AuditProof): Promise<void> {
+    const { block, checkpoint } = proof.checkpoint;
+    const { zone } = parseAddress(proof.channel);
+    requireEqual("the title tree's root", computeTitlesRoot(proof), checkpoint.titlesRoot.hash);
+    requireEvidence(
+      proof.title <= checkpoint.titlesRoot.sum,
+      `title ${proof.title} exceeds the zone's total`,
+    );
+    await this.#verifyCheckpoint(zone, proof.checkpoint);
+    checkCheckpoint(zone, checkpoint);
+    await this.#zoneKeys.requireUsable(block.header);
+    if (audit === undefined) return;
+    const position = audit.zones[zone]?.position;
+    requireEvidence(
+      position?.type === 'checkpoint' && position.evidence.block.signature === block.signature,
+      `block ${block.header.height} of zone ${zone} is not a checkpoint of the cut of epoch ${audit.epoch}`,
+    );
   }
 
-  /** Proves that the pool covers every title and every transfer in flight (docs/audit.md). */
-  async verifyAudit(proof: AuditProof): Promise<AuditResult> {
+  /**
+   * Proves that the pool covers every title and every transfer in flight (docs/audit.md). Every zone
+   * that is not sealed must have a checkpoint, and the cut must be recent unless `epoch` names it.
+   */
+  async verifyAudit(proof: AuditProof, expected: AuditExpectation = {}): Promise<AuditResult> {
+    const result = await this.verifyPartialAudit(proof);
+    checkCompleteness(result, this.#blockIntervalMillis, expected);
+    return result;
+  }
+
+  /** Verifies all that `proof` holds, whatever its age. It proves nothing about `unverifiedZones`. */
+  async verifyPartialAudit(proof: AuditProof): Promise<AuditResult> {
     await Promise.all([this.verifyLedgerHead(proof.ledger), this.verifyLedgerHead(proof.latestLedger)]);
     const result = checkAuditTerms(proof);
     await Promise.all(
@@ -159,6 +210,7 @@ export class Verifier {
   async #verifyInclusion(zone: number, leaf: Hex, inclusion: Inclusion): Promise<void> {
     requireEqual('the Merkle root', computeMerkleRoot(leaf, inclusion), inclusion.block.header.entriesRoot);
     await this.#verifyHeader(zone, inclusion.block);
+    await this.#zoneKeys.requireUsable(inclusion.block.header);
   }
 
   async #verifyHeader(zone: number, { header, signature }: SignedHeader): Promise<void> {

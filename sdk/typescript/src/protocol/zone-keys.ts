@@ -3,7 +3,13 @@ import { requireEqual, requireEvidence } from '../errors.js';
 import type { BlockHeader } from './channel-types.js';
 import { verifySignature } from './ed25519.js';
 import { computeNetworkId } from './hashes.js';
-import { type Genesis, type LedgerHead, LedgerHeader, LedgerSummary } from './ledger-types.js';
+import {
+  type Genesis,
+  type LedgerHead,
+  LedgerHeader,
+  LedgerSummary,
+  type ZoneAccount,
+} from './ledger-types.js';
 import { encodeMessage, hashMessage, Tag } from './messages.js';
 
 const REFRESH_INTERVAL_MILLIS = 60_000;
@@ -17,6 +23,7 @@ export interface RefreshOptions {
 export class ZoneKeys {
   readonly networkId: Hex;
   #keysByZone: readonly (readonly { key: Hex; cutHeight: bigint }[])[];
+  #accounts: readonly ZoneAccount[] = [];
   #ledgerHeight = -1n;
   #refreshedAt: number;
   #refresh: Promise<void> | undefined;
@@ -45,22 +52,40 @@ export class ZoneKeys {
     );
     if (header.height > this.#ledgerHeight) {
       this.#ledgerHeight = header.height;
+      this.#accounts = summary.zones;
       this.#keysByZone = summary.zones.map((zone) => zone.keys);
     }
+  }
+
+  /** The height of the newest verified head, or -1. */
+  get ledgerHeight(): bigint {
+    return this.#ledgerHeight;
+  }
+
+  /** Requires that the ledger would act on an entry of the validly signed block `header`. */
+  requireUsable({ zone, generation, height }: BlockHeader): Promise<void> {
+    return this.requireConfirmed((accounts) => {
+      const account = accounts[zone];
+      const isStopped = account?.keys.at(-1)?.retired === true && account.sealedAt === 0n;
+      return !isStopped || generation < account.keys.length - 1 || height <= account.booksHeight;
+    }, `block ${height} of zone ${zone} is signed by the retired key of generation ${generation}; it counts only if a rebuild includes it or the zone is sealed`);
+  }
+
+  /** Requires `isConfirmed` of the ledger's zone accounts, in the known head or else in a new one. */
+  async requireConfirmed(
+    isConfirmed: (accounts: readonly ZoneAccount[]) => boolean,
+    problem: string,
+  ): Promise<void> {
+    if (!isConfirmed(this.#accounts)) await this.#refreshHead();
+    requireEvidence(isConfirmed(this.#accounts), problem);
   }
 
   /** Returns the key that must have signed `header`, or throws if no key is valid at its height. */
   async findKey({ zone, generation, height }: BlockHeader): Promise<Hex> {
     const isUnknown = this.#keysByZone[zone]?.[generation] === undefined;
     if (this.fetchLedgerHead && (isUnknown || Date.now() - this.#refreshedAt > REFRESH_INTERVAL_MILLIS)) {
-      this.#refresh ??= this.fetchLedgerHead()
-        .then((head) => this.verifyLedgerHead(head))
-        .finally(() => {
-          this.#refreshedAt = Date.now();
-          this.#refresh = undefined;
-        });
       // Known keys stay usable while no node serves a ledger head.
-      const refresh = isUnknown ? this.#refresh : this.#refresh.catch(() => undefined);
+      const refresh = isUnknown ? this.#refreshHead() : this.#refreshHead().catch(() => undefined);
       if (isUnknown || !this.options.refreshesInBackground) await refresh;
     }
     const [current, ...successors] = this.#keysByZone[zone]?.slice(generation) ?? [];
@@ -70,5 +95,15 @@ export class ZoneKeys {
       `generation ${generation} of zone ${zone} is not valid at height ${height}`,
     );
     return current.key;
+  }
+
+  /** Concurrent callers share one request. */
+  async #refreshHead(): Promise<void> {
+    await (this.#refresh ??= this.fetchLedgerHead?.()
+      .then((head) => this.verifyLedgerHead(head))
+      .finally(() => {
+        this.#refreshedAt = Date.now();
+        this.#refresh = undefined;
+      }));
   }
 }

@@ -11,11 +11,22 @@ export function readJson(path: string): unknown {
 
 export const vectors = readJson('test-vectors/protocol.json') as Record<string, Json>;
 
+export const evidenceVectors = readJson('test-vectors/evidence.json') as {
+  genesis: Json;
+  heads: Record<string, Json>;
+  cases: {
+    name: string;
+    valid: boolean;
+    type: 'receipt' | 'state_record' | 'credit_record' | 'title_proof' | 'ledger_head';
+    head: string;
+    evidence: Json;
+  }[];
+};
+
 /** Responses of the Java servers and CLI, recorded from a development cluster. */
 export const recorded = readJson('sdk/typescript/test/fixtures/dev-cluster.json') as {
   genesis: Json;
   audit: Json;
-  title_proof: Json;
   invoice_uri: string;
   webhook: { secret: string; headers: Record<string, string>; body: string };
 };

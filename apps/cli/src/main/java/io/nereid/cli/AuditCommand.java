@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +28,8 @@ import picocli.CommandLine.Option;
     description = "Fetches the proof that the pool covers every title, and verifies it.")
 @SuppressWarnings("NullAway.Init")
 final class AuditCommand implements Callable<Integer> {
-  private record Result(boolean verified, AuditResult audit, List<String> missing) {}
+  private record Result(
+      boolean verified, @Nullable String failure, AuditResult audit, List<String> missing) {}
 
   @Mixin Output output;
 
@@ -44,7 +44,10 @@ final class AuditCommand implements Callable<Integer> {
       description = "The genesis to verify against. Default: the one of --cluster.")
   @Nullable Path genesisFile;
 
-  @Option(names = "--epoch", paramLabel = "N", description = "Fetch the cut of a past epoch.")
+  @Option(
+      names = "--epoch",
+      paramLabel = "N",
+      description = "Verify the cut of a past epoch, whatever its age.")
   @Nullable Long epoch;
 
   @Option(names = "--fresh", description = "Wait for the first cut after this request.")
@@ -58,8 +61,8 @@ final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (Stream.of(proofFile != null, epoch != null, fresh).filter(given -> given).count() > 1) {
-      throw new CommandException("give at most one of --proof, --epoch and --fresh");
+    if (fresh && (proofFile != null || epoch != null)) {
+      throw new CommandException("--fresh excludes --proof and --epoch");
     }
     Genesis genesis =
         genesisFile == null
@@ -70,16 +73,38 @@ final class AuditCommand implements Callable<Integer> {
     if (outputFile != null) {
       JsonFiles.write(outputFile, proof);
     }
+    AuditVerifier verifier = new AuditVerifier(genesis);
     AuditResult audit;
     try {
-      audit = new AuditVerifier(genesis).verify(proof);
+      audit = verifier.verifyPartial(proof);
     } catch (VerificationException e) {
       throw new CommandException("the audit failed: " + e.getMessage(), e);
     }
+    String failure = findIncompleteness(verifier, proof);
     output.printResult(
-        new Result(true, audit, proof.missing()),
-        formatAudit(audit, proof.missing(), new Amounts(genesis.currency())));
+        new Result(failure == null, failure, audit, proof.missing()),
+        formatAudit(audit, failure == null, proof.missing(), new Amounts(genesis.currency())));
+    if (failure != null) {
+      output.printProgress("error: the audit failed: " + failure);
+      return 1;
+    }
     return 0;
+  }
+
+  /** Returns why a proof whose content verifies is no success: it is old, or it lacks a zone. */
+  private @Nullable String findIncompleteness(AuditVerifier verifier, AuditProof proof) {
+    try {
+      if (epoch != null) {
+        verifier.verifyEpoch(proof, epoch);
+      } else if (proofFile != null) {
+        verifier.verify(proof);
+      } else {
+        verifier.verifyCurrent(proof, System.currentTimeMillis());
+      }
+      return null;
+    } catch (VerificationException e) {
+      return e.getMessage();
+    }
   }
 
   private AuditProof fetchProof() {
@@ -95,11 +120,13 @@ final class AuditCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatAudit(AuditResult audit, List<String> missing, Amounts amounts) {
+  private static String formatAudit(
+      AuditResult audit, boolean verified, List<String> missing, Amounts amounts) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "Verified epoch %d of %d zones (%s, age in blocks: %d)."
+        "%s epoch %d of %d zones (%s, age in blocks: %d)."
             .formatted(
+                verified ? "Verified" : "NOT verified:",
                 audit.epoch(),
                 audit.zoneCount(),
                 Instant.ofEpochMilli(audit.time()),
@@ -110,17 +137,24 @@ final class AuditCommand implements Callable<Integer> {
     addRow.accept("+ Uncredited deposits", audit.liabilities().uncreditedDeposits());
     addRow.accept("+ Transfers in flight", audit.liabilities().transfersInFlight());
     addRow.accept("+ Unpaid withdrawals", audit.liabilities().unpaidWithdrawals());
+    if (audit.liabilities().unverifiedRemainder().signum() > 0) {
+      addRow.accept("+ Unavailable zones", audit.liabilities().unverifiedRemainder());
+    }
     addRow.accept("= Pool", audit.pool());
-    if (!audit.zonesWithoutCheckpoint().isEmpty()) {
+    for (AuditResult.UnverifiedZone zone : audit.unverifiedZones()) {
       lines.add(
-          "Zones without a checkpoint, at their latest block: " + audit.zonesWithoutCheckpoint());
+          "Zone %d is unverified: it %s. Its slice is %s."
+              .formatted(
+                  zone.zone(),
+                  zone.sealed() ? "is sealed" : "has no checkpoint in the cut",
+                  amounts.format(zone.slice())));
     }
     if (audit.attestedExitPayouts().signum() > 0) {
       lines.add(
-          "Exit payouts of %s are proved in total, and per channel only attested by a watchtower."
+          "Exit payouts of %s are signed in total, but unverified per channel."
               .formatted(amounts.format(audit.attestedExitPayouts())));
     }
-    missing.forEach(reason -> lines.add("No newer cut: " + reason));
+    missing.forEach(reason -> lines.add("The server reports: " + reason));
     return String.join("\n", lines);
   }
 }

@@ -9,6 +9,7 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.AuditResult;
+import io.nereid.protocol.audit.AuditVerifier;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
@@ -16,6 +17,7 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ClosingTotals;
 import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
@@ -44,6 +46,7 @@ class AuditTest {
               .withWatchtowers(WATCHTOWER_COUNT)
               .withChallengeWindow(40));
   private final LedgerView ledger = new LedgerView(cluster);
+  private final AuditVerifier verifier = new AuditVerifier(cluster.getGenesis());
   private final List<Account> accounts =
       IntStream.range(0, ZONE_COUNT).mapToObj(zone -> new Account(cluster, zone, DEPOSIT)).toList();
 
@@ -88,8 +91,8 @@ class AuditTest {
     }
 
     AuditResult audit = null;
-    for (int poll = 0; poll < 25; poll++) {
-      audit = ledger.verifyProof(ledger.fetchProof(0, Map.of()));
+    for (int poll = 0; poll < 60; poll++) {
+      audit = verifier.verifyPartial(ledger.fetchProof(0, Map.of()));
       assertThat(audit.pool()).isEqualTo(POOL);
       simulation.runFor(Duration.ofMillis(210));
     }
@@ -103,25 +106,54 @@ class AuditTest {
     assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint())
         .isEmpty();
 
-    ledger.runForBlocks(5);
-    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).zonesWithoutCheckpoint())
-        .containsExactly(1);
+    simulation.runFor(Duration.ofSeconds(12));
+    assertThatThrownBy(() -> ledger.verifyProof(ledger.fetchProof(0, Map.of())))
+        .hasMessageContaining("zones [1] are unproved");
   }
 
   @Test
-  void servesTheLastCompleteCutAndNamesWhatIsMissing() {
+  void failsAndNamesAZoneWhoseWatchtowersAreGone() {
     ledger.verifyNextCut(0);
     cluster.listWatchtowers(2).forEach(Host::crash);
-    ledger.runForBlocks(10);
+    simulation.runFor(Duration.ofSeconds(22));
 
     AuditProof proof = ledger.fetchProof(0, Map.of());
-    assertThat(ledger.verifyProof(proof).ageBlocks()).isGreaterThanOrEqualTo(10);
+    AuditResult audit = verifier.verifyPartial(proof);
+    assertThat(audit.ageBlocks()).isLessThanOrEqualTo(5);
+    assertThat(audit.unverifiedZones())
+        .containsExactly(new AuditResult.UnverifiedZone(2, false, Int128.of(DEPOSIT)));
     assertThat(proof.missing()).containsExactly("no watchtower of zone 2 has supplied its books");
-    assertThatThrownBy(() -> ledger.verifyNextCut(0)).hasMessageContaining("zone 2");
+    assertThatThrownBy(() -> ledger.verifyNextCut(0))
+        .hasMessageContaining("zones [2] are unproved");
+    assertThat(readStaleCheck()).isOne();
 
     cluster.listWatchtowers(2).forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(5));
     ledger.verifyNextCut(0);
+    assertThat(readStaleCheck()).isZero();
     assertThat(ledger.fetchProof(0, Map.of()).missing()).isEmpty();
+  }
+
+  @Test
+  void goesOnAfterAZoneIsLostWithItsWatchtowers() {
+    Account lostPayer = accounts.get(2);
+    Claim.Exit exit = ledger.signExit(new Account(cluster, 2, 1));
+    assertThat(lostPayer.submit(lostPayer.sign(accounts.getFirst(), 700)))
+        .isInstanceOf(Outcome.Final.class);
+    cluster.listReplicas(2).forEach(Host::crash);
+    cluster.listWatchtowers(2).forEach(Host::crash);
+    cluster.submitClaim(exit);
+    ledger.waitUntil("the seal of zone 2", () -> ledger.readZone(2).isSealed());
+    cluster.deposit(accounts.get(1).address, 500);
+
+    AuditResult audit = ledger.verifyNextCut(0);
+    assertThat(audit.pool()).isEqualTo(POOL.add(501));
+    assertThat(audit.liabilities().titles()).isEqualTo(Int128.of(2 * DEPOSIT + 1_200));
+    assertThat(audit.liabilities().unverifiedRemainder()).isEqualTo(Int128.of(DEPOSIT + 1 - 700));
+    assertThat(audit.unverifiedZones())
+        .containsExactly(new AuditResult.UnverifiedZone(2, true, ledger.readZone(2).slice()));
+    simulation.runFor(Duration.ofSeconds(25));
+    assertThat(readStaleCheck()).isZero();
   }
 
   @Test
@@ -134,7 +166,8 @@ class AuditTest {
     ledger.runForBlocks(2);
     List<Int128> pools = new ArrayList<>();
     for (long epoch = 1; epoch <= next.epoch(); epoch++) {
-      AuditResult past = ledger.verifyProof(ledger.fetchProof(8, Map.of("epoch", "" + epoch)));
+      AuditResult past =
+          verifier.verifyEpoch(ledger.fetchProof(8, Map.of("epoch", "" + epoch)), epoch);
       assertThat(past.epoch()).isEqualTo(epoch);
       pools.add(past.pool());
     }
@@ -189,6 +222,13 @@ class AuditTest {
     assertThat(response.status()).isEqualTo(expectedStatus);
     assertThat(Json.decode(response.body().array(), ApiError.class).message())
         .contains(name, value);
+  }
+
+  private long readStaleCheck() {
+    return simulation
+        .getHost(NodeId.ofWatchtower(0))
+        .getMetrics()
+        .getValue("nereid_health_check_failed", "check", HealthCheck.AUDIT_STALE.getLabel());
   }
 
   /** Each account pays the next zone's, until its first payment that is not final. */

@@ -168,7 +168,7 @@ class DutiesTest {
     simulation.getNetwork().heal();
 
     assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(400);
-    assertThat(ledger.verifyNextCut(4).zonesWithoutCheckpoint()).containsExactly(0);
+    assertThat(ledger.verifyNextPartialCut(4).listUnprovedZones()).containsExactly(0);
   }
 
   @ParameterizedTest
@@ -185,7 +185,8 @@ class DutiesTest {
     }
 
     ledger.waitUntil("the delivery", () -> !ledger.readZone(0).reclaimed().isEmpty());
-    assertThat(ledger.verifyNextCut(0).liabilities().transfersInFlight()).isEqualTo(Int128.ZERO);
+    assertThat(ledger.verifyNextPartialCut(0).liabilities().transfersInFlight())
+        .isEqualTo(Int128.ZERO);
     assertThat(ledger.readZone(0).isSealed()).isFalse();
     cluster.submitClaim(aliceExit);
     cluster.submitClaim(carolExit);

@@ -93,6 +93,12 @@ record LedgerView(SimulatedCluster cluster) {
     return verifyProof(fetchProof(watchtower, Map.of("after", "now")));
   }
 
+  /** Verifies the next cut while a dead zone is not sealed yet, which leaves that zone unproved. */
+  AuditResult verifyNextPartialCut(int watchtower) {
+    return new AuditVerifier(cluster.getGenesis())
+        .verifyPartial(fetchProof(watchtower, Map.of("after", "now")));
+  }
+
   /** Returns how many claims of {@code kind} the running watchtowers of {@code zone} have sent. */
   long countSubmittedClaims(int zone, String kind) {
     return cluster.listWatchtowers(zone).stream()

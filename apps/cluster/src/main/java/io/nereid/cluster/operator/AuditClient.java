@@ -10,9 +10,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Fetches audit proofs from any watchtower. The caller verifies them. Owned by the event loop. */
 public final class AuditClient {
+  private final NetworkClient network;
   private final ServerGroup watchtowers;
 
   public AuditClient(NetworkClient network) {
+    this.network = network;
     this.watchtowers = network.getAllWatchtowers();
   }
 
@@ -22,7 +24,22 @@ public final class AuditClient {
 
   /** Returns a cut that contains every payment that was final before this call. */
   public CompletableFuture<AuditProof> fetchNext(Duration timeout) {
-    return fetchProof(Map.of("after", "now"), timeout);
+    // The ledger's own height shows whether a watchtower answers with an earlier cut.
+    return network
+        .getLedger()
+        .getHead(timeout)
+        .thenCompose(
+            head ->
+                fetchProof(Map.of("after", "now"), timeout)
+                    .thenApply(
+                        proof -> {
+                          VerificationException.require(
+                              proof.epoch() >= head.getHeight(),
+                              "epoch is %d, but the ledger was at block %d before the request",
+                              proof.epoch(),
+                              head.getHeight());
+                          return proof;
+                        }));
   }
 
   public CompletableFuture<AuditProof> fetchEpoch(long epoch, Duration timeout) {

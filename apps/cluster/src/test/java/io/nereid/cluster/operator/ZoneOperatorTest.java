@@ -189,7 +189,7 @@ class ZoneOperatorTest {
       replica.getDrive().wipe();
     }
     simulation.runFor(Duration.ofSeconds(3));
-    long outageEpoch = cluster.await(new AuditClient(network).fetchNewest(TIMEOUT)).epoch();
+    long outageEpoch = cluster.await(new AuditClient(network).fetchNext(TIMEOUT)).epoch();
 
     assertThat(replaceKey(null).getGeneration()).isEqualTo(1);
     cluster.listReplicas(0).forEach(Host::start);
@@ -197,7 +197,10 @@ class ZoneOperatorTest {
     assertZoneServes(1);
     cluster.await(network.verifyReceipt(oldReceipt, TIMEOUT));
     AuditResult duringOutage =
-        verifyProof(new AuditClient(network).fetchEpoch(outageEpoch, TIMEOUT));
+        new AuditVerifier(cluster.getGenesis())
+            .verifyEpoch(
+                cluster.await(new AuditClient(network).fetchEpoch(outageEpoch, TIMEOUT)),
+                outageEpoch);
     assertThat(duringOutage.zonesWithoutCheckpoint()).isEmpty();
   }
 

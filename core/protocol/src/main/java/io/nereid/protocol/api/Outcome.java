@@ -78,21 +78,28 @@ public sealed interface Outcome {
         verifyOwnDebit(submitted, receipt.debit(), verifier);
         verifier.verifyCountersignature(submitted, receipt.credit());
       }
-      case Pending(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
-      case Withdrawal(DebitEvidence debit) -> {
-        verifyOwnDebit(submitted, debit, verifier);
-        VerificationException.require(
-            debit.terms().isWithdrawal(),
-            "status withdrawal does not match recipient %s",
-            debit.terms().recipient());
-      }
-      case Reclaimed(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
-      case Delivered(DebitEvidence debit) -> verifyOwnDebit(submitted, debit, verifier);
+      case Pending(DebitEvidence debit) ->
+          verifyStatus(submitted, debit, StateRecord.Status.PENDING, verifier);
+      case Withdrawal(DebitEvidence debit) ->
+          verifyStatus(submitted, debit, StateRecord.Status.WITHDRAWAL, verifier);
+      case Reclaimed(DebitEvidence debit) ->
+          verifyStatus(submitted, debit, StateRecord.Status.RECLAIMED, verifier);
+      case Delivered(DebitEvidence debit) ->
+          verifyStatus(submitted, debit, StateRecord.Status.DELIVERED, verifier);
       case Refused(RefusalReason reason, Inclusion inclusion) ->
           verifier.verifyRefusal(submitted, reason, inclusion);
       case Conflict(DebitEvidence winner) -> verifier.verifyConflict(submitted, winner);
       case Failed _ -> {}
     }
+  }
+
+  private static void verifyStatus(
+      SignedTransfer submitted,
+      DebitEvidence debit,
+      StateRecord.Status status,
+      EvidenceVerifier verifier) {
+    verifyOwnDebit(submitted, debit, verifier);
+    verifier.verifyStatus(debit.terms(), status);
   }
 
   private static void verifyOwnDebit(

@@ -1,6 +1,8 @@
 package io.nereid.protocol.audit;
 
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.CheckpointEvidence;
 import io.nereid.protocol.ledger.LedgerHead;
 import java.util.List;
 
@@ -9,7 +11,7 @@ import java.util.List;
  * the body of {@code GET /v1/audit}, and {@link AuditVerifier} checks it.
  *
  * @param ageBlocks how many blocks {@code latestLedger} is above {@code epoch}
- * @param missing why the server has no newer cut; advisory, and the only unverified field
+ * @param missing why the server has no newer cut; or lacks a zone; advisory and unsigned
  * @param ledger the ledger block {@code epoch}
  * @param latestLedger the server's newest ledger block. It supplies the zones' keys, because a
  *     rebuilt zone closes the epochs of its outage with a key that was registered after them.
@@ -27,6 +29,17 @@ public record AuditProof(
 
   public AuditProof {
     Ranges.require("version", version, VERSION, VERSION);
+  }
+
+  /** Requires that a title proof's or a title list's {@code checkpoint} is the one in this cut. */
+  public void requireCheckpoint(CheckpointEvidence checkpoint) {
+    ZonePosition position = new ZonePosition.Checkpoint(checkpoint);
+    VerificationException.require(
+        zones.stream().anyMatch(zone -> zone.position().equals(position)),
+        "block %d of zone %d is not a checkpoint of the cut of epoch %d",
+        checkpoint.block().header().height(),
+        checkpoint.block().header().zone(),
+        epoch);
   }
 
   public static AuditProof of(

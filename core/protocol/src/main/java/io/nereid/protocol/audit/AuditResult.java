@@ -1,5 +1,6 @@
 package io.nereid.protocol.audit;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.nereid.protocol.core.Int128;
 import java.util.List;
 
@@ -8,10 +9,10 @@ import java.util.List;
  *
  * @param time the time of ledger block {@code epoch}, in Unix milliseconds
  * @param pool equal to the total of {@code liabilities}
- * @param zonesWithoutCheckpoint the zones whose latest block stands in the cut
- * @param provedExitPayouts payouts that a signed sum tree shows to have left no title negative
- * @param attestedExitPayouts the other payouts: their sum is proved to be within their zone's
- *     titles, but only a watchtower has compared them channel by channel
+ * @param unverifiedZones the zones without a checkpoint in the cut, whose titles nothing proves
+ * @param provedExitPayouts payouts that a signed checkpoint shows to have left no title negative
+ * @param attestedExitPayouts the other payouts. The ledger signed their sum, but no signature in
+ *     the proof shows that each was within its channel's title.
  */
 public record AuditResult(
     long epoch,
@@ -20,6 +21,19 @@ public record AuditResult(
     int zoneCount,
     Int128 pool,
     Liabilities liabilities,
-    List<Integer> zonesWithoutCheckpoint,
+    List<UnverifiedZone> unverifiedZones,
     Int128 provedExitPayouts,
-    Int128 attestedExitPayouts) {}
+    Int128 attestedExitPayouts) {
+  /** What the ledger has signed about a zone that has no checkpoint in the cut. */
+  public record UnverifiedZone(int zone, boolean sealed, Int128 slice) {}
+
+  @JsonProperty("zones_without_checkpoint")
+  public List<Integer> zonesWithoutCheckpoint() {
+    return unverifiedZones.stream().map(UnverifiedZone::zone).toList();
+  }
+
+  /** Returns the unverified zones that are not sealed, and so should have signed a checkpoint. */
+  public List<Integer> listUnprovedZones() {
+    return unverifiedZones.stream().filter(it -> !it.sealed).map(UnverifiedZone::zone).toList();
+  }
+}

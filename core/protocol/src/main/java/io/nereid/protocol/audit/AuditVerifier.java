@@ -17,14 +17,69 @@ import java.util.List;
 
 /** Verifies an {@link AuditProof} offline, from the genesis alone. Thread-safe. */
 public final class AuditVerifier {
+  private static final int MAX_AGE_BLOCKS = 10;
+
+  /** With short block intervals, 10 blocks would not outlast a zone's election. */
+  private static final long MIN_AGE_LIMIT_MILLIS = 20_000;
+
+  private static final long MAX_CLOCK_SKEW_MILLIS = 10_000;
+
   private final Genesis genesis;
 
   public AuditVerifier(Genesis genesis) {
     this.genesis = genesis;
   }
 
-  /** Returns what {@code proof} shows, or throws a {@link VerificationException}. */
+  /** Returns the age above which a cut is old. */
+  public long getMaxAgeMillis() {
+    return Math.max(MIN_AGE_LIMIT_MILLIS, (long) MAX_AGE_BLOCKS * genesis.blockIntervalMillis());
+  }
+
+  /**
+   * Returns what {@code proof} shows, or throws a {@link VerificationException}. Every zone that is
+   * not sealed must be proved, and the cut must have been recent when it was served.
+   */
   public AuditResult verify(AuditProof proof) {
+    AuditResult result = verifyEpoch(proof, proof.epoch());
+    long maxAgeBlocks = getMaxAgeMillis() / genesis.blockIntervalMillis();
+    require(
+        result.ageBlocks() <= maxAgeBlocks,
+        "the cut of epoch %d is %d blocks old, expected at most %d; name the epoch to verify a past cut",
+        result.epoch(),
+        result.ageBlocks(),
+        maxAgeBlocks);
+    return result;
+  }
+
+  /** Like {@link #verify}, for a proof that was just fetched: it also rejects a replayed one. */
+  public AuditResult verifyCurrent(AuditProof proof, long nowMillis) {
+    AuditResult result = verify(proof);
+    long limit = getMaxAgeMillis() + MAX_CLOCK_SKEW_MILLIS;
+    require(
+        nowMillis - result.time() <= limit,
+        "the cut of epoch %d is %d s old by this machine's clock, expected at most %d s",
+        result.epoch(),
+        (nowMillis - result.time()) / 1_000,
+        limit / 1_000);
+    return result;
+  }
+
+  /** Like {@link #verify}, for the cut of {@code epoch}, whatever its age. */
+  public AuditResult verifyEpoch(AuditProof proof, long epoch) {
+    require(proof.epoch() == epoch, "epoch is %d, expected %d", proof.epoch(), epoch);
+    AuditResult result = verifyPartial(proof);
+    require(
+        result.listUnprovedZones().isEmpty(),
+        "zones %s are unproved: they are not sealed, and the cut has no checkpoint of theirs",
+        result.listUnprovedZones());
+    return result;
+  }
+
+  /**
+   * Verifies all that {@code proof} holds, whatever its age. The result is no proof of solvency for
+   * its {@link AuditResult#unverifiedZones}: anyone can remove a failing checkpoint from a proof.
+   */
+  public AuditResult verifyPartial(AuditProof proof) {
     verifyLedger(proof);
     int zoneCount = genesis.zones().size();
     require(
@@ -35,7 +90,7 @@ public final class AuditVerifier {
 
     EvidenceVerifier signatures = new EvidenceVerifier(proof.latestLedger().toRegistry());
     List<ZonePosition> positions = proof.zones().stream().map(ZoneStatement::position).toList();
-    List<Integer> withoutCheckpoint = new ArrayList<>();
+    List<AuditResult.UnverifiedZone> unverifiedZones = new ArrayList<>();
     Int128 paidExits = Int128.ZERO;
     Int128 provedExits = Int128.ZERO;
     for (int zone = 0; zone < zoneCount; zone++) {
@@ -44,12 +99,13 @@ public final class AuditVerifier {
       Books books = position.getBooks(zoneCount);
       verifyPosition(zone, position, proof.epoch(), signatures);
       verifyBooks(zone, books, account);
-      verifyExits(zone, proof.zones().get(zone).exits(), account);
+      verifyExits(zone, proof.zones().get(zone), account);
       paidExits = paidExits.add(account.exitPayoutsPaid());
       if (position instanceof ZonePosition.Checkpoint) {
         provedExits = provedExits.add(books.exitPayoutsSeen());
       } else {
-        withoutCheckpoint.add(zone);
+        unverifiedZones.add(
+            new AuditResult.UnverifiedZone(zone, account.isSealed(), account.slice()));
       }
     }
     return new AuditResult(
@@ -59,7 +115,7 @@ public final class AuditVerifier {
         zoneCount,
         proof.ledger().summary().pool(),
         verifyPoolEquation(proof.ledger(), positions),
-        withoutCheckpoint,
+        unverifiedZones,
         provedExits,
         paidExits.subtract(provedExits));
   }
@@ -98,7 +154,7 @@ public final class AuditVerifier {
       }
       case ZonePosition.LatestBlock latest ->
           signatures.verifyBooks(latest.block(), latest.books());
-      case ZonePosition.NoBlock _ -> {}
+      case ZonePosition.NoBlock _, ZonePosition.Unavailable _ -> {}
     }
   }
 
@@ -109,17 +165,10 @@ public final class AuditVerifier {
         zone,
         checkpoint.nextEpoch(),
         epoch);
-    // The tree counts a negative title as zero, so an overpaid exit raises it above the books.
-    require(
-        checkpoint.titlesRoot().sum().equals(checkpoint.books().titlesTotal()),
-        "the sum tree of zone %d holds %s, but its titles_total is %s",
-        zone,
-        checkpoint.titlesRoot().sum(),
-        checkpoint.books().titlesTotal());
   }
 
   private static void verifyBooks(int zone, Books books, ZoneAccount account) {
-    require(books.isBalanced(), "the books of zone %d do not balance", zone);
+    books.requireConsistent(zone);
     require(
         !books.ledger().receivedAmount().isGreaterThan(account.depositsTotal()),
         "zone %d credited deposits of %s, but the ledger records %s",
@@ -134,9 +183,12 @@ public final class AuditVerifier {
         account.exitPayoutsPaid());
   }
 
-  private static void verifyExits(int zone, ExitAttestation exits, ZoneAccount account) {
+  /** The comparison is unsigned, so it can fail an audit but proves nothing. */
+  private static void verifyExits(int zone, ZoneStatement statement, ZoneAccount account) {
+    ExitAttestation exits = statement.exits();
     require(
-        exits.comparedTotal().equals(account.exitPayoutsPaid()),
+        statement.position() instanceof ZonePosition.Unavailable
+            || exits.comparedTotal().equals(account.exitPayoutsPaid()),
         "exit payouts of %s were compared in zone %d, but the ledger paid %s",
         exits.comparedTotal(),
         zone,
@@ -164,6 +216,10 @@ public final class AuditVerifier {
     require(slices.equals(pool), "the slices total %s, but the pool is %s", slices, pool);
     Int128 total = liabilities.computeTotal();
     require(total.equals(pool), "the liabilities total %s, but the pool is %s", total, pool);
+    require(
+        liabilities.unverifiedRemainder().signum() >= 0,
+        "the pool lacks %s for the zones whose books are available",
+        Int128.ZERO.subtract(liabilities.unverifiedRemainder()));
     return liabilities;
   }
 }

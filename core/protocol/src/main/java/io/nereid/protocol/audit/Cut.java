@@ -26,6 +26,9 @@ public final class Cut {
    * zone's position does not contain, or returns null. A later block of the zone may contain it.
    */
   public @Nullable String findDeficit(int zone) {
+    if (!isAvailable(zone)) {
+      return null;
+    }
     ZoneAccount account = ledger.getZone(zone);
     long height = positions.get(zone).getHeight();
     if (height < account.booksHeight()) {
@@ -35,7 +38,11 @@ public final class Cut {
     for (int peer = 0; peer < books.size(); peer++) {
       long count = countInFlight(zone, peer);
       Int128 amount = sumInFlight(zone, peer);
-      if (count < 0 || amount.signum() < 0) {
+      // Every transfer has a positive amount.
+      if (isAvailable(peer)
+          && (count < 0
+              || Int128.of(count).isGreaterThan(amount)
+              || (count == 0 && amount.signum() != 0))) {
         return "the link from zone %d to zone %d has %d transfers of total amount %s in flight"
             .formatted(zone, peer, count, amount);
       }
@@ -51,19 +58,36 @@ public final class Cut {
         : null;
   }
 
-  /** Returns the terms of {@code zone} and of its outgoing links. */
+  /**
+   * Returns the terms of {@code zone} and of its outgoing links. An unavailable zone has empty
+   * books, so its terms and those of its links mean nothing alone, but their sum is its remainder.
+   */
   Liabilities computeLiabilities(int zone) {
     ZoneAccount account = ledger.getZone(zone);
     Books own = books.get(zone);
     Int128 inFlight = Int128.ZERO;
+    Int128 remainder = Int128.ZERO;
     for (int peer = 0; peer < books.size(); peer++) {
-      inFlight = inFlight.add(sumInFlight(zone, peer));
+      if (isAvailable(peer)) {
+        inFlight = inFlight.add(sumInFlight(zone, peer));
+      } else {
+        remainder = remainder.add(sumInFlight(zone, peer));
+      }
     }
-    return new Liabilities(
-        own.titlesTotal().subtract(account.exitPayoutsPaid().subtract(own.exitPayoutsSeen())),
-        account.depositsTotal().subtract(own.ledger().receivedAmount()),
-        inFlight,
-        own.ledger().sentAmount().subtract(account.withdrawalsPaid()));
+    Liabilities terms =
+        new Liabilities(
+            own.titlesTotal().subtract(account.exitPayoutsPaid().subtract(own.exitPayoutsSeen())),
+            account.depositsTotal().subtract(own.ledger().receivedAmount()),
+            inFlight,
+            own.ledger().sentAmount().subtract(account.withdrawalsPaid()),
+            remainder);
+    return isAvailable(zone)
+        ? terms
+        : new Liabilities(Int128.ZERO, Int128.ZERO, Int128.ZERO, Int128.ZERO, terms.computeTotal());
+  }
+
+  private boolean isAvailable(int zone) {
+    return !(positions.get(zone) instanceof ZonePosition.Unavailable);
   }
 
   private long countInFlight(int source, int destination) {

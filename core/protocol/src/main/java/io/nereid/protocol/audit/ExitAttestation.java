@@ -4,7 +4,7 @@ import io.nereid.protocol.core.Int128;
 
 /**
  * A watchtower's comparison of each of a zone's exit payouts with the channel's true title. It is
- * unsigned: the evidence would grow with the exit count and would disclose private totals.
+ * unsigned, so it can fail an audit but makes no zone count as verified.
  *
  * @param comparedTotal the sum of the payouts compared, which must be all that the ledger has paid
  * @param overpaidTotal the sum of the amounts by which payouts exceeded titles

@@ -27,11 +27,19 @@ public sealed interface ZonePosition {
   @JsonTypeName("no_block")
   record NoBlock() implements ZonePosition {}
 
+  /**
+   * A zone of which the server has no books that fit the cut, such as one lost with its
+   * watchtowers.
+   */
+  @Variant(4)
+  @JsonTypeName("unavailable")
+  record Unavailable() implements ZonePosition {}
+
   default @Nullable BlockHeader findHeader() {
     return switch (this) {
       case Checkpoint(CheckpointEvidence evidence) -> evidence.block().header();
       case LatestBlock latest -> latest.block().header();
-      case NoBlock _ -> null;
+      case NoBlock _, Unavailable _ -> null;
     };
   }
 
@@ -44,7 +52,7 @@ public sealed interface ZonePosition {
     return switch (this) {
       case Checkpoint(CheckpointEvidence evidence) -> evidence.checkpoint().books();
       case LatestBlock latest -> latest.books();
-      case NoBlock _ -> Books.createEmpty(zoneCount);
+      case NoBlock _, Unavailable _ -> Books.createEmpty(zoneCount);
     };
   }
 }

@@ -5,6 +5,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.VerificationException;
 import java.util.Collections;
 import java.util.List;
 
@@ -37,6 +38,15 @@ public record Books(
       outflow = outflow.add(peer.sentAmount()).subtract(peer.receivedAmount());
     }
     return outflow;
+  }
+
+  /** Requires that these books balance, and that {@code zone} has no link to itself. */
+  public void requireConsistent(int zone) {
+    VerificationException.require(isBalanced(), "the books of zone %d do not balance", zone);
+    VerificationException.require(
+        peers.get(zone).equals(LinkTotals.ZERO),
+        "the books of zone %d have a link to itself",
+        zone);
   }
 
   /** Returns whether the titles equal all that came in minus all that went out. */

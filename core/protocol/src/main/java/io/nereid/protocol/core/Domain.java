@@ -34,6 +34,7 @@ public enum Domain {
   MERKLE_NODE(0x16, 1),
   TITLE_LEAF(0x17, 1),
   TITLE_NODE(0x18, 1),
+  PRIVATE_TITLE_NODE(0x18, 2),
   ZONE_STATE(0x68, 1),
   CHANNEL_ROW(0x69, 1),
   REFUSAL_ROW(0x6a, 1),

@@ -3,7 +3,8 @@ package io.nereid.protocol.core;
 import java.util.Locale;
 
 /** Evidence that is well formed but does not prove what it claims. */
-public final class VerificationException extends RuntimeException {
+public sealed class VerificationException extends RuntimeException
+    permits UnconfirmedEvidenceException {
   private static final long serialVersionUID = 1;
 
   public VerificationException(String message) {

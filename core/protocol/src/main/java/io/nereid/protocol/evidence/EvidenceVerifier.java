@@ -2,18 +2,22 @@ package io.nereid.protocol.evidence;
 
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.Leaves;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SignatureBatch;
+import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.merkle.SumNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -167,9 +171,32 @@ public final class EvidenceVerifier {
     if (record.credit() != null) {
       verifyCountersignature(record.state().debit().transfer(), record.credit());
     }
-    if (record.terms().isWithdrawal() != (record.status() == StateRecord.Status.WITHDRAWAL)) {
-      throw new VerificationException(
-          "status " + record.status() + " does not match recipient " + record.terms().recipient());
+    verifyStatus(record.terms(), record.status());
+  }
+
+  /** No signature covers {@code status}, so it must fit the signed terms and the ledger's head. */
+  public void verifyStatus(Transfer terms, StateRecord.Status status) {
+    boolean isByLedger =
+        status == StateRecord.Status.RECLAIMED || status == StateRecord.Status.DELIVERED;
+    int recipientZone = terms.recipient().zone();
+    VerificationException.require(
+        terms.isWithdrawal() == (status == StateRecord.Status.WITHDRAWAL)
+            && !(isByLedger && (terms.isSameZone() || recipientZone >= registry.getZoneCount())),
+        "status %s does not match recipient %s",
+        status,
+        terms.recipient());
+    if (!isByLedger) {
+      return;
+    }
+    KeyRegistry.ZoneStatus sender = registry.statuses().get(terms.sender().zone());
+    boolean isConfirmed =
+        status == StateRecord.Status.RECLAIMED
+            ? sender.reclaimedZones().contains(recipientZone)
+            : sender.sealed() || registry.statuses().get(recipientZone).sealed();
+    if (!isConfirmed) {
+      throw new UnconfirmedEvidenceException(
+          "the ledger's head does not allow status %s on the link from zone %d to zone %d"
+              .formatted(status, terms.sender().zone(), recipientZone));
     }
   }
 
@@ -211,16 +238,41 @@ public final class EvidenceVerifier {
           "a checkpoint block has 1 entry, not " + evidence.block().header().entryCount());
     }
     new Inclusion(evidence.block(), 0, List.of()).requireLeaf(evidence.checkpoint().computeLeaf());
+    // The tree counts a negative title as zero, so an overpaid exit raises it above the books.
+    Entry.Checkpoint checkpoint = evidence.checkpoint();
+    VerificationException.require(
+        checkpoint.titlesRoot().sum().equals(checkpoint.books().titlesTotal()),
+        "the sum tree of zone %d holds %s, but its titles_total is %s",
+        evidence.block().header().zone(),
+        checkpoint.titlesRoot().sum(),
+        checkpoint.books().titlesTotal());
+    checkpoint.books().requireConsistent(evidence.block().header().zone());
   }
 
   public void verifyTitle(TitleProof proof) {
     CheckpointEvidence evidence = proof.checkpoint();
     verifyCheckpoint(evidence);
+    registry.requireUsable(evidence.block().header());
     if (evidence.block().header().zone() != proof.channel().zone()
-        || !proof.computeRoot().equals(evidence.checkpoint().titlesRoot())) {
+        || proof.title().isGreaterThan(evidence.checkpoint().titlesRoot().sum())
+        || !proof.computeRoot().equals(evidence.checkpoint().titlesRoot().hash())) {
       throw new VerificationException(
           "title " + proof.title() + " of " + proof.channel() + " is not in the checkpoint");
     }
+  }
+
+  /** Verifies that the titles of {@code list} are all the leaves of its checkpoint, and its sum. */
+  public void verifyTitleList(TitleList list) {
+    verifyCheckpoint(list.checkpoint());
+    SumNode root = list.computeRoot();
+    SumNode signed = list.checkpoint().checkpoint().titlesRoot();
+    VerificationException.require(
+        root.equals(signed),
+        "the titles yield the root %s with sum %s, but the checkpoint has %s with sum %s",
+        root.hash(),
+        root.sum(),
+        signed.hash(),
+        signed.sum());
   }
 
   private void verifyInclusion(Inclusion inclusion, Address channel, Hash leaf) {
@@ -230,5 +282,6 @@ public final class EvidenceVerifier {
     }
     inclusion.requireLeaf(leaf);
     verifyHeader(inclusion.block());
+    registry.requireUsable(inclusion.header());
   }
 }

@@ -4,11 +4,35 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
+import java.util.Collections;
 import java.util.List;
 
-/** The zones' keys, by zone and generation, as of some ledger block. */
-public record KeyRegistry(Hash networkId, List<List<ZoneKey>> zones) {
+/** The zones' keys, by zone and generation, and their status, as of some ledger block. */
+public record KeyRegistry(Hash networkId, List<List<ZoneKey>> zones, List<ZoneStatus> statuses) {
+  /**
+   * What the ledger's account of a zone says about that zone's evidence.
+   *
+   * @param usableHeight the last block whose entries the ledger accepts. Between a key's retirement
+   *     and the rebuild or seal, it is that of the settled books.
+   * @param reclaimedZones the recipient zones of this zone's reclaimed transfers
+   */
+  public record ZoneStatus(long usableHeight, boolean sealed, List<Integer> reclaimedZones) {
+    static final ZoneStatus INITIAL = new ZoneStatus(Long.MAX_VALUE, false, List.of());
+
+    static ZoneStatus of(ZoneAccount account) {
+      return new ZoneStatus(
+          account.isKeyRetired() && !account.isSealed() ? account.booksHeight() : Long.MAX_VALUE,
+          account.isSealed(),
+          account.reclaimed().stream().map(ZoneAccount.Reclaimed::recipientZone).toList());
+    }
+  }
+
+  public KeyRegistry(Hash networkId, List<List<ZoneKey>> zones) {
+    this(networkId, zones, Collections.nCopies(zones.size(), ZoneStatus.INITIAL));
+  }
+
   /** Returns the registry before any key was replaced. */
   public static KeyRegistry fromGenesis(Genesis genesis) {
     return new KeyRegistry(
@@ -16,6 +40,26 @@ public record KeyRegistry(Hash networkId, List<List<ZoneKey>> zones) {
         genesis.zones().stream()
             .map(zone -> List.of(new ZoneKey(zone.key(), 0, Hash.ZERO, false)))
             .toList());
+  }
+
+  /** For a caller that proves equivocation, or that applies the rule of retired keys itself. */
+  public KeyRegistry acceptRetiredKeys() {
+    return new KeyRegistry(
+        networkId,
+        zones,
+        statuses.stream()
+            .map(it -> new ZoneStatus(Long.MAX_VALUE, it.sealed, it.reclaimedZones))
+            .toList());
+  }
+
+  /** Requires that the ledger would act on an entry of the validly signed block {@code header}. */
+  public void requireUsable(BlockHeader header) {
+    if (header.generation() == zones.get(header.zone()).size() - 1
+        && header.height() > statuses.get(header.zone()).usableHeight) {
+      throw new UnconfirmedEvidenceException(
+          "block %d of zone %d is signed by the retired key of generation %d; it counts only if a rebuild includes it or the zone is sealed"
+              .formatted(header.height(), header.zone(), header.generation()));
+    }
   }
 
   public int getZoneCount() {

@@ -46,7 +46,8 @@ public record LedgerHead(
   public KeyRegistry toRegistry() {
     return new KeyRegistry(
         signedHeader.header().networkId(),
-        summary.zones().stream().map(ZoneAccount::keys).toList());
+        summary.zones().stream().map(ZoneAccount::keys).toList(),
+        summary.zones().stream().map(KeyRegistry.ZoneStatus::of).toList());
   }
 
   public void verify(Genesis genesis) {

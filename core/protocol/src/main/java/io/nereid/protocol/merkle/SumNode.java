@@ -6,7 +6,7 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 
-/** A node of a zone's Merkle sum tree of titles. */
+/** A node of a zone's Merkle tree of titles, with the sum of the titles below it. */
 public record SumNode(Hash hash, Int128 sum) {
   /** The subtree that holds no channel, at any level. */
   public static final SumNode EMPTY = new SumNode(Hash.ZERO, Int128.ZERO);
@@ -25,8 +25,17 @@ public record SumNode(Hash hash, Int128 sum) {
         title);
   }
 
-  /** Hashes both children's sums; hashing only their total would let a prover understate it. */
+  /** The hash covers no sum, so a path discloses nothing about another channel. */
   public static SumNode ofChildren(SumNode left, SumNode right) {
+    return new SumNode(hashChildren(left.hash, right.hash), left.sum.add(right.sum));
+  }
+
+  public static Hash hashChildren(Hash left, Hash right) {
+    return Domain.PRIVATE_TITLE_NODE.hashWith(out -> right.writeTo(left.writeTo(out)));
+  }
+
+  /** The node of version 1 of the zone's rules, whose hash covers both children's sums. */
+  public static SumNode ofChildrenV1(SumNode left, SumNode right) {
     return new SumNode(
         Domain.TITLE_NODE.hashWith(out -> right.writeTo(left.writeTo(out))),
         left.sum.add(right.sum));

@@ -32,6 +32,12 @@ import java.util.stream.IntStream;
 final class AuditFixture {
   static final long EPOCH = 20;
 
+  enum PositionType {
+    CHECKPOINT,
+    LATEST_BLOCK,
+    UNAVAILABLE
+  }
+
   /** One zone's books, checkpoint and ledger account. */
   static final class Zone {
     final List<LinkTotals> peers = new ArrayList<>();
@@ -51,6 +57,8 @@ final class AuditFixture {
     long sumTreeError;
     long sliceError;
     long reclaimed;
+    boolean sealed;
+    PositionType position = PositionType.CHECKPOINT;
 
     Zone(SigningKey key) {
       this.key = key;
@@ -60,6 +68,7 @@ final class AuditFixture {
   final Genesis genesis;
   final List<Zone> zones = new ArrayList<>();
   long poolError;
+  long ageBlocks = 1;
   private final RandomGenerator random = new SplittableRandom(1);
   private final SigningKey ledgerKey = SigningKey.generate(random);
 
@@ -72,6 +81,8 @@ final class AuditFixture {
       zones.add(zone);
     }
     zones.getFirst().reclaimed = 7;
+    zones.getLast().sealed = true;
+    zones.getLast().position = PositionType.LATEST_BLOCK;
     genesis =
         new Genesis(
             Genesis.VERSION,
@@ -99,7 +110,7 @@ final class AuditFixture {
   AuditProof sign() {
     List<ZoneStatement> statements =
         IntStream.range(0, zones.size()).mapToObj(this::signStatement).toList();
-    return AuditProof.of(signLedger(EPOCH), signLedger(EPOCH + 1), statements, List.of());
+    return AuditProof.of(signLedger(EPOCH), signLedger(EPOCH + ageBlocks), statements, List.of());
   }
 
   private ZoneStatement signStatement(int index) {
@@ -132,9 +143,11 @@ final class AuditFixture {
                 books.computeHash())
             .sign(zone.key);
     return new ZoneStatement(
-        index == zones.size() - 1
-            ? new ZonePosition.LatestBlock(block, books)
-            : new ZonePosition.Checkpoint(new CheckpointEvidence(block, checkpoint)),
+        switch (zone.position) {
+          case CHECKPOINT -> new ZonePosition.Checkpoint(new CheckpointEvidence(block, checkpoint));
+          case LATEST_BLOCK -> new ZonePosition.LatestBlock(block, books);
+          case UNAVAILABLE -> new ZonePosition.Unavailable();
+        },
         new ExitAttestation(Int128.of(zone.paidExits), Int128.of(zone.overpaidExits)));
   }
 
@@ -173,7 +186,7 @@ final class AuditFixture {
         15,
         16,
         0,
-        index == zones.size() - 1 ? 10 : 0,
+        zone.sealed ? 10 : 0,
         Int128.of(zone.deposits),
         Int128.of(zone.paidWithdrawals),
         Int128.of(zone.paidExits),

@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.nereid.protocol.PinnedFiles;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -37,7 +41,8 @@ class AuditVerifierTest {
             Int128.of(3 * (999_000 - 500 - 70 - 2 * 20)),
             Int128.of(3 * 1_000),
             Int128.of(6 * 20 - 7),
-            Int128.of(3 * 200));
+            Int128.of(3 * 200),
+            Int128.ZERO);
     assertThat(result)
         .isEqualTo(
             new AuditResult(
@@ -47,7 +52,7 @@ class AuditVerifierTest {
                 3,
                 expected.computeTotal(),
                 expected,
-                List.of(2),
+                List.of(new AuditResult.UnverifiedZone(2, true, Int128.of(1_000_000 - 300 - 70))),
                 Int128.of(2 * 40),
                 Int128.of(2 * 30 + 70)));
   }
@@ -88,6 +93,34 @@ class AuditVerifierTest {
         inZone(0, "from zone 0 to zone 2", zone -> zone.reclaimed = 21),
         inZone(0, "the liabilities total", zone -> zone.sliceError = -1),
         inZone(0, "no registered key", zone -> zone.generation = 2),
+        inZone(
+            0,
+            "zones [0] are unproved",
+            zone -> {
+              zone.sumTreeError = 1_000;
+              zone.position = AuditFixture.PositionType.LATEST_BLOCK;
+            }),
+        inZone(
+            1,
+            "zones [1] are unproved",
+            zone -> zone.position = AuditFixture.PositionType.UNAVAILABLE),
+        inZone(0, "a link to itself", zone -> zone.peers.set(0, createLink(0, 1_000, 0, 0))),
+        inZone(
+            0,
+            "has 0 transfers of total amount 20",
+            zone -> zone.peers.set(1, createLink(3, 100, 3, 80))),
+        inZone(
+            0,
+            "has 21 transfers of total amount 20",
+            zone -> zone.peers.set(1, createLink(24, 100, 3, 80))),
+        inZone(
+            2,
+            "the pool lacks",
+            zone -> {
+              zone.position = AuditFixture.PositionType.UNAVAILABLE;
+              zone.paidExits = 1_000_000;
+            }),
+        arguments("11 blocks old", (Consumer<AuditFixture>) cut -> cut.ageBlocks = 11),
         arguments("the slices total", (Consumer<AuditFixture>) cut -> cut.poolError = 1));
   }
 
@@ -104,6 +137,54 @@ class AuditVerifierTest {
     assertThatThrownBy(() -> verifier.verify(proof))
         .isInstanceOf(VerificationException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void sealedZoneWithoutBooksLeavesTheOthersVerified() {
+    AuditResult complete = verifier.verify(fixture.sign());
+    fixture.zones.getLast().position = AuditFixture.PositionType.UNAVAILABLE;
+    AuditResult partial = verifier.verify(fixture.sign());
+
+    assertThat(partial.unverifiedZones()).isEqualTo(complete.unverifiedZones());
+    assertThat(partial.liabilities().titles())
+        .isEqualTo(Int128.of(2 * (999_000 - 500 - 70 - 2 * 20)));
+    // The zone's titles, deposits and withdrawals, and its four links less one reclaim.
+    assertThat(partial.liabilities().unverifiedRemainder())
+        .isEqualTo(Int128.of(999_000 - 500 - 70 - 2 * 20 + 1_000 + 200 + 4 * 20 - 7));
+  }
+
+  @Test
+  void oldCutVerifiesOnlyAsAPastEpoch() {
+    AuditProof replayed = fixture.sign();
+    verifier.verifyCurrent(replayed, EPOCH * 2_000 + 30_000);
+    assertThatThrownBy(() -> verifier.verifyCurrent(replayed, EPOCH * 2_000 + 31_000))
+        .hasMessageContaining("31 s old");
+
+    fixture.ageBlocks = 52;
+    assertThat(verifier.verifyEpoch(fixture.sign(), EPOCH).ageBlocks()).isEqualTo(52);
+    assertThatThrownBy(() -> verifier.verifyEpoch(fixture.sign(), 19))
+        .hasMessageContaining("expected 19");
+  }
+
+  /** Pins {@code test-vectors/audits.json}. {@code liabilities} is absent if a proof is invalid. */
+  @Test
+  @SuppressWarnings("unchecked")
+  void matchesCheckedInVectors() throws IOException {
+    record Case(String name, @Nullable Liabilities liabilities, AuditProof proof) {}
+    List<Case> cases = new ArrayList<>();
+    for (AuditFixture.PositionType position : AuditFixture.PositionType.values()) {
+      fixture.zones.getLast().position = position;
+      AuditProof proof = fixture.sign();
+      cases.add(
+          new Case("a sealed zone at " + position, verifier.verify(proof).liabilities(), proof));
+    }
+    for (Arguments defect : listSignedDefects().toList()) {
+      AuditFixture defective = new AuditFixture(3);
+      ((Consumer<AuditFixture>) defect.get()[1]).accept(defective);
+      cases.add(new Case((String) defect.get()[0], null, defective.sign()));
+    }
+    PinnedFiles.assertCasesMatch(
+        "test-vectors/audits.json", Map.of("genesis", fixture.genesis), cases);
   }
 
   @Test

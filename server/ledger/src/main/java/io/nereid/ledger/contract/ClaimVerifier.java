@@ -44,7 +44,7 @@ public final class ClaimVerifier {
   public ClaimVerifier(Genesis genesis, KeyRegistry registry) {
     this.operatorKey = genesis.operatorKey();
     this.registry = registry;
-    this.verifier = new EvidenceVerifier(registry);
+    this.verifier = new EvidenceVerifier(registry.acceptRetiredKeys());
   }
 
   public KeyRegistry getRegistry() {

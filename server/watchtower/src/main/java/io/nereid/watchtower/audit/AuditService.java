@@ -15,6 +15,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.watchtower.audit.CutCollector.Complete;
 import io.nereid.watchtower.audit.CutCollector.Incomplete;
 import io.nereid.watchtower.audit.CutCollector.Result;
@@ -23,9 +24,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,14 +54,19 @@ public final class AuditService {
 
   private final EventLoop loop;
   private final LedgerClient ledger;
-  private final Genesis genesis;
+  private final AuditVerifier verifier;
   private final ReportExchange exchange;
   private final long graceBlocks;
   private final Duration nextCutTimeout;
   private final NavigableMap<Long, LedgerHead> recentHeads = new TreeMap<>();
   private final List<Runnable> refreshCallbacks = new ArrayList<>();
   private @Nullable Complete newest;
-  private boolean hasFailed;
+
+  /** The newest cut that proves every unsealed zone, and the monotonic time at which it was. */
+  private @Nullable Complete newestProved;
+
+  private long provedAtNanos;
+  private @Nullable String failure;
   private List<String> missing = List.of("the ledger has not closed an epoch yet");
 
   public AuditService(
@@ -68,7 +77,8 @@ public final class AuditService {
       ReportSource source) {
     this.loop = env.loop();
     this.ledger = ledger;
-    this.genesis = genesis;
+    this.verifier = new AuditVerifier(genesis);
+    this.provedAtNanos = loop.nanoTime();
     this.exchange = new ReportExchange(env, topology, source);
     this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
     this.nextCutTimeout = Duration.ofMillis(3L * genesis.blockIntervalMillis()).plusSeconds(5);
@@ -79,12 +89,14 @@ public final class AuditService {
         .registerGauge(
             "nereid_audit_failed",
             "1 if the newest complete cut does not verify.",
-            () -> hasFailed ? 1 : 0);
+            () -> failure == null ? 0 : 1);
+    env.metrics().registerHealthCheck(HealthCheck.AUDIT_FAILED, () -> failure);
+    env.metrics().registerHealthCheck(HealthCheck.AUDIT_STALE, this::findStaleness);
     env.metrics()
         .registerGauge(
             "nereid_audit_age_blocks",
-            "Ledger blocks since the newest complete cut.",
-            () -> getLedgerHeight() - getNewestEpoch());
+            "Ledger blocks since the newest cut that proves every unsealed zone.",
+            () -> getLedgerHeight() - getEpoch(newestProved));
   }
 
   /** Replies with a recent cut if there is one, and else with the newest that can be completed. */
@@ -119,7 +131,7 @@ public final class AuditService {
         0,
         result -> {
           switch (result) {
-            case Complete cut -> reply.succeed(createProof(cut, List.of()));
+            case Complete cut -> reply.succeed(createProof(cut, cut.missing()));
             case Incomplete incomplete -> reply.fail(createUnavailable(incomplete.missing()));
           }
         });
@@ -128,9 +140,11 @@ public final class AuditService {
   private void awaitEpoch(long epoch, long deadline, Reply<AuditProof> reply) {
     refreshCut(
         () -> {
-          if (getNewestEpoch() >= epoch) {
-            sendNewest(reply);
-          } else if (loop.nanoTime() - deadline < 0) {
+          boolean hasExpired = loop.nanoTime() - deadline >= 0;
+          Complete cut = hasExpired || !awaitsProvedCut() ? newest : newestProved;
+          if (cut != null && getEpoch(cut) >= epoch) {
+            reply.succeed(createProof(cut, missing));
+          } else if (!hasExpired) {
             loop.schedule(POLL_PERIOD, () -> awaitEpoch(epoch, deadline, reply));
           } else {
             reply.fail(
@@ -147,25 +161,44 @@ public final class AuditService {
   private void verifyNewest() {
     if (newest != null) {
       AuditProof proof = createProof(newest, missing);
-      loop.compute(() -> isValid(proof), valid -> hasFailed = !valid);
+      loop.compute(() -> findFailure(proof), result -> failure = result.orElse(null));
     }
   }
 
-  private boolean isValid(AuditProof proof) {
+  private Optional<String> findFailure(AuditProof proof) {
     try {
-      new AuditVerifier(genesis).verify(Json.decode(Json.encode(proof), AuditProof.class));
-      return true;
+      verifier.verifyPartial(Json.decode(Json.encode(proof), AuditProof.class));
+      return Optional.empty();
     } catch (VerificationException e) {
       LOG.error("The audit of epoch {} failed: {}", proof.epoch(), e.getMessage());
-      return false;
+      return Optional.of("the audit of epoch " + proof.epoch() + " failed: " + e.getMessage());
     }
+  }
+
+  private @Nullable String findStaleness() {
+    long ageMillis = getProvedAgeMillis();
+    return ageMillis <= verifier.getMaxAgeMillis()
+        ? null
+        : "no cut has proved every unsealed zone for %d s%s"
+            .formatted(
+                ageMillis / 1_000, missing.isEmpty() ? "" : ": " + String.join("; ", missing));
+  }
+
+  /** A zone's election or a slow watchtower must not fail an audit while a recent cut passes. */
+  private boolean awaitsProvedCut() {
+    return getProvedAgeMillis() < verifier.getMaxAgeMillis() / 2;
+  }
+
+  private long getProvedAgeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - provedAtNanos);
   }
 
   private void sendNewest(Reply<AuditProof> reply) {
-    if (newest == null) {
+    Complete cut = awaitsProvedCut() ? newestProved : newest;
+    if (cut == null) {
       reply.fail(createUnavailable(missing));
     } else {
-      reply.succeed(createProof(newest, missing));
+      reply.succeed(createProof(cut, missing));
     }
   }
 
@@ -202,7 +235,14 @@ public final class AuditService {
 
   private void recordResult(Result result) {
     switch (result) {
-      case Complete cut -> newest = cut;
+      case Complete cut -> {
+        newest = cut;
+        missing = Stream.concat(missing.stream(), cut.missing().stream()).distinct().toList();
+        if (cut.isProved()) {
+          newestProved = cut;
+          provedAtNanos = loop.nanoTime();
+        }
+      }
       case Incomplete incomplete -> missing = incomplete.missing();
     }
   }
@@ -252,7 +292,10 @@ public final class AuditService {
 
   private static ApiError createUnavailable(List<String> reasons) {
     return ApiError.ofRetryable(
-        ErrorCode.UNAVAILABLE, "the cut is incomplete: " + String.join("; ", reasons), 500);
+        ErrorCode.UNAVAILABLE,
+        "the cut is incomplete: "
+            + (reasons.isEmpty() ? "a zone has not closed its epoch" : String.join("; ", reasons)),
+        500);
   }
 
   private void cacheHead(LedgerHead head) {
@@ -272,6 +315,10 @@ public final class AuditService {
   }
 
   private long getNewestEpoch() {
-    return newest == null ? 0 : newest.ledger().getHeight();
+    return getEpoch(newest);
+  }
+
+  private static long getEpoch(@Nullable Complete cut) {
+    return cut == null ? 0 : cut.ledger().getHeight();
   }
 }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -22,8 +23,21 @@ final class CutCollector {
 
   sealed interface Result {}
 
-  /** A cut that later blocks cannot correct. If it fails verification, the money is wrong. */
-  record Complete(LedgerHead ledger, List<ZoneStatement> zones) implements Result {}
+  /**
+   * A cut that later blocks cannot correct. If it fails verification, the money is wrong. {@code
+   * missing} says why zones are unavailable in it.
+   */
+  record Complete(LedgerHead ledger, List<ZoneStatement> zones, List<String> missing)
+      implements Result {
+    /** Returns whether every zone that is not sealed has a checkpoint. */
+    boolean isProved() {
+      return IntStream.range(0, zones.size())
+          .allMatch(
+              zone ->
+                  ledger.getZone(zone).isSealed()
+                      || zones.get(zone).position() instanceof ZonePosition.Checkpoint);
+    }
+  }
 
   /** {@code fallbackEpoch} is an epoch that the lagging zones have closed, or 0. */
   record Incomplete(List<String> missing, long fallbackEpoch) implements Result {}
@@ -88,30 +102,35 @@ final class CutCollector {
     round.cancel();
     List<ZoneStatement> statements = new ArrayList<>();
     List<String> missing = new ArrayList<>();
+    boolean awaitsComparison = false;
     for (int zone = 0; zone < zones.size(); zone++) {
       ZonePosition position = zones.get(zone).getPosition();
       ExitAttestation exits = zones.get(zone).findAttestation();
       if (position == null) {
         missing.add("no watchtower of zone " + zone + " has supplied its books");
+        statements.add(
+            new ZoneStatement(
+                new ZonePosition.Unavailable(),
+                Objects.requireNonNullElse(exits, ExitAttestation.NO_PAYOUTS)));
       } else if (exits == null) {
         missing.add("the exit payouts of zone " + zone + " are not compared with its titles yet");
+        awaitsComparison = true;
       } else {
         statements.add(new ZoneStatement(position, exits));
       }
     }
-    if (missing.isEmpty()) {
-      checkConsistency(statements);
-    } else {
+    if (awaitsComparison) {
       callback.accept(new Incomplete(missing, 0));
+    } else {
+      checkConsistency(statements, missing);
     }
   }
 
-  private void checkConsistency(List<ZoneStatement> statements) {
+  private void checkConsistency(List<ZoneStatement> statements, List<String> missing) {
     List<ZonePosition> positions = statements.stream().map(ZoneStatement::position).toList();
     Cut cut = new Cut(ledger, positions);
     Map<Integer, String> deficits = new TreeMap<>();
     long graceEpoch = Long.MAX_VALUE;
-    long deficitEpoch = Long.MAX_VALUE;
     for (int zone = 0; zone < zones.size(); zone++) {
       if (zones.get(zone).hasCheckpoint()) {
         continue;
@@ -123,20 +142,26 @@ final class CutCollector {
       String deficit = cut.findDeficit(zone);
       if (deficit != null) {
         deficits.put(zone, deficit);
-        deficitEpoch = Math.min(deficitEpoch, closedEpoch);
       }
     }
     if (graceEpoch != Long.MAX_VALUE) {
       callback.accept(new Incomplete(List.of(), graceEpoch));
     } else if (deficits.isEmpty()) {
-      callback.accept(new Complete(ledger, statements));
+      callback.accept(new Complete(ledger, statements, missing));
     } else if (roundCount < MAX_ROUNDS) {
       startRound(List.copyOf(deficits.keySet()));
-    } else if (statements.stream().anyMatch(it -> it.exits().overpaidTotal().signum() > 0)) {
-      // No later block removes this deficit, and an older cut would hide it.
-      callback.accept(new Complete(ledger, statements));
     } else {
-      callback.accept(new Incomplete(List.copyOf(deficits.values()), deficitEpoch));
+      // The other zones' audit goes on without the books that do not fit, but keeps an overpayment.
+      deficits
+          .keySet()
+          .forEach(
+              zone ->
+                  statements.set(
+                      zone,
+                      new ZoneStatement(
+                          new ZonePosition.Unavailable(), statements.get(zone).exits())));
+      missing.addAll(deficits.values());
+      callback.accept(new Complete(ledger, statements, missing));
     }
   }
 }

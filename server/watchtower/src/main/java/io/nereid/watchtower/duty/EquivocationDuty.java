@@ -68,7 +68,8 @@ final class EquivocationDuty {
       return;
     }
     try {
-      verification.accept(new EvidenceVerifier(context.getLedgerHead().toRegistry()));
+      verification.accept(
+          new EvidenceVerifier(context.getLedgerHead().toRegistry().acceptRetiredKeys()));
     } catch (MalformedException | VerificationException e) {
       LOG.error("Zone {} has {}, but no proof: {}", context.zone(), description, e.getMessage());
       return;

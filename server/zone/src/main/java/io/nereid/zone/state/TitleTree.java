@@ -12,8 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The Merkle sum tree of a zone's titles as of its last checkpoint. Leaf {@code i} is row {@code
- * i}.
+ * The Merkle tree of a zone's titles as of its last checkpoint. Leaf {@code i} is row {@code i}.
  */
 final class TitleTree {
   private static final int WORDS_PER_NODE = 6;
@@ -28,11 +27,20 @@ final class TitleTree {
   private final List<BitSet> staleNodes =
       Stream.generate(BitSet::new).limit(Integer.SIZE + 1).toList();
 
+  private boolean hashesSums;
   private int leafCount;
   private int nextPreparedLeaf;
 
   void markChanged(int fromLeaf, int toLeafExclusive) {
     staleNodes.getFirst().set(fromLeaf, toLeafExclusive);
+  }
+
+  /** Selects the node hash of {@code rules}. A change makes every inner node stale. */
+  void setRules(ExecutionRules rules) {
+    if (hashesSums == rules.isAtLeast(ExecutionRules.V2)) {
+      hashesSums = !hashesSums;
+      markChanged(0, leafCount);
+    }
   }
 
   int countChangedLeaves() {
@@ -67,13 +75,16 @@ final class TitleTree {
           index,
           level == 0
               ? leafOfRow.apply(index)
-              : SumNode.ofChildren(
-                  getNode(level - 1, 2 * index), getNode(level - 1, 2 * index + 1)));
+              : hashChildren(getNode(level - 1, 2 * index), getNode(level - 1, 2 * index + 1)));
       staleNodes.get(level + 1).set(index / 2);
       index = stale.nextSetBit(index + 1);
     }
     stale.clear(fromIndex, index >= 0 ? index : Math.max(fromIndex, stale.length()));
     return index;
+  }
+
+  private SumNode hashChildren(SumNode left, SumNode right) {
+    return hashesSums ? SumNode.ofChildrenV1(left, right) : SumNode.ofChildren(left, right);
   }
 
   int getLeafCount() {
@@ -84,9 +95,9 @@ final class TitleTree {
     return getNode(0, leaf).sum();
   }
 
-  List<SumNode> getPath(int leaf) {
+  List<Hash> getPath(int leaf) {
     return IntStream.range(0, getDepth())
-        .mapToObj(level -> getNode(level, (leaf >> level) ^ 1))
+        .mapToObj(level -> getNode(level, (leaf >> level) ^ 1).hash())
         .toList();
   }
 

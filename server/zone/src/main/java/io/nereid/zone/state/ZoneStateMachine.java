@@ -9,8 +9,10 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.protocol.merkle.MerkleTree;
@@ -20,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,6 +205,7 @@ public final class ZoneStateMachine {
       sliceLeafCount = MIN_SLICE_LEAVES + changedCount / (isDense ? 8 : 32);
     }
     lastCheckpoint = null;
+    state.titles.setRules(state.getRules());
     state.titles.prepare(state.channels.size(), this::computeTitleLeaf, sliceLeafCount);
   }
 
@@ -210,17 +215,43 @@ public final class ZoneStateMachine {
     if (lastCheckpoint == null || row < 0 || row >= state.titles.getLeafCount()) {
       return null;
     }
-    CheckpointEvidence checkpoint =
-        new CheckpointEvidence(
-            lastCheckpoint.header().sign(zoneKey),
-            (Entry.Checkpoint) lastCheckpoint.entries().getFirst());
     return new TitleProof(
-        checkpoint,
+        signCheckpoint(lastCheckpoint, zoneKey),
         channel,
         state.titles.getTitle(row),
         BatchExecution.deriveSalt(titleSeed, row),
         row,
         state.titles.getPath(row));
+  }
+
+  /**
+   * Copies the leaves of the last checkpoint, or returns null if the tree is between two. The
+   * result derives their salts, on any thread.
+   */
+  public @Nullable Supplier<TitleList> listTitles(SigningKey zoneKey) {
+    if (lastCheckpoint == null) {
+      return null;
+    }
+    CheckpointEvidence checkpoint = signCheckpoint(lastCheckpoint, zoneKey);
+    int leafCount = state.titles.getLeafCount();
+    List<PublicKey> keys =
+        IntStream.range(0, leafCount).mapToObj(row -> state.channels.get(row).key()).toList();
+    List<Int128> titles = IntStream.range(0, leafCount).mapToObj(state.titles::getTitle).toList();
+    Hash seed = titleSeed;
+    return () ->
+        new TitleList(
+            checkpoint,
+            IntStream.range(0, leafCount)
+                .mapToObj(
+                    row ->
+                        new TitleList.Leaf(
+                            keys.get(row), titles.get(row), BatchExecution.deriveSalt(seed, row)))
+                .toList());
+  }
+
+  private static CheckpointEvidence signCheckpoint(Block block, SigningKey zoneKey) {
+    return new CheckpointEvidence(
+        block.header().sign(zoneKey), (Entry.Checkpoint) block.entries().getFirst());
   }
 
   public ZoneSnapshot takeSnapshot() {
@@ -238,6 +269,7 @@ public final class ZoneStateMachine {
   }
 
   private Block closeEpoch(SignedLedgerHeader nextEpoch, long time) {
+    state.titles.setRules(state.getRules());
     SumNode root = state.titles.update(state.channels.size(), this::computeTitleLeaf);
     Books books = state.getBooks();
     ZoneState.requireInvariant(

@@ -1,6 +1,7 @@
 package io.nereid.zone.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.BlockHeader;
@@ -13,6 +14,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerEvent;
@@ -159,8 +161,17 @@ class ZoneStateMachineTest {
       TitleProof proof = home.machine.proveTitle(owners.get(i).address, ZoneFixture.ZONE_KEY);
       verifier.verifyTitle(proof);
       assertThat(proof.title()).isEqualTo(Int128.of(i + 1));
-      assertThat(proof.computeRoot().sum()).isEqualTo(Int128.of(10_210));
+      assertThat(proof.checkpoint().checkpoint().titlesRoot().sum()).isEqualTo(Int128.of(10_210));
     }
+
+    TitleList list = home.machine.listTitles(ZoneFixture.ZONE_KEY).get();
+    verifier.verifyTitleList(list);
+    List<TitleList.Leaf> leaves = list.leaves();
+    assertThatThrownBy(
+            () ->
+                verifier.verifyTitleList(
+                    new TitleList(list.checkpoint(), leaves.subList(0, leaves.size() - 1))))
+        .hasMessageContaining("with sum 10190");
   }
 
   @Test

@@ -93,8 +93,8 @@ final class AuditPoller {
   private void verifyProof(Bytes body) {
     long now = loop.currentTimeMillis();
     try {
-      AuditResult result = verifier.verify(Json.decode(body.array(), AuditProof.class));
-      verifiedCount++;
+      AuditResult result = verifier.verifyPartial(Json.decode(body.array(), AuditProof.class));
+      verifiedCount += result.listUnprovedZones().isEmpty() ? 1 : 0;
       maxAgeBlocks = Math.max(maxAgeBlocks, result.ageBlocks());
       maxAgeMillis = Math.max(maxAgeMillis, now - result.time());
     } catch (VerificationException | MalformedException e) {

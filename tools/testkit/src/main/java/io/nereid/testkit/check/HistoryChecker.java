@@ -236,7 +236,7 @@ public final class HistoryChecker {
   }
 
   public synchronized void recordAudit(AuditProof proof) {
-    if (evidence.runCheck("P3", () -> new AuditVerifier(history.genesis).verify(proof))) {
+    if (evidence.runCheck("P3", () -> new AuditVerifier(history.genesis).verifyPartial(proof))) {
       history.addLedgerHead(proof.ledger());
       history.addLedgerHead(proof.latestLedger());
       for (ZoneStatement zone : proof.zones()) {

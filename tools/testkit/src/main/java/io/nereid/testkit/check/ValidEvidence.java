@@ -1,9 +1,11 @@
 package io.nereid.testkit.check;
 
 import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.ledger.KeyRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,7 +15,7 @@ final class ValidEvidence {
   private final History history;
   private EvidenceVerifier verifier;
 
-  /** Checks of evidence that may be from a generation that no recorded ledger head has yet. */
+  /** Checks of evidence that no recorded ledger head confirms yet, such as a new generation's. */
   private final List<Consumer<EvidenceVerifier>> deferredChecks = new ArrayList<>();
 
   ValidEvidence(History history) {
@@ -27,7 +29,15 @@ final class ValidEvidence {
       deferredChecks.add(check);
       return true;
     }
-    return runCheck("P1", () -> check.accept(getVerifier()));
+    return runCheck(
+        "P1",
+        () -> {
+          try {
+            check.accept(getVerifier());
+          } catch (UnconfirmedEvidenceException _) {
+            deferredChecks.add(check);
+          }
+        });
   }
 
   boolean runCheck(String promise, Runnable check) {
@@ -52,8 +62,10 @@ final class ValidEvidence {
   }
 
   private EvidenceVerifier getVerifier() {
-    if (!verifier.getRegistry().equals(history.registry)) {
-      verifier = new EvidenceVerifier(history.registry);
+    // A zone may have signed the evidence before its key was retired.
+    KeyRegistry registry = history.registry.acceptRetiredKeys();
+    if (!verifier.getRegistry().equals(registry)) {
+      verifier = new EvidenceVerifier(registry);
     }
     return verifier;
   }

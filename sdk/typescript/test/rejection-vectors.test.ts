@@ -1,0 +1,88 @@
+// The vectors of what to accept and reject, which the Java verifiers and the ledger also pass.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import {
+  AuditProof,
+  Genesis,
+  type Json,
+  LedgerHead,
+  Nereid,
+  VerificationError,
+  Verifier,
+} from '../src/index.js';
+import { CreditRecord, Receipt, StateRecord, TitleProof } from '../src/protocol/channel-types.js';
+import { evidenceVectors as evidence, readJson } from './support/fixtures.js';
+
+const verifyByType = {
+  receipt: (verifier: Verifier, json: Json) => verifier.verifyReceipt(Receipt.fromJson(json)),
+  state_record: (verifier: Verifier, json: Json) => verifier.verifyStateRecord(StateRecord.fromJson(json)),
+  credit_record: (verifier: Verifier, json: Json) => verifier.verifyCreditRecord(CreditRecord.fromJson(json)),
+  title_proof: (verifier: Verifier, json: Json) => verifier.verifyTitleProof(TitleProof.fromJson(json)),
+  ledger_head: (verifier: Verifier, json: Json) => verifier.verifyLedgerHead(LedgerHead.fromJson(json)),
+};
+
+const audits = readJson('test-vectors/audits.json') as {
+  genesis: Json;
+  cases: { name: string; liabilities?: Record<string, string>; proof: Json }[];
+};
+
+for (const vector of evidence.cases) {
+  test(`the verifier ${vector.valid ? 'accepts' : 'rejects'} ${vector.name}`, async () => {
+    const verifier = new Verifier(Genesis.fromJson(evidence.genesis));
+    await verifier.verifyLedgerHead(LedgerHead.fromJson(evidence.heads[vector.head]));
+    const result: Promise<unknown> = verifyByType[vector.type](verifier, vector.evidence);
+    await (vector.valid ? assert.doesNotReject(result) : assert.rejects(result, VerificationError));
+  });
+}
+
+for (const { name, liabilities, proof } of audits.cases) {
+  test(`the audit ${liabilities ? 'accepts' : 'rejects'}: ${name}`, async () => {
+    const verification = new Verifier(Genesis.fromJson(audits.genesis)).verifyAudit(
+      AuditProof.fromJson(proof),
+    );
+    if (!liabilities) return assert.rejects(verification, VerificationError);
+    const result = await verification;
+    assert.deepEqual(liabilities, {
+      titles: String(result.titles),
+      uncredited_deposits: String(result.uncreditedDeposits),
+      transfers_in_flight: String(result.inFlight),
+      unpaid_withdrawals: String(result.unpaidWithdrawals),
+      unverified_remainder: String(result.unverifiedRemainder),
+    });
+  });
+}
+
+test('a status that the known head does not allow is checked against a new head', async () => {
+  const vector = evidence.cases.find(({ name }) => name === 'status RECLAIMED to zone 1 at reclaimed');
+  const heads = ['reclaimed'].map((name) => LedgerHead.fromJson(evidence.heads[name]));
+  const verifier = new Verifier(
+    Genesis.fromJson(evidence.genesis),
+    () => Promise.resolve(heads.pop() as LedgerHead),
+    {
+      refreshesInBackground: true,
+    },
+  );
+  await verifier.verifyStateRecord(StateRecord.fromJson(vector?.evidence));
+  assert.equal(heads.length, 0);
+});
+
+test('getAudit rejects a replayed cut, unless its epoch is named', async () => {
+  const proof = audits.cases[1]?.proof as { latest_ledger: Json };
+  const nodes = ['ledger', 'watchtower-0', 'zone-0-0', 'zone-1-0', 'zone-2-0'].map((name) => ({
+    name,
+    url: 'http://127.0.0.1:26000',
+  }));
+  const topology = { nodes, zone_watchtowers: [['watchtower-0'], ['watchtower-0'], ['watchtower-0']] };
+  const nereid = new Nereid(
+    { genesis: audits.genesis, topology },
+    {
+      fetch: (url) =>
+        Promise.resolve(Response.json(new Request(url).url.includes('/audit') ? proof : proof.latest_ledger)),
+    },
+  );
+
+  await assert.rejects(nereid.getAudit(), /s old by this device's clock/);
+  await assert.rejects(nereid.getAudit({ epoch: 'next' }), /the ledger was at block 21 before/);
+  await assert.rejects(nereid.getAudit({ epoch: 19n }), /epoch is 20, expected 19/);
+  assert.deepEqual((await nereid.getAudit({ epoch: 20n })).unverifiedZones, [2]);
+});
