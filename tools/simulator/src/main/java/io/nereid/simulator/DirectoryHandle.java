@@ -132,7 +132,8 @@ final class DirectoryHandle implements Disk {
             "cannot read bytes %d to %d of %s/%s, which has %d"
                 .formatted(position, endPosition, DirectoryHandle.this, name, size()));
       }
-      file.read(Math.toIntExact(position), destination);
+      drive.recordRead();
+ file.read(Math.toIntExact(position), destination);
     }
 
     @Override

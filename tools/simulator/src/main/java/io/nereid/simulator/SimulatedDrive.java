@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedDrive {
   public static final Duration DEFAULT_LATENCY = Duration.ofNanos(500_000);
 
-  private final String hostName;
+  public static final Duration DEFAULT_READ_LATENCY = Duration.ofNanos(20_000);
+
+ private final String hostName;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Map<String, DirectoryState> directories = new TreeMap<>();
   private Duration latency = DEFAULT_LATENCY;
+ private Duration readLatency = DEFAULT_READ_LATENCY;
+ private long readNanos;
   private Consumer<Bytes> syncObserver = _ -> {};
   private boolean full;
   private boolean outOfDescriptors;
@@ -46,6 +50,11 @@ public final class SimulatedDrive {
   /** Sets the mean duration of later {@link EventLoop#runBlocking} calls; the default is 0.5 ms. */
   public void setLatency(Duration latency) {
     this.latency = latency;
+  }
+
+  /** Sets what each read of a file adds to its {@link EventLoop#runBlocking} call. */
+  public void setReadLatency(Duration readLatency) {
+    this.readLatency = readLatency;
   }
 
   /** While {@code full}, creating a file fails, and a write fails at the end of its file. */
@@ -185,6 +194,15 @@ public final class SimulatedDrive {
 
   DirectoryState getDirectory(String path) {
     return directories.computeIfAbsent(path, _ -> new DirectoryState());
+  }
+
+  void recordRead() {
+    readNanos += readLatency.toNanos();
+  }
+
+  /** Returns the duration of all reads so far. */
+  long getReadNanos() {
+    return readNanos;
   }
 
   void syncFile(FileState file) {

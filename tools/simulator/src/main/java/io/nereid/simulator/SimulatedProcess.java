@@ -121,8 +121,10 @@ final class SimulatedProcess implements EventLoop {
         drawDelay(latencyNanos),
         () -> {
           pendingBlockingWork.remove(work);
+          long priorReadNanos = host.getDrive().getReadNanos();
           work.run();
-          scheduleNanos(drawDelay(latencyNanos), callback);
+          long readNanos = host.getDrive().getReadNanos() - priorReadNanos;
+          scheduleNanos(readNanos + drawDelay(latencyNanos), callback);
         });
   }
 

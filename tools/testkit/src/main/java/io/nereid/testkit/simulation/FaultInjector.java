@@ -5,6 +5,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.SentMessage;
+import io.nereid.simulator.SimulatedDrive;
 import io.nereid.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -218,9 +219,13 @@ final class FaultInjector {
   }
 
   private void slowDisk(Host host) {
-    host.getDrive().setLatency(Duration.ofMillis(random.nextInt(5, 300)));
-    scheduleEnd(
-        Fault.SLOW_DISK, host, () -> host.getDrive().setLatency(context.scenario().diskLatency()));
+    SimulatedDrive drive = host.getDrive();
+    drive.setLatency(Duration.ofMillis(random.nextInt(5, 300)));
+    drive.setReadLatency(drive.getLatency().dividedBy(20));
+    scheduleEnd(Fault.SLOW_DISK, host, () -> {
+      drive.setLatency(context.scenario().diskLatency());
+      drive.setReadLatency(SimulatedDrive.DEFAULT_READ_LATENCY);
+    });
   }
 
   private void fillDisk(Host host) {
