@@ -11,6 +11,7 @@ import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.SimulatedMetrics;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** Watchtowers with slow storage and no cache, which are asked for more than they can read. */
 class ReadOverloadTest {
-  private static final int ZONE_COUNT = 6;
+  private static final int ZONE_COUNT = 4;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
@@ -44,10 +45,9 @@ class ReadOverloadTest {
 
   @Test
   void linksRecoverWhenEveryZonePullsAtOnce() {
-    loseLinkSegments();
-    watchtowers.forEach(host -> host.getDrive().setReadLatency(Duration.ofMillis(60)));
-    network.dropMessages(message -> message.decode(QueryTopics.REQUESTS).filter(it -> it.query() instanceof QueryTopics.DebitSegments).isPresent());
-    for (int round = 0; round < 8; round++) {
+    watchtowers.forEach(host -> host.getDrive().setReadLatency(Duration.ofMillis(150)));
+    network.dropMessages(message -> hasLinkSegments(message) || message.decode(QueryTopics.REQUESTS).filter(it -> it.query() instanceof QueryTopics.DebitSegments).isPresent());
+    for (int round = 0; round < 12; round++) {
       for (Account sender : accounts) {
         var _ = sender.sendBatch(cluster.waitForLeader(sender.address.zone()), sender.signPipeline(accounts.stream().filter(it -> !it.equals(sender)).toList(), 1));
       }
@@ -56,7 +56,7 @@ class ReadOverloadTest {
 
     network.heal();
 
-    cluster.pollUntil("every pending transfer", Duration.ofSeconds(20), () -> Optional.of(countPendingTransfers()).filter(count -> count == 0));
+    cluster.pollUntil("every pending transfer", Duration.ofSeconds(30), () -> Optional.of(countPendingTransfers()).filter(count -> count == 0));
     assertThat(accounts).allMatch(account -> account.readBalance() == 10_000);
   }
 
@@ -70,7 +70,7 @@ class ReadOverloadTest {
       repeatRead(leader, page);
     }
     simulation.runFor(Duration.ofSeconds(5));
-    loseLinkSegments();
+    network.dropMessages(ReadOverloadTest::hasLinkSegments);
     pageCount = 0;
     Duration startTime = simulation.getElapsedTime();
 
@@ -164,9 +164,9 @@ class ReadOverloadTest {
     }
   }
 
-  /** Leaves the heartbeats, from which a zone learns that it must pull. */
-  private void loseLinkSegments() {
-    network.dropMessages(message -> message.decode(LinkUpdate.TOPIC).filter(update -> update.debits() != null || update.credits() != null).isPresent());
+  /** Is false for the heartbeats, from which a zone learns that it must pull. */
+  private static boolean hasLinkSegments(SentMessage message) {
+    return message.decode(LinkUpdate.TOPIC).filter(update -> update.debits() != null || update.credits() != null).isPresent();
   }
 
   private long countPendingTransfers() {

@@ -2,6 +2,7 @@ package io.nereid.testkit.chaos;
 
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -10,14 +11,19 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What a scenario does to a node's process through the operating system. It needs Linux. */
 public final class NodeProcesses {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  /** The unit of the CPU times in {@code /proc}. */
+  private static final int MILLIS_PER_TICK = 10;
 
   private NodeProcesses() {}
 
@@ -28,8 +34,37 @@ public final class NodeProcesses {
 
   /** Restricts all the node's threads to {@code cpus}. */
   public static void pinThreads(LocalCluster cluster, NodeId node, List<Integer> cpus) {
+    pinProcess(getPid(cluster, node), cpus);
+  }
+
+  /** Restricts all the threads of this process to {@code cpus}. */
+  public static void pinOwnThreads(List<Integer> cpus) {
+    pinProcess(Long.toString(ProcessHandle.current().pid()), cpus);
+  }
+
+  /** Returns the CPU time of the live JIT compiler threads of all nodes. */
+  public static Duration readCompilerTime(LocalCluster cluster) {
+    long tickCount = 0;
+    for (NodeId node : cluster.listNodes()) {
+      for (File task : Objects.requireNonNull(Path.of("/proc", getPid(cluster, node), "task").toFile().listFiles())) {
+        try {
+          String stat = Files.readString(task.toPath().resolve("stat"));
+          if (stat.contains(" CompilerThre")) {
+            // The fields after the name start with the third; utime and stime are the 14th and 15th.
+            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            tickCount += Long.parseLong(fields[11]) + Long.parseLong(fields[12]);
+          }
+        } catch (IOException _) {
+          // The thread has ended since the directory was listed.
+        }
+      }
+    }
+    return Duration.ofMillis(tickCount * MILLIS_PER_TICK);
+  }
+
+  private static void pinProcess(String pid, List<Integer> cpus) {
     String list = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
-    runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", list, getPid(cluster, node));
+    runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", list, pid);
   }
 
   /** Returns the CPUs that this process may use. */

@@ -12,7 +12,6 @@ import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.exit.Wallets;
 import io.nereid.testkit.load.GeneratedWorkload;
@@ -120,7 +119,7 @@ class MaintenanceIT {
           try (Wallet remotePayer = openFundedWallet(run, 0);
               Wallet localPayer = openFundedWallet(run, 1)) {
             long maxChannels = countChannels(cluster, 1) + 5;
-            setChannelLimit(run, 1, maxChannels);
+            NodeSettings.setChannelLimit(run, 1, maxChannels);
 
             List<PaymentResult> results =
                 IntStream.range(0, 15)
@@ -133,7 +132,7 @@ class MaintenanceIT {
             run.waitUntilHealthy();
             assertThat(countChannels(cluster, 1)).isEqualTo(maxChannels);
 
-            setChannelLimit(run, 1, maxChannels + 1);
+            NodeSettings.setChannelLimit(run, 1, maxChannels + 1);
 
             assertThat(payDust(run, remotePayer).status()).isEqualTo(Status.FINAL);
             assertThat(payDust(run, remotePayer).reason()).isEqualTo(AbandonReason.CHANNEL_LIMIT);
@@ -144,12 +143,12 @@ class MaintenanceIT {
           NodeId replica = NodeId.ofReplica(1, 0);
           try (var _ = run.beginFault("restart", replica)) {
             cluster.stop(replica);
-            writeSettings(cluster, replica, "zone", Map.of("max_channels", 2_000_000));
+            NodeSettings.writeSettings(cluster, replica, "zone", Map.of("max_channels", 2_000_000));
             cluster.start(replica);
             Waits.waitUntil("the replica refuses to start", () -> !cluster.isRunning(replica));
             assertThat(readLog(cluster, replica))
                 .contains("max_channels is 2000000, which needs -Xmx2930m");
-            writeSettings(cluster, replica, "zone", Map.of());
+            NodeSettings.writeSettings(cluster, replica, "zone", Map.of());
             cluster.start(replica);
           }
           run.waitUntilHealthy();
@@ -175,7 +174,7 @@ class MaintenanceIT {
         run -> {
           LocalCluster cluster = run.getCluster();
           List<NodeId> watchtowers = cluster.getClientConfig().topology().getWatchtowers(0);
-          watchtowers.forEach(node -> restartWithSettings(run, node, "store", store));
+          watchtowers.forEach(node -> NodeSettings.restartWithSettings(run, node, "store", store));
           run.getClients().setSpeed(10);
           for (NodeId node : watchtowers) {
             Path state = cluster.getDataDirectory(node).resolve("state");
@@ -189,7 +188,7 @@ class MaintenanceIT {
           }
           run.getClients().setSpeed(1);
           for (NodeId node : watchtowers) {
-            restartWithSettings(run, node, "store", store);
+            NodeSettings.restartWithSettings(run, node, "store", store);
             Path blocks = cluster.getDataDirectory(node).resolve("state/blocks");
             Waits.waitUntil(
                 node + " has archived its old segments",
@@ -233,28 +232,8 @@ class MaintenanceIT {
     return findValue(fetchMetrics(cluster, cluster.waitForLeader(zone)), "nereid_zone_channels");
   }
 
-  private static void setChannelLimit(ChaosRun run, int zone, long maxChannels) {
-    for (NodeId replica : NodeId.listReplicas(zone)) {
-      restartWithSettings(run, replica, "zone", Map.of("max_channels", maxChannels));
-    }
-  }
 
-  private static void restartWithSettings(
-      ChaosRun run, NodeId node, String section, Map<String, Number> values) {
-    writeSettings(run.getCluster(), node, section, values);
-    try (var _ = run.beginFault("restart", node)) {
-      run.getCluster().stop(node);
-      run.getCluster().start(node);
-    }
-    run.waitUntilHealthy();
-  }
 
-  private static void writeSettings(
-      LocalCluster cluster, NodeId node, String section, Map<String, Number> values) {
-    JsonFiles.write(
-        cluster.getDeployment().getNodeDirectory(node).path().resolve("node.json"),
-        Map.of("version", 1, "name", node.toString(), section, values));
-  }
 
   /** A file that is deleted meanwhile counts as empty. */
   private static long measureFiles(Path directory, String suffix) {

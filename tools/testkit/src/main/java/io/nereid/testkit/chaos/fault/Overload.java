@@ -7,12 +7,7 @@ import io.nereid.testkit.chaos.NodeProcesses;
 import io.nereid.testkit.chaos.PaymentMonitor;
 import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Waits;
-import io.nereid.testkit.load.GeneratedWorkload;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Confines the cluster to two CPUs, measures its capacity there, and offers three times as much for
@@ -29,7 +24,7 @@ public final class Overload implements Scenario {
   private static final int WARM_UP_PHASE_COUNT = 3;
   private static final int MAX_CAPACITY_PHASE_COUNT = 20;
   private static final Duration PHASE = Duration.ofSeconds(10);
-  private static final Duration LATENCY_PHASE = Duration.ofSeconds(5);
+  
   private static final Duration CONTROL_PERIOD = Duration.ofMillis(20);
 
   /** Enough outstanding payments to keep the cluster busy, and too few to make it shed any. */
@@ -37,7 +32,10 @@ public final class Overload implements Scenario {
 
   private static final double MAX_STABLE_RATIO = 1.05;
   private static final double MIN_STABLE_RATIO = 0.8;
-  private static final double MIN_RATE = 100;
+  
+  /** The share of the cluster's CPUs that its JIT compilers may use while capacity is measured. */
+  private static final double MAX_COMPILER_SHARE = 0.05;
+
   private static final double NORMAL_UTILIZATION = 0.25;
   private static final String BACKPRESSURE_PREFIX = "backpressure_";
 
@@ -54,53 +52,37 @@ public final class Overload implements Scenario {
     for (int phase = 0; phase < WARM_UP_PHASE_COUNT; phase++) {
       measureCapacity(run);
     }
-    confineCluster(run);
+    try (var _ = CpuConfinement.confineNodes(run, run.getCluster().listNodes(), CLUSTER_CPU_COUNT)) {
+      runConfined(run);
+    }
+    requireBoundedMemory(run);
+  }
+
+  private static void runConfined(ChaosRun run) {
     long capacity = measureWarmCapacity(run);
     run.recordMeasurement("capacity_per_second", capacity);
-    setRate(run, capacity * NORMAL_UTILIZATION);
-    waitForBacklog(run);
+    LoadPhases.setRate(run, capacity * NORMAL_UTILIZATION);
+    LoadPhases.waitForBacklog(run);
     Waits.sleep(Duration.ofSeconds(2));
-    long normalLatency = measureLatency(run, "p99_before_ms");
+    long normalLatency = LoadPhases.measureLatency(run, "p99_before_ms");
 
     try (var _ = run.beginFault("overload", 3 * capacity + " payments a second")) {
       checkGoodput(run, capacity, "");
       // The clients' retries keep the cluster overloaded until their backlog is gone.
-      setRate(run, capacity * NORMAL_UTILIZATION);
-      run.recordMeasurement("backlog_drain_ms", waitForBacklog(run));
+      LoadPhases.setRate(run, capacity * NORMAL_UTILIZATION);
+      run.recordMeasurement("backlog_drain_ms", LoadPhases.waitForBacklog(run));
     }
-    checkRecovery(run, normalLatency, "");
+    LoadPhases.checkRecovery(run, normalLatency, "");
 
     run.getClients().enableBackpressure();
     try (var _ =
         run.beginFault("overload", 3 * capacity + " payments a second, with backpressure")) {
       checkGoodput(run, capacity, BACKPRESSURE_PREFIX);
-      setRate(run, capacity * NORMAL_UTILIZATION);
+      LoadPhases.setRate(run, capacity * NORMAL_UTILIZATION);
     }
-    checkRecovery(run, normalLatency, BACKPRESSURE_PREFIX);
-    requireBoundedMemory(run);
+    LoadPhases.checkRecovery(run, normalLatency, BACKPRESSURE_PREFIX);
   }
 
-  private static void checkRecovery(ChaosRun run, long normalLatency, String keyPrefix) {
-    Waits.sleep(PHASE);
-    PaymentMonitor payments = run.getPayments();
-    Map<String, Long> priorMisses = payments.getMissCounts();
-    long offeredBefore = payments.getOfferedCount();
-    long finalBefore = payments.getFinalCount();
-    long latency = measureLatency(run, keyPrefix + "p99_after_ms");
-    // Only a final payment has a latency, so declining or stalling must not look like recovery.
-    Map<String, Long> misses = payments.getMissCounts();
-    long offeredCount = payments.getOfferedCount() - offeredBefore;
-    long finalCount = payments.getFinalCount() - finalBefore;
-    run.requireTiming(
-        misses.equals(priorMisses) && finalCount > 0.95 * offeredCount,
-        "Recovery",
-        "%d of %d payments became final 10 s after the overload, and the misses went from %s to %s"
-            .formatted(finalCount, offeredCount, priorMisses, misses));
-    run.requireTiming(
-        latency <= 2 * normalLatency + 50,
-        "Recovery",
-        "p99 is " + latency + " ms 10 s after the overload, and was " + normalLatency + " ms");
-  }
 
   static void requireBoundedMemory(ChaosRun run) {
     run.waitUntilHealthy();
@@ -119,18 +101,18 @@ public final class Overload implements Scenario {
     long startTime = System.nanoTime();
     long offeredBefore = payments.getOfferedCount();
     long finalBefore = payments.getFinalCount();
-    setRate(run, 3.0 * capacity);
+    LoadPhases.setRate(run, 3.0 * capacity);
     long durationMillis = run.getOptions().workload().getDuration().toMillis();
     long phaseCount = Math.max(1, Math.ceilDiv(durationMillis, PHASE.toMillis()));
     for (long phase = 0; phase < phaseCount; phase++) {
       long phaseStartTime = System.nanoTime();
       long finalCount = payments.getFinalCount();
       Waits.sleep(PHASE);
-      long rate = computeRate(payments.getFinalCount() - finalCount, phaseStartTime);
+      long rate = LoadPhases.computeRate(payments.getFinalCount() - finalCount, phaseStartTime);
       run.printProgress(rate + " payments a second became final");
     }
-    long offered = computeRate(payments.getOfferedCount() - offeredBefore, startTime);
-    long goodput = computeRate(payments.getFinalCount() - finalBefore, startTime);
+    long offered = LoadPhases.computeRate(payments.getOfferedCount() - offeredBefore, startTime);
+    long goodput = LoadPhases.computeRate(payments.getFinalCount() - finalBefore, startTime);
     run.recordMeasurement(keyPrefix + "overload_offered_per_second", offered);
     run.recordMeasurement(keyPrefix + "goodput_per_second", goodput);
     run.requireTiming(
@@ -147,27 +129,22 @@ public final class Overload implements Scenario {
         goodput + " payments a second became final, with a capacity of " + capacity);
   }
 
-  private static void confineCluster(ChaosRun run) {
-    List<Integer> cpus = new ArrayList<>(NodeProcesses.listAllowedCpus());
-    Collections.shuffle(cpus, run.getRandom());
-    List<Integer> selected = cpus.subList(0, Math.min(CLUSTER_CPU_COUNT, cpus.size()));
-    run.printProgress("Measuring the capacity on the CPUs " + selected);
-    run.getCluster()
-        .listNodes()
-        .forEach(node -> NodeProcesses.pinThreads(run.getCluster(), node, selected));
-  }
+  
 
   /**
-   * Measures until two phases in a row are near the highest rate so far, which triples while the
-   * JIT compiler shares the CPUs. Three times an early figure would be no overload.
+   * Measures until two phases in a row are near the highest rate so far, with idle JIT compilers.
+ * The rate triples while they work, and has plateaus on the way. Three times an early figure would be no overload.
    */
   private static long measureWarmCapacity(ChaosRun run) {
     long capacity = 0;
     int stablePhaseCount = 0;
     for (int phase = 0; phase < MAX_CAPACITY_PHASE_COUNT && stablePhaseCount < 2; phase++) {
+      Duration priorCompilerTime = NodeProcesses.readCompilerTime(run.getCluster());
       long rate = measureCapacity(run);
-      run.printProgress(rate + " payments a second became final");
-      boolean isStable = rate >= capacity * MIN_STABLE_RATIO && rate <= capacity * MAX_STABLE_RATIO;
+      double compilerShare = NodeProcesses.readCompilerTime(run.getCluster()).minus(priorCompilerTime).toMillis()
+          / (double) (CLUSTER_CPU_COUNT * PHASE.toMillis());
+      run.printProgress("%d payments a second became final; the compilers took %.0f%% of the CPUs".formatted(rate, 100 * compilerShare));
+      boolean isStable = compilerShare <= MAX_COMPILER_SHARE && rate >= capacity * MIN_STABLE_RATIO && rate <= capacity * MAX_STABLE_RATIO;
       stablePhaseCount = isStable ? stablePhaseCount + 1 : 0;
       capacity = Math.max(capacity, rate);
     }
@@ -181,36 +158,13 @@ public final class Overload implements Scenario {
     long finalBefore = payments.getFinalCount();
     while (Waits.measureMillis(startTime) < PHASE.toMillis()) {
       long room = SATURATING_WINDOW - payments.getOutstandingCount();
-      setRate(run, room * 1e3 / CONTROL_PERIOD.toMillis());
+      LoadPhases.setRate(run, room * 1e3 / CONTROL_PERIOD.toMillis());
       Waits.sleep(CONTROL_PERIOD);
     }
-    return computeRate(payments.getFinalCount() - finalBefore, startTime);
+    return LoadPhases.computeRate(payments.getFinalCount() - finalBefore, startTime);
   }
 
-  private static long waitForBacklog(ChaosRun run) {
-    long startTime = System.nanoTime();
-    Waits.waitUntil(
-        "the clients' backlog is gone",
-        () -> run.getPayments().getOutstandingCount() < SATURATING_WINDOW / 2);
-    return Waits.measureMillis(startTime);
-  }
 
-  private static long measureLatency(ChaosRun run, String key) {
-    run.getPayments().takeLatencies();
-    Waits.sleep(LATENCY_PHASE);
-    long latency = run.getPayments().takeLatencies().getValueAtPercentile(99);
-    run.recordMeasurement(key, latency);
-    return latency;
-  }
 
-  private static long computeRate(long count, long startTime) {
-    return count * 1_000 / Waits.measureMillis(startTime);
-  }
 
-  private static void setRate(ChaosRun run, double paymentsPerSecond) {
-    if (!(run.getOptions().workload() instanceof GeneratedWorkload workload)) {
-      throw new IllegalArgumentException("overload chooses its own rates, so it takes no --trace");
-    }
-    run.getClients().setSpeed(Math.max(MIN_RATE, paymentsPerSecond) / workload.rate());
-  }
 }

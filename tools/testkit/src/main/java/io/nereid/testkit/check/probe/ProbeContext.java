@@ -66,7 +66,10 @@ public record ProbeContext(
   }
 
   Submission signSuccessor(ChannelView head, Address recipient, SigningKey key) {
-    long amount = getLoop().getRandom().nextLong(1, 100);
+    return signSuccessor(head, recipient, getLoop().getRandom().nextLong(1, 100), key);
+  }
+
+  Submission signSuccessor(ChannelView head, Address recipient, long amount, SigningKey key) {
     StateOpening opening =
         new StateOpening(head.totals().addDebit(amount), Hash.generate(getLoop().getRandom()));
     Transfer terms =

@@ -5,12 +5,10 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.check.HistoryChecker;
@@ -34,12 +32,14 @@ public final class ReadProbe {
 
   private final ProbeContext context;
   private final HistoryChecker checker;
-  private final RandomGenerator random;
+  private final DirectClient client;
+ private final RandomGenerator random;
   private long answerCount;
 
   public ReadProbe(ProbeContext context) {
     this.context = context;
     this.checker = context.checker();
+ this.client = new DirectClient(context);
     this.random = context.getLoop().getRandom();
   }
 
@@ -116,9 +116,6 @@ public final class ReadProbe {
       query.put("from", Long.toString(from));
       query.put("limit", Integer.toString(PAGE_SIZE));
     }
-    Map<String, String> headers = Map.of("authorization", context.signToken(channel).toHeader());
-    HttpRequest request =
-        new HttpRequest("GET", "/v1/channels/" + channel + suffix, query, headers, Bytes.EMPTY);
-    return context.sendOnce(node, request, TIMEOUT);
+    return context.sendOnce(node, client.createRead(channel, suffix, query), TIMEOUT);
   }
 }
