@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a host, from a start to a crash: its event loop and all else that dies with it. */
 final class SimulatedProcess implements EventLoop {
@@ -61,6 +62,9 @@ final class SimulatedProcess implements EventLoop {
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final List<Runnable> pendingBlockingWork = new ArrayList<>();
   private final Deque<Runnable> backlog = new ArrayDeque<>();
+  /** While blocking work runs, the drive's read time at its start. */
+  private @Nullable Long priorReadNanos;
+
   private boolean alive = true;
   private boolean paused;
 
@@ -80,7 +84,7 @@ final class SimulatedProcess implements EventLoop {
 
   @Override
   public long nanoTime() {
-    return nanoTimeOrigin + scheduler.getNanos();
+    return nanoTimeOrigin + scheduler.getNanos() + getElapsedReadNanos();
   }
 
   @Override
@@ -121,11 +125,19 @@ final class SimulatedProcess implements EventLoop {
         drawDelay(latencyNanos),
         () -> {
           pendingBlockingWork.remove(work);
-          long priorReadNanos = host.getDrive().getReadNanos();
-          work.run();
-          long readNanos = host.getDrive().getReadNanos() - priorReadNanos;
-          scheduleNanos(readNanos + drawDelay(latencyNanos), callback);
+          priorReadNanos = host.getDrive().getReadNanos();
+          try {
+            work.run();
+            scheduleNanos(getElapsedReadNanos() + drawDelay(latencyNanos), callback);
+          } finally {
+            priorReadNanos = null;
+          }
         });
+  }
+
+  /** Blocking work sees the time that its own reads have taken. */
+  private long getElapsedReadNanos() {
+    return priorReadNanos == null ? 0 : host.getDrive().getReadNanos() - priorReadNanos;
   }
 
   private long drawDelay(long maxNanos) {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a query to one watchtower after another until one answers. A watchtower drops an attempt
- * that it cannot start within the attempt's timeout, and an answer that it did start is used until
+ * that it cannot start in time, and an answer that it did start is used until
  * the call's deadline. Owned by the event loop.
  */
 final class QueryDispatcher {
@@ -89,7 +89,8 @@ final class QueryDispatcher {
     if (watchtowers.size() > 1) {
       attemptMillis = Math.min(attemptMillis, MAX_FAILOVER_DELAY.toMillis());
     }
-    Request request = new Request(nextRequestId++, zone, query, priority, (int) attemptMillis);
+    // A read that starts in the first half of its attempt usually ends before the next attempt.
+    Request request = new Request(nextRequestId++, zone, query, priority, (int) attemptMillis / 2);
     Call<T> call = new Call<>(watchtowers, request, decoder, timeout, callback);
     calls.put(request.requestId(), call);
     call.startRound();
@@ -175,7 +176,7 @@ final class QueryDispatcher {
     }
 
     private void sendAttempt(NodeId watchtower) {
-      long timeoutNanos = Duration.ofMillis(request.timeoutMillis()).toNanos();
+      long timeoutNanos = Duration.ofMillis(2L * request.timeoutMillis()).toNanos();
       boolean isHedged = isFirstAttempt && request.priority().isClientDriven();
       isFirstAttempt = false;
       attemptEndNanos = loop.nanoTime() + timeoutNanos;

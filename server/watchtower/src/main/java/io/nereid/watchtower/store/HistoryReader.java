@@ -25,10 +25,12 @@ import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.IndexKeys.Kind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +44,14 @@ final class HistoryReader implements ZoneHistory {
   /** A page ends once it has decoded this much, about 40 ms of work. */
   private static final long MAX_PAGE_READ_BYTES = 8 << 20;
 
+  /** On slow storage a page ends after this time, or no answer would precede its caller's timeout. */
+  private static final long MAX_PAGE_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final int MAX_SEGMENTS = 1_024;
   private static final int MAX_SEGMENT_TRANSFERS = 4_096;
 
-  private final BlockReader blocks;
+  private final EventLoop loop;
+ private final BlockReader blocks;
   private final SegmentCache segments;
   private final IndexView index;
   private final IndexKeys keys;
@@ -53,7 +59,8 @@ final class HistoryReader implements ZoneHistory {
   private final int zoneCount;
 
   HistoryReader(BlockReader blocks, StoreContext context) {
-    this.blocks = blocks;
+    this.loop = context.environment().loop();
+ this.blocks = blocks;
     this.index = blocks.index;
     this.keys = blocks.keys;
     this.zone = blocks.zone;
@@ -123,7 +130,7 @@ final class HistoryReader implements ZoneHistory {
         index.listEntriesAt(keys.getChannelKey(Kind.STATES, channel, null), sequence);
     return entries.size() < minCount
         ? List.of()
-        : readPage(entries, it -> readStateEvidence(it).debit());
+        : readPage(entries, 2, it -> readStateEvidence(it).debit());
   }
 
   @Override
@@ -293,8 +300,9 @@ final class HistoryReader implements ZoneHistory {
 
   private <E, T> List<T> readPage(List<E> entries, int minSize, Function<E, T> reader) {
     long byteLimit = blocks.getReadBytes() + MAX_PAGE_READ_BYTES;
-    List<T> page = new ArrayList<>();
-    for (int i = 0; i < entries.size() && (i < minSize || blocks.getReadBytes() < byteLimit); i++) {
+    long deadlineNanos = loop.nanoTime() + MAX_PAGE_NANOS;
+ List<T> page = new ArrayList<>();
+    for (int i = 0; i < entries.size() && (i < minSize || (blocks.getReadBytes() < byteLimit && loop.nanoTime() - deadlineNanos < 0)); i++) {
       page.add(reader.apply(entries.get(i)));
     }
     return page;
