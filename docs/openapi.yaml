@@ -10,6 +10,10 @@ info:
     knows the leader. Bodies are limited to 1 MiB. An authorized read, except a stream, returns the byte 01 and the
     binary encoding if `Accept` is `application/vnd.nereid.batch`.
 
+    A read at any node reflects every final transfer, or fails. Two response headers mark the exceptions:
+    `nereid-consistency: stale` answers `consistency=stale` at a watchtower, and `nereid-finality: unknown` says that
+    a debit shown as `pending` may be final. reads.md has the rules, and those of the lookups.
+
     Every error has a stable `code`. If `outcome_known` is false, a copy of the request may have taken effect or
     still may: send the same request again, after `retry_after_millis`.
 
@@ -130,6 +134,9 @@ paths:
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/reference'
+        - $ref: '#/components/parameters/recipient'
+        - $ref: '#/components/parameters/refunds_of'
+        - $ref: '#/components/parameters/consistency'
       responses:
         '200':
           description: Success
@@ -148,6 +155,8 @@ paths:
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/reference'
+        - $ref: '#/components/parameters/deposit'
+        - $ref: '#/components/parameters/consistency'
       responses:
         '200':
           description: Success
@@ -196,6 +205,7 @@ paths:
       security: [{ readToken: [] }]
       parameters:
         - $ref: '#/components/parameters/address'
+        - $ref: '#/components/parameters/consistency'
       responses:
         '200':
           description: Success
@@ -515,6 +525,26 @@ components:
       in: query
       description: "Only elements with this payment reference"
       schema: { type: string }
+    recipient:
+      name: recipient
+      in: query
+      description: "Only payments to this address. Needs a non-empty reference"
+      schema: { type: string }
+    refunds_of:
+      name: refunds_of
+      in: query
+      description: "Only refunds of the payment with this id. Excludes reference"
+      schema: { type: string }
+    deposit:
+      name: deposit
+      in: query
+      description: "Only the credit of the deposit with this id. Excludes reference"
+      schema: { type: string }
+    consistency:
+      name: consistency
+      in: query
+      description: "With stale, a watchtower answers from what it holds, without a second one. A leader ignores it"
+      schema: { type: string, enum: [current, stale], default: current }
     sequence:
       name: sequence
       in: query

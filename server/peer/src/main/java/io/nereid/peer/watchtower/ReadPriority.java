@@ -2,12 +2,13 @@ package io.nereid.peer.watchtower;
 
 /** The order in which a watchtower runs reads. The binary encoding uses the ordinal. */
 public enum ReadPriority {
-  /** Exits, audits, rebuilds and repair. */
+  /** Exits, rebuilds and repair. */
   SETTLEMENT,
   /** Segments that a link has missed, which pending payments await. */
   LINK_RECOVERY,
-  RESUBMISSION,
-  HISTORY;
+  AUDIT,
+ RESUBMISSION,
+ HISTORY;
 
   /** Returns whether clients cause such reads, so that nothing but their requests bounds them. */
   boolean isClientDriven() {

@@ -132,13 +132,13 @@ final class ArchiveHistory implements ChannelHistory {
         };
     if (allowsStale) {
       reply.addLabel(Reply.Label.STALE);
-      reader.read(query, onResult);
+      reader.readHistory(query, onResult);
       return;
     }
     reader.awaitCurrent(
         isCurrent -> {
           if (isCurrent) {
-            reader.read(query, onResult);
+            reader.readHistory(query, onResult);
           } else {
             reply.fail(
                 createUnavailableError(

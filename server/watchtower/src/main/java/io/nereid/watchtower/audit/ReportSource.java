@@ -4,6 +4,7 @@ import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.evidence.CheckpointEvidence;
 import io.nereid.watchtower.duty.Duties;
+import io.nereid.watchtower.store.PublicReader;
 import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
@@ -15,26 +16,27 @@ import java.util.function.Consumer;
 
 /** This watchtower's own knowledge of the zones that are assigned to it. */
 public final class ReportSource {
-  private final Map<Integer, ZoneArchive> archives = new HashMap<>();
+  private final Map<Integer, PublicReader> readers = new HashMap<>();
   private final Duties duties;
 
-  public ReportSource(List<ZoneArchive> archives, Duties duties) {
-    archives.forEach(archive -> this.archives.put(archive.getZone(), archive));
+  public ReportSource(List<PublicReader> readers, Duties duties) {
+    readers.forEach(reader -> this.readers.put(reader.getArchive().getZone(), reader));
     this.duties = duties;
   }
 
   boolean hasZone(int zone) {
-    return archives.containsKey(zone);
+    return readers.containsKey(zone);
   }
 
   void readReport(int zone, long epoch, Consumer<ZoneReport> callback) {
-    ZoneArchive archive = Objects.requireNonNull(archives.get(zone));
+    PublicReader reader = Objects.requireNonNull(readers.get(zone));
+ ZoneArchive archive = reader.getArchive();
     ExitAttestation exits = duties.findAttestation(zone, epoch);
     ZoneHead head = archive.getHead();
     ZoneReport unknown = new ZoneReport(null, 0, exits);
     // A recovering archive's checkpoints are valid, but its head need not be the zone's latest.
     boolean recovering = archive.getStatus().awaitingBackfill();
-    archive.<ZoneReport>read(
+    reader.<ZoneReport>readForAudit(
         history -> {
           CheckpointEvidence checkpoint = history.readCheckpoint(epoch);
           if (checkpoint != null) {

@@ -7,10 +7,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clients' reads of one zone's archive, which have the lowest priority. Owned by the event loop.
+ * Clients' reads of one zone's archive, which never delay an exit or a link. Owned by the event loop.
  */
 public final class PublicReader {
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Shorter than a round of the collector, which drops later reports. */
+  private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(300);
 
   private final StoreContext context;
   private final ZoneStore store;
@@ -32,14 +35,15 @@ public final class PublicReader {
   }
 
   /** Like {@link ZoneArchive#read}. */
-  public <T> void read(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
-    context
-        .reads()
-        .read(
-            store.getChain().getZone(),
-            ReadPriority.HISTORY,
-            QUEUE_TIMEOUT,
-            blocks -> query.apply(new HistoryReader(blocks, context)),
-            callback);
+  public <T> void readHistory(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+    read(ReadPriority.HISTORY, HISTORY_TIMEOUT, query, callback);
+  }
+
+  public <T> void readForAudit(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+    read(ReadPriority.AUDIT, AUDIT_TIMEOUT, query, callback);
+  }
+
+  private <T> void read(ReadPriority priority, Duration timeout, Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+    context.reads().read(store.getChain().getZone(), priority, timeout, blocks -> query.apply(new HistoryReader(blocks, context)), callback);
   }
 }

@@ -1,0 +1,51 @@
+# Read queues that empty when their cause ends
+
+## Problem
+
+At 48 zones, a cold cluster left 73,044 transfers pending eight minutes after its load had ended. Watchtowers ran all reads in arrival order for up
+to 3 s. Callers asked the next watchtower after 300 ms and gave up after 1.2 s, so a full queue did only work that nobody awaited, and the retries kept it full.
+
+## Changes
+
+`ReadOverloadTest` runs on simulated storage whose reads take time. The last column is that test on the earlier servers. The changes were not timed one by one.
+
+| Change | Test | Before |
+| --- | --- | --- |
+| Priorities, each with one reserved thread; a start deadline in each request; a retry budget | 500 readers of history, and a link that must pull | The payment stays pending |
+| A late answer counts for 6 s; a page ends after 100 ms; segments are cached for all peers | Four zones pull 12 blocks at 150 ms a read | Still pending after 30 s |
+| The leader's table of recent outcomes | A resubmission with no watchtower in reach | An error |
+| A second request after 60 ms; a late answer ends no suspicion | The first watchtower is paused for each read | Above the mean of 20 ms |
+| A read costs its records, not its limit | 2,000 empty pages with `limit=1000` | Status 429 |
+
+Rejected on paper: newest-first queues, which starve one link for as long as others pull; and one thread pool for each priority, which leaves threads
+idle when only history is read.
+
+## Wrong guesses
+
+- **Deadlines and priorities were not enough.** With them alone the second test still failed. A pull that outlasts its attempt is sent again to the other
+  watchtowers, and then to the first. Bounding a page by time, and starting a read only in the first half of its attempt, fixed it.
+- That test first passed on the earlier servers too, because its second drop filter replaced the first and no segment was ever lost.
+- Audit reports first shared the exits' priority. Anyone can ask for an audit, and its collector drops a report after 500 ms, so they had the original fault. They now have their own.
+
+## The other queues and retries
+
+Read, not measured.
+
+| Queue or retry | Why it does not sustain itself |
+| --- | --- |
+| Admission | Bounded by 500 ms of work, and refuses before parsing |
+| Block retransmission, repair between watchtowers | One window or request in flight, with backoff |
+| Restoring a damaged block | One request in flight; a late answer is used |
+| Requests to the ledger, every 500 ms | The ledger has no read queue: it drops a request when its few readers are busy. A late answer is used |
+| Recipient queries, every 200 ms | Answered from memory, at most 8,192, and they end when the link is down |
+| Read tokens, read barriers | Batched, and bounded by the open reads |
+
+## On real processes
+
+One run each, on a 32-core VM with a load average near 30 from other jobs, so the times are noisy. None was run at 48 zones, or on the earlier servers.
+
+| Scenario | Result |
+| --- | --- |
+| `cold-peak --zones 4 --rate 5000`, 12 cores | 8,498/s in the 15 s after the restart, with its backlog; 13,348/s of 15,000 offered; audits within 2 blocks; p99 66 ms afterwards |
+| `read-flood --zones 2 --rate 300` | 283/s final beside 2,742 pages and a killed leader; failover 689 ms; audits within 2 blocks |
+| `slow-watchtower --zones 2 --rate 300` | No failed read; p90 92 ms, longest 165 ms |
