@@ -135,3 +135,23 @@ the fall of the rate. A model-labelled review noted that declining every payment
 **The two `Goodput` failures are unexplained.** The run of 9a1dcc1 had 103%, but of a capacity of 4,123 that was probably measured cold, so it does not show a
 regression. In the last run the compiler threads took 14% of the two CPUs during the first overload, and less during the second. The second also has warmer
 code and fewer retries, so its goodput is not the gain of backpressure alone.
+
+## Why the scenario's results varied
+
+Two faults of the scenario, and one of the servers.
+
+- **The generator could run on the cluster's two CPUs.** Tripling the offer then took CPU time from the cluster. It now moves to the other CPUs.
+- **Capacity was measured on a plateau of the JIT compiler's work.** The scenario now also waits until the compilers take at most 5% of the two CPUs.
+- **Resubmissions filled the watchtowers' read queue**, which may explain the runs at 47 and 60%. That is [fixed](read-overload.md), but was not shown to be their cause.
+
+One run, `--zones 2 --seconds 10`, on 12 CPUs of a 32-core VM with a load average near 30:
+
+| Seconds on two CPUs | 10 | 20 | 30 | 40 | 60 | 90 | 120 | 130 | 140 | 150 | 160 | 170 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Final a second | 4,365 | 4,921 | 4,482 | 4,401 | 6,959 | 7,550 | 7,385 | 10,207 | 15,789 | 11,810 | 13,315 | 14,356 |
+| Compilers' share, % | 19 | 19 | 19 | 17 | 11 | 8 | 6 | 4 | 3 | 2 | 4 | 3 |
+
+The earlier rule would have stopped after 40 s with 4,921, so its "three times capacity" was below the warm capacity, and whether a run passed depended on when the
+compiler finished. At 47,367 offered, goodput was 11,967 without backpressure and 12,183 with it. **That fails the check**: it is 76 and 77% of the best phase, and 87 and 88% of
+the mean of the last four. Those four vary by a third among themselves, so this machine cannot tell noise from a real loss. The limit was left as it is. The run was
+stopped at a time limit before its last recovery check.

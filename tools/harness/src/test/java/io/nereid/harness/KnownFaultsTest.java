@@ -65,6 +65,9 @@ class KnownFaultsTest extends ZoneFixture {
 
   @Test
   void fillsTheGapOfALinkMessageThatARestartLost() {
+    // Zone 0 signs nothing for a peer that it has not heard from.
+    cluster.waitForLeader(1);
+    simulation.runFor(Duration.ofMillis(300));
     Submission lost = alice.sign(carol, 100);
     NodeId leader = cluster.waitForLeader(0);
     cluster.listReplicas(1).forEach(Host::crash);

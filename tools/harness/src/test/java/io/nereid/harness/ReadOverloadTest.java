@@ -34,10 +34,14 @@ class ReadOverloadTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
   private final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(ZONE_COUNT), ZoneOptions.DEFAULT,
+      new SimulatedCluster(
+          simulation,
+          SimulatedCluster.Options.ofZones(ZONE_COUNT),
+          ZoneOptions.DEFAULT,
           new StoreOptions(1 << 18, 128 << 20, 0, 1 << 30, 256, 80L << 30));
   private final List<Host> watchtowers = cluster.listWatchtowers(0);
-  private final List<Account> accounts = IntStream.range(0, ZONE_COUNT).mapToObj(zone -> new Account(cluster, zone, 10_000)).toList();
+  private final List<Account> accounts =
+      IntStream.range(0, ZONE_COUNT).mapToObj(zone -> new Account(cluster, zone, 10_000)).toList();
   private final Account alice = accounts.getFirst();
   private final Account carol = accounts.get(1);
   private boolean isFlooding = true;
@@ -46,17 +50,30 @@ class ReadOverloadTest {
   @Test
   void linksRecoverWhenEveryZonePullsAtOnce() {
     watchtowers.forEach(host -> host.getDrive().setReadLatency(Duration.ofMillis(150)));
-    network.dropMessages(message -> hasLinkSegments(message) || message.decode(QueryTopics.REQUESTS).filter(it -> it.query() instanceof QueryTopics.DebitSegments).isPresent());
+    network.dropMessages(
+        message ->
+            hasLinkSegments(message)
+                || message
+                    .decode(QueryTopics.REQUESTS)
+                    .filter(it -> it.query() instanceof QueryTopics.DebitSegments)
+                    .isPresent());
     for (int round = 0; round < 12; round++) {
       for (Account sender : accounts) {
-        var _ = sender.sendBatch(cluster.waitForLeader(sender.address.zone()), sender.signPipeline(accounts.stream().filter(it -> !it.equals(sender)).toList(), 1));
+        var _ =
+            sender.sendBatch(
+                cluster.waitForLeader(sender.address.zone()),
+                sender.signPipeline(
+                    accounts.stream().filter(it -> !it.equals(sender)).toList(), 1));
       }
       simulation.runFor(Duration.ofMillis(30));
     }
 
     network.heal();
 
-    cluster.pollUntil("every pending transfer", Duration.ofSeconds(30), () -> Optional.of(countPendingTransfers()).filter(count -> count == 0));
+    cluster.pollUntil(
+        "every pending transfer",
+        Duration.ofSeconds(30),
+        () -> Optional.of(countPendingTransfers()).filter(count -> count == 0));
     assertThat(accounts).allMatch(account -> account.readBalance() == 10_000);
   }
 
@@ -75,11 +92,13 @@ class ReadOverloadTest {
     Duration startTime = simulation.getElapsedTime();
 
     payRepeatedly(3);
-    assertThat(new LedgerView(cluster).requestAudit(0, Map.of("after", "now")).status()).isEqualTo(200);
+    assertThat(new LedgerView(cluster).requestAudit(0, Map.of("after", "now")).status())
+        .isEqualTo(200);
     simulation.runFor(Duration.ofSeconds(2));
 
     // One watchtower's four threads read 40 such pages a second.
-    assertThat(pageCount * 1_000L / simulation.getElapsedTime().minus(startTime).toMillis()).isGreaterThanOrEqualTo(32);
+    assertThat(pageCount * 1_000L / simulation.getElapsedTime().minus(startTime).toMillis())
+        .isGreaterThanOrEqualTo(32);
     isFlooding = false;
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(cluster.fetch(leader, page).status()).isEqualTo(200);
@@ -102,7 +121,8 @@ class ReadOverloadTest {
     assertThat(alice.submit(payment)).isInstanceOf(Outcome.Pending.class);
     SimulatedMetrics metrics = simulation.getHost(cluster.waitForLeader(0)).getMetrics();
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(listFailedChecks(metrics)).containsExactly(HealthCheck.TRANSFER_OVERDUE, HealthCheck.LINK_DOWN);
+    assertThat(listFailedChecks(metrics))
+        .containsExactly(HealthCheck.TRANSFER_OVERDUE, HealthCheck.LINK_DOWN);
 
     cluster.listReplicas(1).forEach(Host::resume);
     simulation.runFor(Duration.ofSeconds(5));
@@ -118,11 +138,14 @@ class ReadOverloadTest {
   @Test
   void reportsABlockThatTheWatchtowersDoNotStore() {
     NodeId leader = cluster.waitForLeader(0);
-    network.dropMessages(message -> message.decode(ReleaseTopics.BLOCKS).isPresent() && message.source().isReplicaOf(0));
+    network.dropMessages(
+        message ->
+            message.decode(ReleaseTopics.BLOCKS).isPresent() && message.source().isReplicaOf(0));
 
     simulation.runFor(Duration.ofSeconds(12));
 
-    assertThat(listFailedChecks(simulation.getHost(leader).getMetrics())).containsExactly(HealthCheck.RELEASE_STALLED);
+    assertThat(listFailedChecks(simulation.getHost(leader).getMetrics()))
+        .containsExactly(HealthCheck.RELEASE_STALLED);
   }
 
   @Test
@@ -145,17 +168,26 @@ class ReadOverloadTest {
   @Test
   void emptyPagesDoNotExhaustTheReadBudget() {
     NodeId leader = cluster.waitForLeader(0);
-    HttpRequest emptyPage = alice.createRead("/credits", Map.of("from", "2", "limit", "1000"), alice.key, null);
+    HttpRequest emptyPage =
+        alice.createRead("/credits", Map.of("from", "2", "limit", "1000"), alice.key, null);
 
     List<CompletableFuture<HttpResponse>> responses =
-        Stream.generate(() -> cluster.send(leader, emptyPage, Duration.ofSeconds(10))).limit(2_000).toList();
+        Stream.generate(() -> cluster.send(leader, emptyPage, Duration.ofSeconds(10)))
+            .limit(2_000)
+            .toList();
 
     assertThat(responses).allMatch(response -> cluster.await(response).status() == 200);
   }
 
   private static List<HealthCheck> listFailedChecks(SimulatedMetrics metrics) {
-    return Stream.of(HealthCheck.TRANSFER_OVERDUE, HealthCheck.LINK_DOWN, HealthCheck.RELEASE_STALLED)
-        .filter(check -> metrics.getValue("nereid_health_check_failed", "check", check.getLabel(), "zone", "0") == 1).toList();
+    return Stream.of(
+            HealthCheck.TRANSFER_OVERDUE, HealthCheck.LINK_DOWN, HealthCheck.RELEASE_STALLED)
+        .filter(
+            check ->
+                metrics.getValue(
+                        "nereid_health_check_failed", "check", check.getLabel(), "zone", "0")
+                    == 1)
+        .toList();
   }
 
   private void payRepeatedly(int paymentCount) {
@@ -166,19 +198,33 @@ class ReadOverloadTest {
 
   /** Is false for the heartbeats, from which a zone learns that it must pull. */
   private static boolean hasLinkSegments(SentMessage message) {
-    return message.decode(LinkUpdate.TOPIC).filter(update -> update.debits() != null || update.credits() != null).isPresent();
+    return message
+        .decode(LinkUpdate.TOPIC)
+        .filter(update -> update.debits() != null || update.credits() != null)
+        .isPresent();
   }
 
   private long countPendingTransfers() {
-    return IntStream.range(0, ZONE_COUNT).mapToLong(zone -> cluster.findStatus(cluster.waitForLeader(zone)).orElseThrow().pendingTransfers()).sum();
+    return IntStream.range(0, ZONE_COUNT)
+        .mapToLong(
+            zone ->
+                cluster.findStatus(cluster.waitForLeader(zone)).orElseThrow().pendingTransfers())
+        .sum();
   }
 
   private void repeatRead(NodeId node, HttpRequest request) {
-    var _ = cluster.send(node, request, Duration.ofSeconds(10)).thenAccept(response -> {
-      pageCount += response.status() == 200 ? 1 : 0;
-      if (isFlooding) {
-        cluster.getClientHost().getLoop().schedule(Duration.ofMillis(200), () -> repeatRead(node, request));
-      }
-    });
+    var _ =
+        cluster
+            .send(node, request, Duration.ofSeconds(10))
+            .thenAccept(
+                response -> {
+                  pageCount += response.status() == 200 ? 1 : 0;
+                  if (isFlooding) {
+                    cluster
+                        .getClientHost()
+                        .getLoop()
+                        .schedule(Duration.ofMillis(200), () -> repeatRead(node, request));
+                  }
+                });
   }
 }

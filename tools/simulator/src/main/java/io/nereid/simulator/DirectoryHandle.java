@@ -133,7 +133,7 @@ final class DirectoryHandle implements Disk {
                 .formatted(position, endPosition, DirectoryHandle.this, name, size()));
       }
       drive.recordRead();
- file.read(Math.toIntExact(position), destination);
+      file.read(Math.toIntExact(position), destination);
     }
 
     @Override

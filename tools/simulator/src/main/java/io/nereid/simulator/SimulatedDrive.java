@@ -21,13 +21,13 @@ public final class SimulatedDrive {
 
   public static final Duration DEFAULT_READ_LATENCY = Duration.ofNanos(20_000);
 
- private final String hostName;
+  private final String hostName;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Map<String, DirectoryState> directories = new TreeMap<>();
   private Duration latency = DEFAULT_LATENCY;
- private Duration readLatency = DEFAULT_READ_LATENCY;
- private long readNanos;
+  private Duration readLatency = DEFAULT_READ_LATENCY;
+  private long readNanos;
   private Consumer<Bytes> syncObserver = _ -> {};
   private boolean full;
   private boolean outOfDescriptors;

@@ -62,6 +62,7 @@ final class SimulatedProcess implements EventLoop {
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final List<Runnable> pendingBlockingWork = new ArrayList<>();
   private final Deque<Runnable> backlog = new ArrayDeque<>();
+
   /** While blocking work runs, the drive's read time at its start. */
   private @Nullable Long priorReadNanos;
 

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a query to one watchtower after another until one answers. A watchtower drops an attempt
- * that it cannot start in time, and an answer that it did start is used until
- * the call's deadline. Owned by the event loop.
+ * that it cannot start in time, and an answer that it did start is used until the call's deadline.
+ * Owned by the event loop.
  */
 final class QueryDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(QueryDispatcher.class);

@@ -7,8 +7,8 @@ public enum ReadPriority {
   /** Segments that a link has missed, which pending payments await. */
   LINK_RECOVERY,
   AUDIT,
- RESUBMISSION,
- HISTORY;
+  RESUBMISSION,
+  HISTORY;
 
   /** Returns whether clients cause such reads, so that nothing but their requests bounds them. */
   boolean isClientDriven() {

@@ -28,7 +28,8 @@ public final class WatchtowerServices {
     List<ZoneArchive> archives = store.listArchives();
     Duties duties = new Duties(env, genesis, topology, ledger, archives, credentials);
     AuditService audit =
-        new AuditService(env, genesis, topology, ledger, new ReportSource(store.listReaders(), duties));
+        new AuditService(
+            env, genesis, topology, ledger, new ReportSource(store.listReaders(), duties));
     env.router().addRoute("GET", "/v1/audit", new AuditRoute(env.loop(), audit));
     new StatusRoutes(env, ledger, archives, duties).addRoutes();
     ArchiveHistory history =

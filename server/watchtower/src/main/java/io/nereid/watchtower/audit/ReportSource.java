@@ -30,7 +30,7 @@ public final class ReportSource {
 
   void readReport(int zone, long epoch, Consumer<ZoneReport> callback) {
     PublicReader reader = Objects.requireNonNull(readers.get(zone));
- ZoneArchive archive = reader.getArchive();
+    ZoneArchive archive = reader.getArchive();
     ExitAttestation exits = duties.findAttestation(zone, epoch);
     ZoneHead head = archive.getHead();
     ZoneReport unknown = new ZoneReport(null, 0, exits);

@@ -44,14 +44,16 @@ final class HistoryReader implements ZoneHistory {
   /** A page ends once it has decoded this much, about 40 ms of work. */
   private static final long MAX_PAGE_READ_BYTES = 8 << 20;
 
-  /** On slow storage a page ends after this time, or no answer would precede its caller's timeout. */
+  /**
+   * On slow storage a page ends after this time, or no answer would precede its caller's timeout.
+   */
   private static final long MAX_PAGE_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final int MAX_SEGMENTS = 1_024;
   private static final int MAX_SEGMENT_TRANSFERS = 4_096;
 
   private final EventLoop loop;
- private final BlockReader blocks;
+  private final BlockReader blocks;
   private final SegmentCache segments;
   private final IndexView index;
   private final IndexKeys keys;
@@ -60,7 +62,7 @@ final class HistoryReader implements ZoneHistory {
 
   HistoryReader(BlockReader blocks, StoreContext context) {
     this.loop = context.environment().loop();
- this.blocks = blocks;
+    this.blocks = blocks;
     this.index = blocks.index;
     this.keys = blocks.keys;
     this.zone = blocks.zone;
@@ -301,8 +303,12 @@ final class HistoryReader implements ZoneHistory {
   private <E, T> List<T> readPage(List<E> entries, int minSize, Function<E, T> reader) {
     long byteLimit = blocks.getReadBytes() + MAX_PAGE_READ_BYTES;
     long deadlineNanos = loop.nanoTime() + MAX_PAGE_NANOS;
- List<T> page = new ArrayList<>();
-    for (int i = 0; i < entries.size() && (i < minSize || (blocks.getReadBytes() < byteLimit && loop.nanoTime() - deadlineNanos < 0)); i++) {
+    List<T> page = new ArrayList<>();
+    for (int i = 0;
+        i < entries.size()
+            && (i < minSize
+                || (blocks.getReadBytes() < byteLimit && loop.nanoTime() - deadlineNanos < 0));
+        i++) {
       page.add(reader.apply(entries.get(i)));
     }
     return page;

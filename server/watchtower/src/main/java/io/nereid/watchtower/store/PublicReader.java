@@ -7,7 +7,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clients' reads of one zone's archive, which never delay an exit or a link. Owned by the event loop.
+ * Clients' reads of one zone's archive, which never delay an exit or a link. Owned by the event
+ * loop.
  */
 public final class PublicReader {
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(1);
@@ -35,15 +36,28 @@ public final class PublicReader {
   }
 
   /** Like {@link ZoneArchive#read}. */
-  public <T> void readHistory(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+  public <T> void readHistory(
+      Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
     read(ReadPriority.HISTORY, HISTORY_TIMEOUT, query, callback);
   }
 
-  public <T> void readForAudit(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+  public <T> void readForAudit(
+      Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
     read(ReadPriority.AUDIT, AUDIT_TIMEOUT, query, callback);
   }
 
-  private <T> void read(ReadPriority priority, Duration timeout, Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
-    context.reads().read(store.getChain().getZone(), priority, timeout, blocks -> query.apply(new HistoryReader(blocks, context)), callback);
+  private <T> void read(
+      ReadPriority priority,
+      Duration timeout,
+      Function<ZoneHistory, @Nullable T> query,
+      Consumer<@Nullable T> callback) {
+    context
+        .reads()
+        .read(
+            store.getChain().getZone(),
+            priority,
+            timeout,
+            blocks -> query.apply(new HistoryReader(blocks, context)),
+            callback);
   }
 }

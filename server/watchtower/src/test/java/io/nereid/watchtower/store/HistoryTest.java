@@ -22,6 +22,7 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
@@ -44,6 +45,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Queries on the history of two zones that pay each other, checked against their blocks. */
 class HistoryTest {
   private static final int ROUND_COUNT = 60;
+
+  /** The first debit that the peer does not credit. */
+  private static final long DELIVERED_LINK_SEQUENCE = 2 * (ROUND_COUNT - 2) + 1;
 
   private final StoreFixture fixture = new StoreFixture(2);
   private final Simulation simulation = fixture.simulation;
@@ -83,6 +87,7 @@ class HistoryTest {
     }
     DebitEvidence reclaimed = zone.blocks.get(zone.blocks.size() - 2).getStateEvidence(2).debit();
     zone.addReclaim(reclaimed);
+    zone.addEntry(new Entry.LedgerNotice(new LedgerEvent.Delivered(0, 1, DELIVERED_LINK_SEQUENCE)));
     zone.signBlock();
     zone.blocks.forEach(block -> collectRecords(block, countersignatures, reclaimed));
 
@@ -109,6 +114,8 @@ class HistoryTest {
           record = StateRecord.ofFinal(record.state(), credit);
         } else if (record.state().debit().equals(reclaimed)) {
           record = new StateRecord(record.state(), StateRecord.Status.RECLAIMED, null);
+        } else if (debit.linkSequence() == DELIVERED_LINK_SEQUENCE) {
+          record = new StateRecord(record.state(), StateRecord.Status.DELIVERED, null);
         }
         states.add(record);
       } else if (entry instanceof Entry.Credit || entry instanceof Entry.LedgerCredit) {

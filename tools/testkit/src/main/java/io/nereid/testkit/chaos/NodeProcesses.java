@@ -46,11 +46,14 @@ public final class NodeProcesses {
   public static Duration readCompilerTime(LocalCluster cluster) {
     long tickCount = 0;
     for (NodeId node : cluster.listNodes()) {
-      for (File task : Objects.requireNonNull(Path.of("/proc", getPid(cluster, node), "task").toFile().listFiles())) {
+      for (File task :
+          Objects.requireNonNull(
+              Path.of("/proc", getPid(cluster, node), "task").toFile().listFiles())) {
         try {
           String stat = Files.readString(task.toPath().resolve("stat"));
           if (stat.contains(" CompilerThre")) {
-            // The fields after the name start with the third; utime and stime are the 14th and 15th.
+            // The fields after the name start with the third; utime and stime are the 14th and
+            // 15th.
             String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
             tickCount += Long.parseLong(fields[11]) + Long.parseLong(fields[12]);
           }

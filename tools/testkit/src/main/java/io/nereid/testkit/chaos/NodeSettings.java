@@ -31,5 +31,4 @@ public final class NodeSettings {
         cluster.getDeployment().getNodeDirectory(node).path().resolve("node.json"),
         Map.of("version", 1, "name", node.toString(), section, values));
   }
-
 }

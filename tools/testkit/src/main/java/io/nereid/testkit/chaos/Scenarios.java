@@ -14,8 +14,8 @@ import io.nereid.testkit.chaos.fault.RandomFaults;
 import io.nereid.testkit.chaos.fault.ReadFlood;
 import io.nereid.testkit.chaos.fault.RepeatedFault;
 import io.nereid.testkit.chaos.fault.SlowClients;
-import io.nereid.testkit.chaos.fault.StaleFile;
 import io.nereid.testkit.chaos.fault.SlowWatchtower;
+import io.nereid.testkit.chaos.fault.StaleFile;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -89,12 +89,28 @@ public final class Scenarios {
             "overload",
             "Three times capacity without backoff. Goodput stays above 80%, and latency recovers.",
             new Overload()),
-        new Definition("cold-peak", "Restarts every node at the peak rate, then triples it. Goodput and audits go on.", new ColdPeak()),
-        new Definition("read-flood", "Floods a zone with history reads. Payments, link recovery and audits go on.", new ReadFlood()),
-        new Definition("hot-zone", "Overloads one merchant's zone. Its shoppers and other merchants are still served.", new HotZone()),
-        new Definition("dust", "Fills a zone with dust channels. Other senders still pay new customers there.", new Dust()),
-        new Definition("slow-watchtower", "Pauses a watchtower most of the time. Reads avoid it.", new RepeatedFault(SlowWatchtower::injectFault, 3)),
-        new Definition("slow-clients",
+        new Definition(
+            "cold-peak",
+            "Restarts every node at the peak rate, then triples it. Goodput and audits go on.",
+            new ColdPeak()),
+        new Definition(
+            "read-flood",
+            "Floods a zone with history reads. Payments, link recovery and audits go on.",
+            new ReadFlood()),
+        new Definition(
+            "hot-zone",
+            "Overloads one merchant's zone. Its shoppers and other merchants are still served.",
+            new HotZone()),
+        new Definition(
+            "dust",
+            "Fills a zone with dust channels. Other senders still pay new customers there.",
+            new Dust()),
+        new Definition(
+            "slow-watchtower",
+            "Pauses a watchtower most of the time. Reads avoid it.",
+            new RepeatedFault(SlowWatchtower::injectFault, 3)),
+        new Definition(
+            "slow-clients",
             "Idle connections, stalled uploads and slow readers cannot exhaust a node.",
             new SlowClients()),
         new Definition(

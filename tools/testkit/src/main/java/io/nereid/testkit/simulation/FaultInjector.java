@@ -222,10 +222,13 @@ final class FaultInjector {
     SimulatedDrive drive = host.getDrive();
     drive.setLatency(Duration.ofMillis(random.nextInt(5, 300)));
     drive.setReadLatency(drive.getLatency().dividedBy(20));
-    scheduleEnd(Fault.SLOW_DISK, host, () -> {
-      drive.setLatency(context.scenario().diskLatency());
-      drive.setReadLatency(SimulatedDrive.DEFAULT_READ_LATENCY);
-    });
+    scheduleEnd(
+        Fault.SLOW_DISK,
+        host,
+        () -> {
+          drive.setLatency(context.scenario().diskLatency());
+          drive.setReadLatency(SimulatedDrive.DEFAULT_READ_LATENCY);
+        });
   }
 
   private void fillDisk(Host host) {

@@ -232,9 +232,6 @@ class MaintenanceIT {
     return findValue(fetchMetrics(cluster, cluster.waitForLeader(zone)), "nereid_zone_channels");
   }
 
-
-
-
   /** A file that is deleted meanwhile counts as empty. */
   private static long measureFiles(Path directory, String suffix) {
     return Stream.of(directory.toFile().listFiles((_, name) -> name.endsWith(suffix)))

@@ -14,18 +14,21 @@ public final class ColdPeak implements Scenario {
     run.waitUntilHealthy();
     run.printProgress("Warming up");
     LoadPhases.waitForBacklog(run);
-    LoadPhases.checkGoodput(run, "warm_goodput_per_second", rate, () -> LoadPhases.auditForDuration(run));
+    LoadPhases.checkGoodput(
+        run, "warm_goodput_per_second", rate, () -> LoadPhases.auditForDuration(run));
     long normalLatency = LoadPhases.measureLatency(run, "p99_before_ms");
 
     ProcessFaults.killAll(new Round(run, 0, 0, true, run.getRandom()));
     run.waitUntilReady(run.getCluster().listNodes());
-    LoadPhases.checkGoodput(run, "cold_goodput_per_second", rate, () -> LoadPhases.auditForDuration(run));
+    LoadPhases.checkGoodput(
+        run, "cold_goodput_per_second", rate, () -> LoadPhases.auditForDuration(run));
 
     // No fault is declared, so the checker bounds every transfer by the 30 s of P4.
     run.printProgress("Offering three times the rate");
     run.getClients().enableBackpressure();
     run.getClients().setSpeed(3);
-    LoadPhases.checkGoodput(run, "overload_goodput_per_second", rate, () -> LoadPhases.auditForDuration(run));
+    LoadPhases.checkGoodput(
+        run, "overload_goodput_per_second", rate, () -> LoadPhases.auditForDuration(run));
     run.getClients().setSpeed(1);
     LoadPhases.checkRecovery(run, normalLatency, "");
   }

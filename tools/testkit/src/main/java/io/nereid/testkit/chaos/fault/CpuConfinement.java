@@ -36,7 +36,8 @@ final class CpuConfinement implements AutoCloseable {
   @Override
   public void close() {
     NodeProcesses.pinOwnThreads(allowedCpus);
-    run.getCluster().listNodes().stream().filter(run.getCluster()::isRunning)
+    run.getCluster().listNodes().stream()
+        .filter(run.getCluster()::isRunning)
         .forEach(node -> NodeProcesses.pinThreads(run.getCluster(), node, allowedCpus));
   }
 }

@@ -25,25 +25,44 @@ final class DirectPayer {
     this.run = run;
     this.client = new DirectClient(run.getClients().getProbeContext());
     this.channel = run.getClients().addFundedChannel(zone, SigningKey.generate(run.getRandom()));
-    callLeader(leader -> client.readView(leader, channel).thenApply(view -> Optional.of(view).filter(it -> it.creditSequence() > 0)));
+    callLeader(
+        leader ->
+            client
+                .readView(leader, channel)
+                .thenApply(view -> Optional.of(view).filter(it -> it.creditSequence() > 0)));
   }
 
   /** Pays an address that has no channel, and repeats that transfer until it has a verdict. */
   Outcome payNewChannel(int zone, long amount) {
     Address recipient = run.getClients().addChannel(zone, SigningKey.generate(run.getRandom()));
-    ChannelView head = callLeader(leader -> client.readView(leader, channel).thenApply(Optional::of));
-    Submission submission = run.getClients().call(_ -> CompletableFuture.completedFuture(client.signPayment(head, recipient, amount)));
-    return callLeader(leader -> client.submit(leader, submission).thenApply(outcome -> Optional.of(outcome).filter(it -> !(it instanceof Outcome.Pending))));
+    ChannelView head =
+        callLeader(leader -> client.readView(leader, channel).thenApply(Optional::of));
+    Submission submission =
+        run.getClients()
+            .call(
+                _ ->
+                    CompletableFuture.completedFuture(client.signPayment(head, recipient, amount)));
+    return callLeader(
+        leader ->
+            client
+                .submit(leader, submission)
+                .thenApply(
+                    outcome ->
+                        Optional.of(outcome).filter(it -> !(it instanceof Outcome.Pending))));
   }
 
   /** Repeats {@code call} while it fails or yields nothing. */
   private <T> T callLeader(Function<NodeId, CompletableFuture<Optional<T>>> call) {
     List<T> results = new ArrayList<>();
-    Waits.waitUntil("an answer about " + channel, () -> {
-      NodeId leader = run.getCluster().waitForLeader(channel.zone());
-      run.getClients().call(_ -> call.apply(leader).exceptionally(_ -> Optional.empty())).ifPresent(results::add);
-      return !results.isEmpty();
-    });
+    Waits.waitUntil(
+        "an answer about " + channel,
+        () -> {
+          NodeId leader = run.getCluster().waitForLeader(channel.zone());
+          run.getClients()
+              .call(_ -> call.apply(leader).exceptionally(_ -> Optional.empty()))
+              .ifPresent(results::add);
+          return !results.isEmpty();
+        });
     return results.getFirst();
   }
 }

@@ -21,14 +21,19 @@ public final class Dust implements Scenario {
     DirectPayer dustSender = new DirectPayer(run, peerZone);
     List<DirectPayer> others = List.of(new DirectPayer(run, zone), new DirectPayer(run, peerZone));
     run.waitUntilHealthy();
-    long accountCount = Math.ceilDiv(run.getOptions().workload().getAccountCount(), run.getOptions().zoneCount());
+    long accountCount =
+        Math.ceilDiv(run.getOptions().workload().getAccountCount(), run.getOptions().zoneCount());
     NodeSettings.setChannelLimit(run, zone, accountCount + FREE_CHANNELS);
     try (var _ = run.beginFault("dust", "zone " + zone)) {
       run.recordMeasurement("dust_channels", openChannelsUntilRefused(dustSender, zone, 1));
-      run.recordMeasurement("reserve_channels", openChannelsUntilRefused(dustSender, zone, minAmount));
+      run.recordMeasurement(
+          "reserve_channels", openChannelsUntilRefused(dustSender, zone, minAmount));
       for (DirectPayer payer : others) {
         Outcome outcome = payer.payNewChannel(zone, minAmount);
-        run.require(outcome instanceof Outcome.Final, "Fairness", "a payment to a new customer ended with " + outcome);
+        run.require(
+            outcome instanceof Outcome.Final,
+            "Fairness",
+            "a payment to a new customer ended with " + outcome);
       }
       run.waitUntilHealthy();
     }
@@ -36,10 +41,18 @@ public final class Dust implements Scenario {
 
   private static int openChannelsUntilRefused(DirectPayer payer, int zone, long amount) {
     for (int openedCount = 0; openedCount <= 2 * FREE_CHANNELS; openedCount++) {
-      if (payer.payNewChannel(zone, amount) instanceof Outcome.Refused refused && refused.reason() == RefusalReason.CHANNEL_LIMIT) {
+      if (payer.payNewChannel(zone, amount) instanceof Outcome.Refused refused
+          && refused.reason() == RefusalReason.CHANNEL_LIMIT) {
         return openedCount;
       }
     }
-    throw new ScenarioFailure("zone " + zone + " refused none of " + 2 * FREE_CHANNELS + " payments of " + amount + " to new addresses");
+    throw new ScenarioFailure(
+        "zone "
+            + zone
+            + " refused none of "
+            + 2 * FREE_CHANNELS
+            + " payments of "
+            + amount
+            + " to new addresses");
   }
 }

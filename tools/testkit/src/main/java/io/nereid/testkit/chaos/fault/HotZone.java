@@ -13,8 +13,8 @@ import java.time.Duration;
 
 /**
  * Confines one zone to one CPU, and raises the payments to one of its merchants until they exceed
- * what it can credit. Payments from that zone, and to the merchant's neighbors, must go on. They have
- * senders of their own, since a payment also waits for its sender's earlier ones.
+ * what it can credit. Payments from that zone, and to the merchant's neighbors, must go on. They
+ * have senders of their own, since a payment also waits for its sender's earlier ones.
  */
 public final class HotZone implements Scenario {
   private static final double HOT_SHARE = 0.95;
@@ -25,8 +25,20 @@ public final class HotZone implements Scenario {
   @Override
   public Workload createWorkload(ChaosOptions options) {
     GeneratedWorkload it = LoadPhases.getWorkload(options);
-    Workload hot = new GeneratedWorkload(it.zones(), it.shoppers(), it.merchants(), it.rate(), HOT_SHARE * it.rate(), 0, it.skew(), it.warmUp(), it.duration(), it.seed());
-    return Scenario.super.createWorkload(new ChaosOptions(options.zoneCount(), hot, options.seed(), options.timingChecks()));
+    Workload hot =
+        new GeneratedWorkload(
+            it.zones(),
+            it.shoppers(),
+            it.merchants(),
+            it.rate(),
+            HOT_SHARE * it.rate(),
+            0,
+            it.skew(),
+            it.warmUp(),
+            it.duration(),
+            it.seed());
+    return Scenario.super.createWorkload(
+        new ChaosOptions(options.zoneCount(), hot, options.seed(), options.timingChecks()));
   }
 
   @Override
@@ -42,11 +54,14 @@ public final class HotZone implements Scenario {
       raiseRateUntilOverloaded(run);
       long startTime = System.nanoTime();
       long finalBefore = run.getPayments().getFinalCount();
-      while (Waits.measureMillis(startTime) < run.getOptions().workload().getDuration().toMillis()) {
+      while (Waits.measureMillis(startTime)
+          < run.getOptions().workload().getDuration().toMillis()) {
         checkPayment(run, ownShopper, zone, "longest_own_payment_ms");
         checkPayment(run, remoteShopper, zone, "longest_neighbor_payment_ms");
       }
-      run.recordMeasurement("goodput_per_second", LoadPhases.computeRate(run.getPayments().getFinalCount() - finalBefore, startTime));
+      run.recordMeasurement(
+          "goodput_per_second",
+          LoadPhases.computeRate(run.getPayments().getFinalCount() - finalBefore, startTime));
       run.getClients().setSpeed(1);
       LoadPhases.waitForBacklog(run);
     }
@@ -60,8 +75,10 @@ public final class HotZone implements Scenario {
       long startTime = System.nanoTime();
       long finalBefore = run.getPayments().getFinalCount();
       Waits.sleep(STEP);
-      long goodput = LoadPhases.computeRate(run.getPayments().getFinalCount() - finalBefore, startTime);
-      run.printProgress("%d of %.0f payments a second became final".formatted(goodput, speed * baseRate));
+      long goodput =
+          LoadPhases.computeRate(run.getPayments().getFinalCount() - finalBefore, startTime);
+      run.printProgress(
+          "%d of %.0f payments a second became final".formatted(goodput, speed * baseRate));
       run.recordMeasurement("offered_per_second", (long) (speed * baseRate));
       if (2 * goodput <= speed * baseRate) {
         return;
@@ -75,7 +92,10 @@ public final class HotZone implements Scenario {
     Outcome outcome = payer.payNewChannel(recipientZone, 1);
     long millis = Waits.measureMillis(startTime);
     run.recordMeasurement(key, millis);
-    run.requireTiming(outcome instanceof Outcome.Final && millis <= MAX_PAYMENT_MILLIS, "Fairness",
-        "%s is %d with the outcome %s, expected a final one within %d".formatted(key, millis, outcome.getClass().getSimpleName(), MAX_PAYMENT_MILLIS));
+    run.requireTiming(
+        outcome instanceof Outcome.Final && millis <= MAX_PAYMENT_MILLIS,
+        "Fairness",
+        "%s is %d with the outcome %s, expected a final one within %d"
+            .formatted(key, millis, outcome.getClass().getSimpleName(), MAX_PAYMENT_MILLIS));
   }
 }

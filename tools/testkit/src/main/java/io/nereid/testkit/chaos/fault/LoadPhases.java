@@ -23,14 +23,18 @@ final class LoadPhases {
 
   static GeneratedWorkload getWorkload(ChaosOptions options) {
     if (!(options.workload() instanceof GeneratedWorkload workload)) {
-      throw new IllegalArgumentException("this scenario chooses its own rates, so it takes no --trace");
+      throw new IllegalArgumentException(
+          "this scenario chooses its own rates, so it takes no --trace");
     }
     return workload;
   }
 
   /** Returns the merchant with the most payments. */
   static Address getHotMerchant(ChaosRun run) {
-    return run.getClients().getEngine().getKeys().getAddress(getWorkload(run.getOptions()).shoppers());
+    return run.getClients()
+        .getEngine()
+        .getKeys()
+        .getAddress(getWorkload(run.getOptions()).shoppers());
   }
 
   /** Runs {@code phase}, and requires that 80% of {@code rate} becomes final meanwhile. */
@@ -40,7 +44,10 @@ final class LoadPhases {
     phase.run();
     long goodput = computeRate(run.getPayments().getFinalCount() - finalBefore, startTime);
     run.recordMeasurement(key, goodput);
-    run.requireTiming(goodput >= 0.8 * rate, "Goodput", "%s is %d, expected 80%% of %.0f".formatted(key, goodput, rate));
+    run.requireTiming(
+        goodput >= 0.8 * rate,
+        "Goodput",
+        "%s is %d, expected 80%% of %.0f".formatted(key, goodput, rate));
   }
 
   /** Requires one current audit after another, for the workload's duration. */
@@ -51,12 +58,19 @@ final class LoadPhases {
       run.getClients().readNextAudit();
       long blockCount = run.getChecker().getLedgerHeight() - startHeight;
       run.recordMeasurement("longest_audit_blocks", blockCount);
-      run.requireTiming(blockCount < MAX_AUDIT_BLOCKS, "Audit", "an audit took " + blockCount + " ledger blocks, expected fewer than " + MAX_AUDIT_BLOCKS);
+      run.requireTiming(
+          blockCount < MAX_AUDIT_BLOCKS,
+          "Audit",
+          "an audit took "
+              + blockCount
+              + " ledger blocks, expected fewer than "
+              + MAX_AUDIT_BLOCKS);
     }
   }
 
   static void setRate(ChaosRun run, double paymentsPerSecond) {
- run.getClients().setSpeed(Math.max(MIN_RATE, paymentsPerSecond) / getWorkload(run.getOptions()).rate());
+    run.getClients()
+        .setSpeed(Math.max(MIN_RATE, paymentsPerSecond) / getWorkload(run.getOptions()).rate());
   }
 
   static long computeRate(long count, long startTime) {
@@ -100,5 +114,4 @@ final class LoadPhases {
         "Recovery",
         "p99 is " + latency + " ms 10 s after the overload, and was " + normalLatency + " ms");
   }
-
 }

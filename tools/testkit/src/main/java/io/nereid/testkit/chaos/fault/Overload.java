@@ -24,7 +24,7 @@ public final class Overload implements Scenario {
   private static final int WARM_UP_PHASE_COUNT = 3;
   private static final int MAX_CAPACITY_PHASE_COUNT = 20;
   private static final Duration PHASE = Duration.ofSeconds(10);
-  
+
   private static final Duration CONTROL_PERIOD = Duration.ofMillis(20);
 
   /** Enough outstanding payments to keep the cluster busy, and too few to make it shed any. */
@@ -32,7 +32,7 @@ public final class Overload implements Scenario {
 
   private static final double MAX_STABLE_RATIO = 1.05;
   private static final double MIN_STABLE_RATIO = 0.8;
-  
+
   /** The share of the cluster's CPUs that its JIT compilers may use while capacity is measured. */
   private static final double MAX_COMPILER_SHARE = 0.05;
 
@@ -52,7 +52,8 @@ public final class Overload implements Scenario {
     for (int phase = 0; phase < WARM_UP_PHASE_COUNT; phase++) {
       measureCapacity(run);
     }
-    try (var _ = CpuConfinement.confineNodes(run, run.getCluster().listNodes(), CLUSTER_CPU_COUNT)) {
+    try (var _ =
+        CpuConfinement.confineNodes(run, run.getCluster().listNodes(), CLUSTER_CPU_COUNT)) {
       runConfined(run);
     }
     requireBoundedMemory(run);
@@ -82,7 +83,6 @@ public final class Overload implements Scenario {
     }
     LoadPhases.checkRecovery(run, normalLatency, BACKPRESSURE_PREFIX);
   }
-
 
   static void requireBoundedMemory(ChaosRun run) {
     run.waitUntilHealthy();
@@ -129,11 +129,10 @@ public final class Overload implements Scenario {
         goodput + " payments a second became final, with a capacity of " + capacity);
   }
 
-  
-
   /**
    * Measures until two phases in a row are near the highest rate so far, with idle JIT compilers.
- * The rate triples while they work, and has plateaus on the way. Three times an early figure would be no overload.
+   * The rate triples while they work, and has plateaus on the way. Three times an early figure
+   * would be no overload.
    */
   private static long measureWarmCapacity(ChaosRun run) {
     long capacity = 0;
@@ -141,10 +140,16 @@ public final class Overload implements Scenario {
     for (int phase = 0; phase < MAX_CAPACITY_PHASE_COUNT && stablePhaseCount < 2; phase++) {
       Duration priorCompilerTime = NodeProcesses.readCompilerTime(run.getCluster());
       long rate = measureCapacity(run);
-      double compilerShare = NodeProcesses.readCompilerTime(run.getCluster()).minus(priorCompilerTime).toMillis()
-          / (double) (CLUSTER_CPU_COUNT * PHASE.toMillis());
-      run.printProgress("%d payments a second became final; the compilers took %.0f%% of the CPUs".formatted(rate, 100 * compilerShare));
-      boolean isStable = compilerShare <= MAX_COMPILER_SHARE && rate >= capacity * MIN_STABLE_RATIO && rate <= capacity * MAX_STABLE_RATIO;
+      double compilerShare =
+          NodeProcesses.readCompilerTime(run.getCluster()).minus(priorCompilerTime).toMillis()
+              / (double) (CLUSTER_CPU_COUNT * PHASE.toMillis());
+      run.printProgress(
+          "%d payments a second became final; the compilers took %.0f%% of the CPUs"
+              .formatted(rate, 100 * compilerShare));
+      boolean isStable =
+          compilerShare <= MAX_COMPILER_SHARE
+              && rate >= capacity * MIN_STABLE_RATIO
+              && rate <= capacity * MAX_STABLE_RATIO;
       stablePhaseCount = isStable ? stablePhaseCount + 1 : 0;
       capacity = Math.max(capacity, rate);
     }
@@ -163,8 +168,4 @@ public final class Overload implements Scenario {
     }
     return LoadPhases.computeRate(payments.getFinalCount() - finalBefore, startTime);
   }
-
-
-
-
 }

@@ -31,9 +31,15 @@ public final class SlowWatchtower {
     try (var _ = run.beginFault("slow-watchtower", target)) {
       for (int index = 0; index < PAUSE_COUNT; index++) {
         run.getCluster().pause(target);
-        for (long pauseTime = System.nanoTime(); Waits.measureMillis(pauseTime) < PAUSE.toMillis(); ) {
+        for (long pauseTime = System.nanoTime();
+            Waits.measureMillis(pauseTime) < PAUSE.toMillis(); ) {
           long startTime = System.nanoTime();
-          boolean isAnswered = run.getClients().call(_ -> client.tryRead(leader, client.createRead(merchant, "/evidence", Map.of())));
+          boolean isAnswered =
+              run.getClients()
+                  .call(
+                      _ ->
+                          client.tryRead(
+                              leader, client.createRead(merchant, "/evidence", Map.of())));
           failureCount += isAnswered ? 0 : 1;
           latencies.recordValue(Waits.measureMillis(startTime));
         }
@@ -44,7 +50,10 @@ public final class SlowWatchtower {
     long p90 = latencies.getValueAtPercentile(90);
     run.recordMeasurement("read_p90_ms", p90);
     run.recordMeasurement("longest_read_ms", latencies.getMaxValue());
-    run.requireTiming(failureCount == 0 && p90 <= MAX_P90_MILLIS, "ReadLatency",
-        "%d reads failed and p90 is %d ms, expected none and at most %d".formatted(failureCount, p90, MAX_P90_MILLIS));
+    run.requireTiming(
+        failureCount == 0 && p90 <= MAX_P90_MILLIS,
+        "ReadLatency",
+        "%d reads failed and p90 is %d ms, expected none and at most %d"
+            .formatted(failureCount, p90, MAX_P90_MILLIS));
   }
 }

@@ -29,7 +29,9 @@ public final class DirectClient {
 
   /** Returns whether {@code node} answered {@code request} with status 200. */
   public CompletableFuture<Boolean> tryRead(NodeId node, HttpRequest request) {
-    return context.sendOnce(node, request, TIMEOUT).handle((response, _) -> response != null && response.status() == 200);
+    return context
+        .sendOnce(node, request, TIMEOUT)
+        .handle((response, _) -> response != null && response.status() == 200);
   }
 
   public CompletableFuture<ChannelView> readView(NodeId leader, Address channel) {
@@ -42,9 +44,12 @@ public final class DirectClient {
 
   /** Submits once, and records the outcome with the checker. */
   public CompletableFuture<Outcome> submit(NodeId leader, Submission submission) {
-    return context.postTransfer(leader, submission, TIMEOUT).thenApply(outcome -> {
-      context.checker().recordOutcome(submission, outcome);
-      return outcome;
-    });
+    return context
+        .postTransfer(leader, submission, TIMEOUT)
+        .thenApply(
+            outcome -> {
+              context.checker().recordOutcome(submission, outcome);
+              return outcome;
+            });
   }
 }

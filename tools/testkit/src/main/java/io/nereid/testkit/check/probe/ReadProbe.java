@@ -33,13 +33,13 @@ public final class ReadProbe {
   private final ProbeContext context;
   private final HistoryChecker checker;
   private final DirectClient client;
- private final RandomGenerator random;
+  private final RandomGenerator random;
   private long answerCount;
 
   public ReadProbe(ProbeContext context) {
     this.context = context;
     this.checker = context.checker();
- this.client = new DirectClient(context);
+    this.client = new DirectClient(context);
     this.random = context.getLoop().getRandom();
   }
 
