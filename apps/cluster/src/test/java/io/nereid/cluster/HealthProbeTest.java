@@ -2,6 +2,8 @@ package io.nereid.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.runtime.health.HealthProbe;
@@ -80,6 +82,24 @@ class HealthProbeTest {
     cluster.listReplicas(1).forEach(Host::crash);
     assertThat(listChecks()).isEmpty();
     assertThat(assessNetwork().sealedZones()).containsExactly(1);
+  }
+
+  @Test
+  void watchtowerThatIsDeclaredLostIsAWarning() {
+    assertThat(assessNetwork().warnings()).isEmpty();
+    NodeId lost = cluster.getTopology().getWatchtowers(0).getFirst();
+    simulation.getHost(lost).crash();
+    NetworkClient network =
+        new NetworkClient(
+            host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology());
+    ZoneOperator operator = new ZoneOperator(network, cluster.getOperatorKey(), 0, _ -> {});
+    for (int run = 0; run < 2; run++) {
+      cluster.await(operator.declareLost(lost, FAULT_DURATION));
+    }
+    assertThat(assessNetwork().warnings())
+        .singleElement()
+        .asString()
+        .contains(lost + " has no key on the ledger", "operator replace");
   }
 
   private void cutOff(Host node, List<Host> peers) {

@@ -82,6 +82,12 @@ public final class HealthRules {
     for (int zone = 0; head != null && zone < head.summary().zones().size(); zone++) {
       checkAccount(zone, head, problems);
       warnings.addAll(listSlotWarnings(zone, head));
+      long since = head.getDisputes(zone).unattestedSince();
+      if (since > 0 && head.getHeight() - since > genesis.challengeWindow()) {
+        warnings.add(
+            "zone %d has lacked two watchtowers' attestations since ledger block %d"
+                .formatted(zone, since));
+      }
     }
     return new NetworkHealth(problems, List.copyOf(warnings), sealedZones, allNodes);
   }
