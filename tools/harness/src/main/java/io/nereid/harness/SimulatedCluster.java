@@ -25,8 +25,9 @@ import io.nereid.simulator.Simulation;
 import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.WatchtowerNode;
 import io.nereid.watchtower.store.StoreOptions;
-import io.nereid.zone.ZoneNode;
+import io.nereid.zone.GroupNode;
 import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.zone.replica.ReplicaKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,7 +93,7 @@ public final class SimulatedCluster {
   private final Host client;
 
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
-  private final List<Map<Integer, SigningKey>> zoneKeys = new ArrayList<>();
+  private final List<Map<Integer, ReplicaKey>> zoneKeys = new ArrayList<>();
 
   private final Map<NodeId, WatchtowerCredentials> watchtowerCredentials = new HashMap<>();
 
@@ -111,7 +112,7 @@ public final class SimulatedCluster {
     List<Genesis.Zone> zones = new ArrayList<>();
     for (int zone = 0; zone < options.zoneCount; zone++) {
       SigningKey key = SigningKey.generate(random);
-      zoneKeys.add(new HashMap<>(Map.of(0, key)));
+      zoneKeys.add(new HashMap<>(Map.of(0, new ReplicaKey(key, 0))));
       zones.add(new Genesis.Zone(key.getPublicKey(), options.bond));
     }
     genesis =
@@ -153,8 +154,12 @@ public final class SimulatedCluster {
                       storeOptions,
                       Objects.requireNonNull(watchtowerCredentials.get(node.name())));
               case ZONE ->
-                  ZoneNode.start(
-                      env, genesis, topology, zoneOptions, zoneKeys.get(node.name().zone())::get);
+                  GroupNode.start(
+                      env,
+                      genesis,
+                      topology,
+                      zoneOptions,
+                      (zone, generation) -> zoneKeys.get(zone).get(generation));
             }
           });
     }
@@ -183,12 +188,12 @@ public final class SimulatedCluster {
   }
 
   public SigningKey getZoneKey(int zone, int generation) {
-    return Objects.requireNonNull(zoneKeys.get(zone).get(generation));
+    return Objects.requireNonNull(zoneKeys.get(zone).get(generation)).signingKey();
   }
 
   /** Gives the zone's replicas the key of {@code generation}. */
   public void installZoneKey(int zone, int generation, SigningKey key) {
-    zoneKeys.get(zone).put(generation, key);
+    zoneKeys.get(zone).put(generation, new ReplicaKey(key, generation));
   }
 
   /** Gives the next process of {@code watchtower} a key of the next generation. */

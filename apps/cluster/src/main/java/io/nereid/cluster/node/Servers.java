@@ -5,14 +5,16 @@ import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.WatchtowerNode;
-import io.nereid.zone.ZoneNode;
+import io.nereid.zone.GroupNode;
 import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.zone.replica.ReplicaKey;
 import java.util.Objects;
 
 /** Starts the server of a node's role. */
@@ -54,12 +56,15 @@ final class Servers {
       // GatewayListeners starts it, with the loops that it needs.
       case GATEWAY -> Runnable::run;
       case ZONE ->
-          ZoneNode.start(
+          GroupNode.start(
                   environment,
                   genesis,
                   topology,
                   requireHeap(settings.resolveZoneOptions()),
-                  config::findSigningKey)
+                  (_, generation) -> {
+                    SigningKey key = config.findSigningKey(generation);
+                    return key == null ? null : new ReplicaKey(key, generation);
+                  })
               ::prepareShutdown;
     };
   }

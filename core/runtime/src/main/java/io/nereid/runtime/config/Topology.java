@@ -2,6 +2,7 @@ package io.nereid.runtime.config;
 
 import io.nereid.runtime.net.NodeId;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,9 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param zoneWatchtowers for each zone, its three watchtowers
  * @param gateways where wallets connect: one public name, or each gateway's own. Without any, they
  *     call the other nodes directly.
+ * @param groups the zones of each group, which share one replicated log. Replica I of them all runs
+ *     as replica I of the group's first zone. By default each zone is a group of its own.
  */
 public record Topology(
-    List<Node> nodes, List<List<NodeId>> zoneWatchtowers, @Nullable List<Endpoint> gateways) {
+    List<Node> nodes,
+    List<List<NodeId>> zoneWatchtowers,
+    @Nullable List<Endpoint> gateways,
+    @Nullable List<List<Integer>> groups) {
   public static final int WATCHTOWERS_PER_ZONE = 3;
 
   /** A block is released once this many of its zone's watchtowers have synced it. */
@@ -46,17 +52,84 @@ public record Topology(
   /** The base URLs of the whole API, and of its streams, for every zone. */
   public record Endpoint(String url, String streamUrl) {}
 
+  public Topology {
+    if (groups != null
+        && (groups.stream().anyMatch(List::isEmpty)
+            || !groups.stream()
+                .flatMap(List::stream)
+                .sorted()
+                .toList()
+                .equals(IntStream.range(0, zoneWatchtowers.size()).boxed().toList()))) {
+      throw new IllegalArgumentException(
+          "groups is %s, expected no empty group, and each of the zones 0 to %d once"
+              .formatted(groups, zoneWatchtowers.size() - 1));
+    }
+  }
+
   public Topology(List<Node> nodes, List<List<NodeId>> zoneWatchtowers) {
-    this(nodes, zoneWatchtowers, null);
+    this(nodes, zoneWatchtowers, null, null);
+  }
+
+  public Topology(
+      List<Node> nodes, List<List<NodeId>> zoneWatchtowers, @Nullable List<Endpoint> gateways) {
+    this(nodes, zoneWatchtowers, gateways, null);
+  }
+
+  /** Returns the path, on its group replica, of the routes of a zone that is not the first. */
+  public static String getPathPrefix(int zone) {
+    return "/zones/" + zone;
+  }
+
+  /** Sets the groups, and derives the nodes of each one's zones from those of its first zone. */
+  public Topology withGroups(List<List<Integer>> replacements) {
+    Topology grouped = new Topology(nodes, zoneWatchtowers, gateways, replacements);
+    List<Node> derived = new ArrayList<>();
+    for (Node node : grouped.listPeers()) {
+      derived.add(node);
+      if (node.name.role() == NodeId.Role.ZONE) {
+        for (int zone : grouped.getGroup(node.name.zone())) {
+          if (zone != node.name.zone()) {
+            NodeId name = NodeId.ofReplica(zone, node.name.index());
+            derived.add(new Node(name, node.host, node.peerPort, node.url + getPathPrefix(zone)));
+          }
+        }
+      }
+    }
+    return grouped.withNodes(List.copyOf(derived));
+  }
+
+  public List<List<Integer>> listGroups() {
+    return groups != null
+        ? groups
+        : IntStream.range(0, zoneWatchtowers.size()).mapToObj(List::of).toList();
+  }
+
+  /** Returns the zones that share a log with {@code zone}, including it. */
+  public List<Integer> getGroup(int zone) {
+    return groups == null
+        ? List.of(zone)
+        : groups.stream().filter(it -> it.contains(zone)).findFirst().orElse(List.of(zone));
+  }
+
+  /** Returns the node whose certificate, connections and data directory {@code node} uses. */
+  public NodeId getGroupReplica(NodeId node) {
+    return node.role() == NodeId.Role.ZONE
+        ? NodeId.ofReplica(getGroup(node.zone()).getFirst(), node.index())
+        : node;
+  }
+
+  /** Returns the nodes that have a certificate, a port and a data directory of their own. */
+  public List<Node> listPeers() {
+    return nodes.stream().filter(node -> getGroupReplica(node.name).equals(node.name)).toList();
   }
 
   public Topology withNodes(List<Node> replacements) {
-    return new Topology(replacements, zoneWatchtowers, gateways);
+    return new Topology(replacements, zoneWatchtowers, gateways, groups);
   }
 
   /** Returns the topology of a client that calls the nodes directly. */
   public Topology withoutGateways() {
-    return new Topology(nodes, zoneWatchtowers);
+    return new Topology(nodes, zoneWatchtowers, null, groups);
   }
 
   public List<Endpoint> listGateways() {
@@ -111,9 +184,13 @@ public record Topology(
 
   /**
    * Returns the replica to which {@code leader} should hand over so that leaders spread evenly over
-   * the hosts, or null if it should stay. A leader that has its host to itself always stays.
+   * the hosts, or null if it should stay. If the groups are listed, that is replica 0. Otherwise a
+   * leader that has its host to itself stays.
    */
   public @Nullable NodeId findPreferredLeader(NodeId leader) {
+    if (groups != null) {
+      return leader.index() == 0 ? null : NodeId.ofReplica(leader.zone(), 0);
+    }
     Map<String, Integer> leaderCountByHost = new HashMap<>();
     Node preferred = getNode(leader);
     for (int zone = 0; zone <= leader.zone(); zone++) {

@@ -26,6 +26,8 @@ import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReadinessProbe;
 import io.nereid.zone.replica.RecoveryProbe;
 import io.nereid.zone.replica.Replica;
+import io.nereid.zone.replica.ReplicaKey;
+import io.nereid.zone.replica.ZoneKeys;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -35,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A zone replica's process: it runs the newest key generation whose key it holds. */
-public final class ZoneNode {
-  private static final Logger LOG = LoggerFactory.getLogger(ZoneNode.class);
+public final class GroupNode {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupNode.class);
   private static final Codec<Integer> GENERATION_CODEC = Codec.of(Integer.class).withVersion(1);
 
   private final ZoneContext context;
@@ -44,7 +46,7 @@ public final class ZoneNode {
   private final AtomicFile generationFile;
   private @Nullable Replica replica;
 
-  private ZoneNode(ZoneContext context, IntFunction<@Nullable SigningKey> keyOfGeneration) {
+  private GroupNode(ZoneContext context, IntFunction<@Nullable SigningKey> keyOfGeneration) {
     this.context = context;
     this.keyOfGeneration = keyOfGeneration;
     generationFile =
@@ -57,15 +59,16 @@ public final class ZoneNode {
   /**
    * Starts the replica on the event loop's thread.
    *
-   * @param keyOfGeneration returns null for a key that this node does not hold; it is asked again
-   *     at every ledger block, so a new key needs no restart
+   * @param keys returns null for a key that this node does not hold; it is asked again at every
+   *     ledger block, so a new key needs no restart
    */
-  public static ZoneNode start(
-      Environment env,
-      Genesis genesis,
-      Topology topology,
-      ZoneOptions options,
-      IntFunction<@Nullable SigningKey> keyOfGeneration) {
+  public static GroupNode start(
+      Environment env, Genesis genesis, Topology topology, ZoneOptions options, ZoneKeys keys) {
+    IntFunction<@Nullable SigningKey> keyOfGeneration =
+        generation -> {
+          ReplicaKey key = keys.findKey(env.network().getLocalNode().zone(), generation);
+          return key == null ? null : key.signingKey();
+        };
     ZoneContext context =
         new ZoneContext(
             env,
@@ -78,7 +81,7 @@ public final class ZoneNode {
             new ZoneMetrics(env.metrics()),
             new HashMap<>(),
             new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY)));
-    ZoneNode node = new ZoneNode(context, keyOfGeneration);
+    GroupNode node = new GroupNode(context, keyOfGeneration);
     new ZoneApi(context, () -> node.replica).addRoutes();
     KeyApi.addRoute(env.router(), keyOfGeneration);
     ReadinessProbe.start(context, () -> node.replica);
