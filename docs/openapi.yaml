@@ -217,7 +217,7 @@ paths:
       operationId: getTitleProof
       tags: [zone]
       description: >-
-        Prove that the channel's title is inside the newest checkpoint's sum.
+        Prove that the channel's title is a leaf of the newest checkpoint's tree.
       security: [{ readToken: [] }]
       parameters:
         - $ref: '#/components/parameters/address'
@@ -226,6 +226,21 @@ paths:
           description: Success
           content:
             application/json: { schema: { $ref: 'schemas.json#/TitleProof' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/title-list:
+    get:
+      operationId: getTitleList
+      tags: [zone]
+      description: >-
+        Read every leaf of the newest checkpoint's tree from a replica. The address is that of the operator's key in the zone.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/TitleList' } }
         default: { $ref: '#/components/responses/Error' }
   /v1/audit:
     get:

@@ -9,6 +9,8 @@ import io.nereid.protocol.audit.AuditVerifier;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.TitleList;
 import io.nereid.runtime.config.JsonFiles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +52,12 @@ final class AuditCommand implements Callable<Integer> {
       description = "Verify the cut of a past epoch, whatever its age.")
   @Nullable Long epoch;
 
+  @Option(
+      names = "--titles",
+      paramLabel = "FILE",
+      description = "Also recompute a zone's total from this output of 'operator export-titles'.")
+  @Nullable Path titlesFile;
+
   @Option(names = "--fresh", description = "Wait for the first cut after this request.")
   boolean fresh;
 
@@ -61,8 +69,12 @@ final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (fresh && (proofFile != null || epoch != null)) {
-      throw new CommandException("--fresh excludes --proof and --epoch");
+    if (fresh && (proofFile != null || epoch != null || titlesFile != null)) {
+      throw new CommandException("--fresh excludes --proof, --epoch and --titles");
+    }
+    TitleList titles = titlesFile == null ? null : JsonFiles.read(titlesFile, TitleList.class);
+    if (titles != null && epoch == null) {
+      epoch = titles.getEpoch();
     }
     Genesis genesis =
         genesisFile == null
@@ -77,6 +89,13 @@ final class AuditCommand implements Callable<Integer> {
     AuditResult audit;
     try {
       audit = verifier.verifyPartial(proof);
+      if (titles != null) {
+        proof.requireCheckpoint(titles.checkpoint());
+        new EvidenceVerifier(proof.latestLedger().toRegistry()).verifyTitleList(titles);
+        output.printProgress(
+            "The %d titles of %s yield the checkpoint's root and sum."
+                .formatted(titles.leaves().size(), titlesFile));
+      }
     } catch (VerificationException e) {
       throw new CommandException("the audit failed: " + e.getMessage(), e);
     }

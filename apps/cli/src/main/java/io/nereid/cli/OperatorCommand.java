@@ -6,9 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "operator",
     description =
-        "Tops up bonds, rebuilds zones, rotates keys and adds, restarts or replaces nodes.",
+        "Funds channels, tops up bonds, rebuilds zones, rotates keys and adds, restarts or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
+      FundCommand.class,
+      ExportTitlesCommand.class,
       ReplaceKeyCommand.Rebuild.class,
       ReplaceKeyCommand.Rotate.class,
       AddGatewayCommand.class,

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +56,47 @@ class OperatorCommandsIT {
     assertThat(runCommand(0, "audit", "--epoch", "1").at("/audit/epoch").asString()).isEqualTo("1");
     Files.writeString(proof, Files.readString(proof).replaceFirst("(\"pool\" *: *\")", "$11"));
     assertThat(runCommand(1, offline).at("/error/message").asString()).contains("the audit failed");
+  }
+
+  @Test
+  void fundsManyChannelsOnceAndProvesTheirTotal() throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    List<String> rows =
+        Stream.generate(() -> new Address(0, SigningKey.generate(random).getPublicKey()) + ",0.02")
+            .limit(1_200)
+            .toList();
+    Path file = directory.resolve("shoppers.csv");
+    String[] fund = {
+      "operator",
+      "fund",
+      "--from=" + cluster.getDeployment().getTreasuryKeyFile(),
+      "--batch=launch",
+      file.toString()
+    };
+    long pool = runCommand(0, "audit", "--fresh").at("/audit/pool").asLong();
+
+    Files.writeString(
+        file, "recipient,amount\n" + String.join("\n", rows) + "\n" + rows.getFirst());
+    assertThat(runCommand(1, fund).at("/error/message").asString()).contains("line 1202");
+    for (List<String> part : List.of(rows.subList(0, 700), rows.reversed())) {
+      Files.writeString(file, "recipient,amount\n" + String.join("\n", part));
+      assertThat(runCommand(0, fund).get("deposit_count").asLong()).isEqualTo(part.size());
+    }
+    assertThat(runCommand(0, "audit", "--fresh").at("/audit/pool").asLong())
+        .isEqualTo(pool + 2_400);
+
+    Path titles = directory.resolve("titles.json");
+    runCommand(0, "audit", "--fresh");
+    assertThat(
+            runCommand(0, "operator", "export-titles", "--zone=0", "--output=" + titles)
+                .get("title_count")
+                .asInt())
+        .isGreaterThanOrEqualTo(1_200);
+    runCommand(0, "audit", "--fresh");
+    runCommand(0, "audit", "--titles=" + titles);
+    Files.writeString(titles, Files.readString(titles).replaceFirst("(\"title\" *: *\")2", "$13"));
+    assertThat(runCommand(1, "audit", "--titles=" + titles).at("/error/message").asString())
+        .contains("the titles yield the root");
   }
 
   @Test

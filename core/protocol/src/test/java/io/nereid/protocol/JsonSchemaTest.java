@@ -32,6 +32,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.Claim;
 import java.io.IOException;
@@ -92,6 +93,7 @@ class JsonSchemaTest {
             ChannelEvidence.class,
             StatePage.class,
             CreditPage.class,
+            TitleList.class,
             TitleProof.class,
             ReplicaStatus.class,
             WatchtowerStatus.class,

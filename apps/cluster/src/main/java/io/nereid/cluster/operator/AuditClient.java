@@ -2,14 +2,23 @@ package io.nereid.cluster.operator;
 
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ServerGroup;
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.TitleList;
+import io.nereid.runtime.http.HttpRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Fetches audit proofs from any watchtower. The caller verifies them. Owned by the event loop. */
 public final class AuditClient {
+  private static final Duration TOKEN_LIFETIME = Duration.ofMinutes(2);
+
   private final NetworkClient network;
   private final ServerGroup watchtowers;
 
@@ -52,6 +61,32 @@ public final class AuditClient {
               }
               return proof;
             });
+  }
+
+  /**
+   * Returns the leaves of the last checkpoint of {@code zone}, which only the operator may read.
+   */
+  public CompletableFuture<TitleList> fetchTitles(
+      int zone, SigningKey operatorKey, Duration timeout) {
+    Address address = new Address(network.requireZone(zone), operatorKey.getPublicKey());
+    long expiresAt = network.getLoop().currentTimeMillis() + TOKEN_LIFETIME.toMillis();
+    String token =
+        ReadAuthorization.sign(
+                new ReadAuthorization.Request(network.getNetworkId(), address, expiresAt),
+                operatorKey,
+                null)
+            .toHeader();
+    HttpRequest request =
+        new HttpRequest(
+            "GET",
+            "/v1/channels/" + address + "/title-list",
+            Map.of(),
+            Map.of("authorization", token),
+            Bytes.EMPTY);
+    return network
+        .getZone(zone)
+        .getReplicas()
+        .fetch(request, body -> Json.decode(body, TitleList.class), timeout);
   }
 
   private CompletableFuture<AuditProof> fetchProof(Map<String, String> query, Duration timeout) {

@@ -16,6 +16,11 @@ public record TitleList(CheckpointEvidence checkpoint, List<Leaf> leaves) {
   /** The title of the channel that {@code key} has in the checkpoint's zone. */
   public record Leaf(PublicKey key, Int128 title, Hash salt) {}
 
+  /** Returns the first epoch that the checkpoint closes. */
+  public long getEpoch() {
+    return checkpoint.block().header().epoch();
+  }
+
   public SumNode computeRoot() {
     int zone = checkpoint.block().header().zone();
     List<SumNode> level =

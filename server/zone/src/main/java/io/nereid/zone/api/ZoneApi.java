@@ -19,13 +19,16 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
@@ -34,6 +37,7 @@ import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.replica.Replica;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -89,6 +93,17 @@ public final class ZoneApi implements ChannelHistory {
         });
     router.addRoute(
         "GET",
+        "/v1/channels/{address}/title-list",
+        (exchange, path) -> {
+          Address channel = Address.parse(path.getFirst());
+          if (!channel.key().equals(context.genesis().operatorKey())) {
+            throw new MalformedException(
+                "address is " + channel + ", expected that of the operator's key");
+          }
+          reads.authorize(exchange, channel, _ -> sendTitleList(exchange));
+        });
+    router.addRoute(
+        "GET",
         "/v1/channels/{address}/transfers/{id}",
         (exchange, path) -> {
           Address channel = Address.parse(path.getFirst());
@@ -114,6 +129,28 @@ public final class ZoneApi implements ChannelHistory {
     registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
     registerLeaderCheck(HealthCheck.LINK_DOWN, Leader::findSilentLinks);
     registerLeaderCheck(HealthCheck.RELEASE_STALLED, Leader::findStalledRelease);
+  }
+
+  private void sendTitleList(HttpExchange exchange) {
+    Reply<Supplier<TitleList>> reply =
+        new Reply<>() {
+          @Override
+          public void succeed(Supplier<TitleList> list) {
+            context
+                .env()
+                .loop()
+                .compute(
+                    () -> Json.encode(list.get()),
+                    body ->
+                        exchange.respond(200, Map.of("content-type", "application/json"), body));
+          }
+
+          @Override
+          public void fail(ApiError error) {
+            Responses.sendError(exchange, error);
+          }
+        };
+    withLeader(reply, leader -> leader.getReads().readTitleList(reply));
   }
 
   private void registerLeaderCheck(

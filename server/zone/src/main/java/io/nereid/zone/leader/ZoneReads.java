@@ -16,6 +16,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.zone.state.Channel;
@@ -124,9 +125,20 @@ public final class ZoneReads {
   }
 
   public void readTitleProof(Address channel, Reply<TitleProof> reply) {
-    Reply<TitleProof> tracked = replies.track(reply);
+    readCheckpoint(
+        () -> machine.proveTitle(channel, key), "the proof of channel " + channel, reply);
+  }
+
+  /** Replies with a task for a worker thread, which completes the list. */
+  public void readTitleList(Reply<Supplier<TitleList>> reply) {
+    readCheckpoint(() -> machine.listTitles(key), "the list of titles", reply);
+  }
+
+  private <T> void readCheckpoint(
+      Supplier<@Nullable T> reader, String description, Reply<T> reply) {
+    Reply<T> tracked = replies.track(reply);
     read(
-        () -> Optional.ofNullable(machine.proveTitle(channel, key)),
+        () -> Optional.ofNullable(reader.get()),
         proof ->
             proof.ifPresentOrElse(
                 tracked::succeed,
@@ -134,7 +146,7 @@ public final class ZoneReads {
                     tracked.fail(
                         ApiError.ofRetryable(
                             ErrorCode.UNAVAILABLE,
-                            "the proof of channel " + channel + " needs a later checkpoint",
+                            description + " needs a later checkpoint",
                             context.genesis().blockIntervalMillis() / 4))));
   }
 

@@ -1,0 +1,162 @@
+package io.nereid.cli;
+
+import io.nereid.client.Amounts;
+import io.nereid.client.Connection;
+import io.nereid.client.merchant.PayoutFile;
+import io.nereid.client.merchant.PayoutRow;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositBatch;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.config.KeyFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code nereid operator fund}. */
+@Command(
+    name = "fund",
+    description = "Deposits to many channels from one ledger account. Repeating it is safe.")
+@SuppressWarnings("NullAway.Init")
+final class FundCommand implements Callable<Integer> {
+  /** Three blocks of batches, so that every block is full while earlier ones are confirmed. */
+  private static final int MAX_OPEN_BATCHES = 60;
+
+  private record Result(long depositCount, Int128 total) {}
+
+  @Mixin Output output;
+  @Mixin OperatorOptions options;
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description =
+          "UTF-8 CSV with the columns recipient and amount; 1,000,000 rows at most in each.")
+  List<Path> files;
+
+  @Option(
+      names = "--from",
+      paramLabel = "KEY_FILE",
+      required = true,
+      description = "The key of the paying ledger account, such as the treasury's.")
+  Path keyFile;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "NAME",
+      required = true,
+      description = "A recipient gets an amount once for each NAME.")
+  String batchName;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "1m",
+      description = "How long to wait without progress. Default: ${DEFAULT-VALUE}.")
+  Duration timeout;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    SigningKey key = KeyFiles.read(keyFile);
+    try (Connection connection = options.openConnection()) {
+      NetworkClient network = connection.getNetwork();
+      Amounts amounts = new Amounts(network.getGenesis().currency());
+      LedgerHead head = connection.await(() -> network.getLedger().getHead(timeout));
+      // Every file is checked before the first deposit, and read again to hold only one in memory.
+      long depositCount = 0;
+      Int128 total = Int128.ZERO;
+      for (Path file : files) {
+        for (DepositBatch.Item item : readItems(file, amounts, head)) {
+          depositCount++;
+          total = total.add(item.amount());
+        }
+      }
+      // The nonce of a wallet's deposit with the reference batchName.
+      Hash nonce = Domain.hashEncoded(batchName.getBytes(StandardCharsets.UTF_8));
+      for (Path file : files) {
+        executeClaims(
+            connection,
+            readItems(file, amounts, head).stream()
+                .gather(Gatherers.windowFixed(DepositBatch.MAX_ITEMS))
+                .map(
+                    items ->
+                        new DepositBatch(network.getNetworkId(), key.getPublicKey(), items, nonce)
+                            .sign(key))
+                .iterator());
+        output.printProgress("Every deposit of " + file + " is on the ledger.");
+      }
+      output.printResult(
+          new Result(depositCount, total),
+          "%d deposits of %s in total are on the ledger."
+              .formatted(depositCount, amounts.format(total)));
+      return 0;
+    }
+  }
+
+  private List<DepositBatch.Item> readItems(Path file, Amounts amounts, LedgerHead head)
+      throws IOException {
+    List<PayoutRow> rows =
+        PayoutFile.read(
+            file,
+            new PayoutFile.Options(
+                amounts, Amounts.DecimalSeparator.UNKNOWN, StandardCharsets.UTF_8, "fund"));
+    List<DepositBatch.Item> items = new ArrayList<>();
+    for (PayoutRow row : rows) {
+      Address recipient = row.payment().recipient();
+      if (!row.payment().reference().equals("fund")) {
+        throw new CommandException(
+            "%s: line %d repeats recipient %s or has a reference, expected one row without a reference for each recipient"
+                .formatted(file, row.line(), recipient));
+      }
+      if (recipient.zone() >= head.summary().zones().size()
+          || head.getZone(recipient.zone()).isSealed()) {
+        throw new CommandException(
+            "%s: line %d: zone %d of recipient %s is sealed or does not exist"
+                .formatted(file, row.line(), recipient.zone(), recipient));
+      }
+      items.add(new DepositBatch.Item(recipient, row.payment().amount()));
+    }
+    return items;
+  }
+
+  /** Submits each claim until it is done, because a restart of the ledger empties its queue. */
+  private void executeClaims(Connection connection, Iterator<Claim.Deposits> claims)
+      throws InterruptedException {
+    NetworkClient network = connection.getNetwork();
+    List<Claim> open = new ArrayList<>();
+    long progressNanos = System.nanoTime();
+    while (claims.hasNext() || !open.isEmpty()) {
+      while (claims.hasNext() && open.size() < MAX_OPEN_BATCHES) {
+        open.add(claims.next());
+      }
+      if (open.removeIf(
+          claim ->
+              connection
+                  .await(() -> network.getLedger().submit(claim, timeout))
+                  .equals(ClaimResult.DONE))) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {
+        throw new CommandException(
+            "the ledger executed no deposit for %d s; repeat the command"
+                .formatted(timeout.toSeconds()));
+      } else {
+        Thread.sleep(network.getGenesis().blockIntervalMillis() / 2);
+      }
+    }
+  }
+}
