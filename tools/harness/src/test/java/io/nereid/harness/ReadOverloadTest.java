@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,28 @@ class ReadOverloadTest {
     isFlooding = false;
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(cluster.fetch(leader, page).status()).isEqualTo(200);
+  }
+
+  @Test
+  void retriesAddLittleToTheReadsThatNoWatchtowerAnswers() {
+    NodeId leader = cluster.waitForLeader(0);
+    HttpRequest page = alice.createRead("/credits", Map.of(), alice.key, null);
+    AtomicLong queryCount = new AtomicLong();
+    network.dropMessages(
+        message ->
+            message
+                    .decode(QueryTopics.REQUESTS)
+                    .filter(it -> it.query() instanceof QueryTopics.Credits)
+                    .isPresent()
+                && queryCount.incrementAndGet() > 0);
+
+    List<CompletableFuture<HttpResponse>> responses =
+        Stream.generate(() -> cluster.send(leader, page, Duration.ofSeconds(10)))
+            .limit(2_000)
+            .toList();
+
+    assertThat(responses).allMatch(response -> cluster.await(response).status() == 503);
+    assertThat(queryCount.get()).isBetween(2_000L, 2_500L);
   }
 
   @Test

@@ -13,8 +13,12 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.LedgerHead;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -141,6 +145,17 @@ class HistoryCheckerTest {
             it -> {
               it.finalizeTransfer(it.submitTransfer(null, 100));
               it.checker.recordView(it.checker.beginRead(it.bob), it.createEmptyView(it.bob, 99));
+            }),
+        new Case(
+            "LinearizableReads",
+            "a final payment is read as pending",
+            it -> {
+              Submission payment = it.submitTransfer(null, 100);
+              DebitEvidence debit = Objects.requireNonNull(it.finalizeTransfer(payment).debit());
+              StateEvidence state = new StateEvidence(debit, payment.opening());
+              it.checker.recordStatuses(
+                  it.checker.beginRead(it.alice),
+                  List.of(new StateRecord(state, StateRecord.Status.PENDING, null)));
             }),
         new Case(
             "LinearizableReads",
