@@ -346,7 +346,11 @@ public final class HistoryChecker {
         evidence.verify(
             List.of(debit.inclusion()),
             verifier -> {
-              new Outcome.Pending(debit).verify(submission.transfer(), verifier);
+              Outcome signed =
+                  debit.terms().isWithdrawal()
+                      ? new Outcome.Withdrawal(debit)
+                      : new Outcome.Pending(debit);
+              signed.verify(submission.transfer(), verifier);
               if (!isSignatureTrusted) {
                 verifier.verifyDebit(debit);
               }
