@@ -10,6 +10,9 @@ import {
   VerificationError,
   Verifier,
 } from '../src/index.js';
+import { formatAddress, LEDGER_ZONE } from '../src/encoding/address.js';
+import { parseInvoice, signInvoice } from '../src/merchant/invoice.js';
+import { SigningKey } from '../src/protocol/ed25519.js';
 import { CreditRecord, Receipt, StateRecord, TitleProof } from '../src/protocol/channel-types.js';
 import { evidenceVectors as evidence, readJson } from './support/fixtures.js';
 
@@ -64,6 +67,21 @@ test('a status that the known head does not allow is checked against a new head'
   );
   await verifier.verifyStateRecord(StateRecord.fromJson(vector?.evidence));
   assert.equal(heads.length, 0);
+});
+
+test('parseInvoice rejects a merchant that is a ledger account, as Java does', async () => {
+  const key = SigningKey.generate();
+  const networkId = '00'.repeat(32);
+  const merchant = formatAddress(LEDGER_ZONE, key.publicKey);
+  const { uri } = await signInvoice(key, {
+    networkId,
+    merchant,
+    amount: 1n,
+    reference: 'a',
+    expiresAt: 1n,
+    description: '',
+  });
+  await assert.rejects(parseInvoice(uri, networkId), /is a ledger account/);
 });
 
 test('getAudit rejects a replayed cut, unless its epoch is named', async () => {

@@ -1,5 +1,5 @@
 import { base64urlnopad } from '@scure/base';
-import { address, parseAddress } from '../encoding/address.js';
+import { address, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import { decodeVersioned, encodeVersioned, struct, type ValueOf } from '../encoding/codec.js';
 import { createStringCodec, hash, type Hex, positiveU64, signature, u64 } from '../encoding/primitives.js';
 import { describeValue, InputError, prefixField, requireEqual, requireEvidence } from '../errors.js';
@@ -39,6 +39,9 @@ export async function parseInvoice(text: string, networkId: Hex): Promise<Invoic
   }
   const { terms, signature } = decodePayload(uri.slice(URI_PREFIX.length));
   requireEqual("the invoice's network_id", terms.networkId, networkId);
+  if (parseAddress(terms.merchant).zone === LEDGER_ZONE) {
+    throw new InputError(`${terms.merchant} is a ledger account, expected a channel`, 'invoice.merchant');
+  }
   requireEvidence(
     await verifySignature(
       parseAddress(terms.merchant).publicKey,
