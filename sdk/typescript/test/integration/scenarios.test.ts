@@ -10,7 +10,7 @@ import type { ClusterEvent, Scenario } from '../scenarios/steps.js';
 import { CLUSTER_SCENARIOS, DEVICE_SCENARIOS, LOST_ZONE } from '../scenarios/table.js';
 import { TestCluster } from '../support/test-cluster.js';
 
-const SDKS = (process.env.SCENARIO_SDKS ?? 'typescript').split(',') as Sdk[];
+const SDKS = (process.env.SCENARIO_SDKS ?? 'typescript,java').split(',') as Sdk[];
 const [FIRST_SEED = 1, LAST_SEED = FIRST_SEED] = (process.env.SCENARIO_SEEDS ?? '1-4').split('-').map(Number);
 
 const cluster = await TestCluster.startDeployment(3);

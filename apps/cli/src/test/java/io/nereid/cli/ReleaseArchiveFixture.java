@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.runtime.net.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -66,5 +67,16 @@ abstract class ReleaseArchiveFixture {
             .redirectOutput(outputFile.toFile())
             .start());
     return new Run(processes.getLast(), outputFile);
+  }
+
+  Run startNode(NodeId node, String options) throws IOException {
+    return startProcess("./nereid node --config deployment/nodes/" + node + options);
+  }
+
+  void waitUntilHealthy() throws Exception {
+    while (startProcess("./nereid status --cluster deployment/client.json").process().waitFor()
+        != 0) {
+      Thread.sleep(200);
+    }
   }
 }

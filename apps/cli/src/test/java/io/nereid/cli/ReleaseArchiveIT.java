@@ -9,7 +9,6 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
-import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -41,17 +40,6 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
       }
     }
     console.process().destroy();
-  }
-
-  private Run startNode(NodeId node, String options) throws IOException {
-    return startProcess("./nereid node --config deployment/nodes/" + node + options);
-  }
-
-  private void waitUntilHealthy() throws Exception {
-    while (startProcess("./nereid status --cluster deployment/client.json").process().waitFor()
-        != 0) {
-      Thread.sleep(200);
-    }
   }
 
   @Test

@@ -31,7 +31,7 @@ public final class ChannelViewer {
   private final ReadCredentials credentials;
   private final ChannelReader reader;
   private final Duration timeout;
-  private final Consumer<CreditRecord> creditStore;
+  private final Consumer<List<CreditRecord>> creditStore;
 
   /** A cursor in one chain. It delivers each element once, in order. For one thread at a time. */
   public final class Subscription<R> implements AutoCloseable {
@@ -52,8 +52,7 @@ public final class ChannelViewer {
     public List<R> poll(Duration wait) {
       long from = cursor;
       List<R> records = connection.await(() -> feed.peek(from, wait));
-      storeLastCredit(records);
-      cursor = from + records.size();
+      storeCredits(records); cursor = from + records.size();
       return records;
     }
 
@@ -83,7 +82,7 @@ public final class ChannelViewer {
       ReadCredentials credentials,
       ChannelReader reader,
       Duration timeout,
-      Consumer<CreditRecord> creditStore) {
+      Consumer<List<CreditRecord>> creditStore) {
     this.creditStore = creditStore;
     this.connection = connection;
     this.credentials = credentials;
@@ -108,7 +107,7 @@ public final class ChannelViewer {
   /**
    * Returns a viewer that returns credits and balances only after {@code store} has the evidence.
    */
-  public ChannelViewer withCreditStore(Consumer<CreditRecord> store) {
+  public ChannelViewer withCreditStore(Consumer<List<CreditRecord>> store) {
     return new ChannelViewer(connection, credentials, reader, timeout, store);
   }
 
@@ -190,11 +189,17 @@ public final class ChannelViewer {
     return Deadline.after(connection.getNetwork().getLoop(), timeout);
   }
 
-  /** Store, then report. The last credit's totals cover all earlier ones. */
-  private <R> List<R> storeLastCredit(List<R> records) {
-    if (!records.isEmpty() && records.getLast() instanceof CreditRecord credit) {
-      creditStore.accept(credit);
-    }
-    return records;
+  /** A read of history keeps only its last credit, whose totals cover all earlier ones. */
+private <R> List<R> storeLastCredit(List<R> records) {
+storeCredits(records.subList(Math.max(0, records.size() - 1), records.size()));
+return records;
+}
+
+/** Store, then report. */
+private void storeCredits(List<?> records) {
+if (!records.isEmpty() && records.getFirst() instanceof CreditRecord) {
+creditStore.accept(records.stream().map(CreditRecord.class::cast).toList());
+}
+
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.client;
 
+import io.nereid.runtime.http.HttpProxies;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.runtime.config.ClientConfig;
@@ -36,10 +37,10 @@ final class SocketConnection implements Connection {
     network =
         new NetworkClient(
             loop,
-            new NettyHttpClient(loop, config.caCertificate()),
+            NettyHttpClient.ofNetwork(loop, config).useProxies(HttpProxies.fromSystem()),
             config.genesis(),
             config.topology());
-    externalHttpClient = new NettyHttpClient(loop, null);
+    externalHttpClient = new NettyHttpClient(loop, null).useProxies(HttpProxies.fromSystem());
   }
 
   @Override

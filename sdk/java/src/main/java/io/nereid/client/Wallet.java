@@ -17,7 +17,6 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
@@ -54,7 +53,7 @@ public final class Wallet implements AutoCloseable {
 
   private Wallet(
       WalletDirectory files, WalletDirectory.Lock lock, Connection connection, Signer signer) {
-    this.receivedCredits = files.getReceivedCredits(signer.networkId());
+    this.receivedCredits = files.getReceivedCredits(signer.address(), connection);
     this.lock = lock;
     this.connection = connection;
     this.signer = signer;
@@ -126,7 +125,7 @@ public final class Wallet implements AutoCloseable {
   /** Returns the channel's history and streams. A stream saves each credit before it returns it. */
   public ChannelViewer getViewer() {
     return new ChannelViewer(connection, signer.toCredentials(), timeout)
-        .withCreditStore(receivedCredits::saveCredit);
+        .withCreditStore(receivedCredits::saveCredits);
   }
 
   /** Pays once per {@code recipient} and {@code reference}. An interrupt aborts the payment. */
@@ -268,19 +267,11 @@ public final class Wallet implements AutoCloseable {
     }
   }
 
-  /** Verifies and stores the listeners' credits that are later than the stored one. */
   private void importReceivedCredits() {
-    for (EvidenceBackup backup : receivedCredits.listBackups(getAddress())) {
-      CreditRecord credit = backup.evidence().credit();
-      if (credit != null
-          && credit.getCreditSequence()
-              > connection.call(core::getStoredBalance).creditSequence()) {
-        importEvidence(backup);
-      }
-    }
-  }
+receivedCredits.listBackups().forEach(this::importEvidence);
+}
 
-  /** Releases the lock. Transfers in flight stay listed as unresolved, and are not sent again. */
+/** Releases the lock. Transfers in flight stay listed as unresolved, and are not sent again. */
   @Override
   public void close() {
     try (lock;

@@ -1,9 +1,9 @@
 package io.nereid.client;
 
+import io.nereid.protocol.core.Address;
 import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.store.KeyFile;
 import io.nereid.client.store.ReceivedCredits;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.KeyRegistry;
@@ -93,12 +93,12 @@ public record WalletDirectory(Path path) {
     return ClientConfig.load(path);
   }
 
-  /** Returns the files in which listeners save the credits of {@code networkId}'s channels. */
-  public ReceivedCredits getReceivedCredits(Hash networkId) {
-    return new ReceivedCredits(path.resolve("received"), networkId);
-  }
+  /** Returns the files in which readers save the credits of {@code channel}. */
+public ReceivedCredits getReceivedCredits(Address channel, Connection connection) {
+return new ReceivedCredits(path.resolve("received"), channel, connection);
+}
 
-  public IssuedInvoices getIssuedInvoices() {
+public IssuedInvoices getIssuedInvoices() {
     return new IssuedInvoices(path.resolve("invoices"));
   }
 

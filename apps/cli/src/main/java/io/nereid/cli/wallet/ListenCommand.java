@@ -88,13 +88,14 @@ public final class ListenCommand implements Callable<Integer> {
     }
     ReadCredentials credentials = read.createCredentials(options);
     WebhookEndpoint endpoint = new WebhookEndpoint(url, loadSecret(), concurrency);
-    ReceivedCredits receivedCredits = options.getReceivedCredits();
+    
     IssuedInvoices invoices = options.getDirectory().getIssuedInvoices();
     try (WalletDirectory.Lock lock =
             replay == null
                 ? options.getDirectory().lock("listen-" + name + "-" + credentials.channel())
                 : null;
         Connection connection = options.connect()) {
+ReceivedCredits receivedCredits = options.getDirectory().getReceivedCredits(credentials.channel(), connection);
       connection.await(
           () -> {
             WebhookForwarder forwarder =
@@ -103,7 +104,7 @@ public final class ListenCommand implements Callable<Integer> {
                         credentials,
                         connection.getExternalHttpClient(),
                         endpoint,
-                        receivedCredits::saveCredit,
+                        receivedCredits::saveCredits,
                         new Reporter())
                     .markLateCredits(invoices::isLate);
             if (lock != null) {

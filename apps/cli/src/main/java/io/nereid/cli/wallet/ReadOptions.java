@@ -27,7 +27,9 @@ final class ReadOptions {
   }
 
   ChannelViewer createViewer(WalletOptions wallet, Connection connection) {
-    return new ChannelViewer(connection, createCredentials(wallet), wallet.timeout)
-        .withCreditStore(wallet.getReceivedCredits()::saveCredit);
+    ReadCredentials credentials = createCredentials(wallet);
+return new ChannelViewer(connection, credentials, wallet.timeout).withCreditStore(wallet.getDirectory().getReceivedCredits(credentials.channel(), connection)::saveCredits)
+
+;
   }
 }

@@ -8,7 +8,6 @@ import io.nereid.client.Signer;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
 import io.nereid.client.store.KeyFile;
-import io.nereid.client.store.ReceivedCredits;
 import io.nereid.protocol.core.SigningKey;
 import java.io.Console;
 import java.io.IOException;
@@ -76,10 +75,6 @@ final class WalletOptions {
           new Signer(keyFile.networkId(), keyFile.address(), unlockKey(keyFile, passphraseFile));
     }
     return signer;
-  }
-
-  ReceivedCredits getReceivedCredits() {
-    return getDirectory().getReceivedCredits(unlock().networkId());
   }
 
   Wallet open() {

@@ -1,5 +1,6 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
@@ -17,15 +18,17 @@ import org.jspecify.annotations.Nullable;
 /** The {@link HttpClient} on real sockets. Its connections close with the event loop. */
 public final class NettyHttpClient implements HttpClient {
   private final NettyEventLoop loop;
+
   private final Supplier<SslContext> tlsContextFactory;
   private Map<String, Supplier<SslContext>> publicContextFactories = Map.of();
   private final Map<String, HttpConnectionPool> pools = new HashMap<>();
   private @Nullable SslContext tlsContext;
-  private boolean isClosed;
+  private HttpProxies proxies = HttpProxies.NONE;
+private boolean isClosed;
 
   /** Trusts only the authority {@code caCertificatePem}, or the system's if it is null. */
   public NettyHttpClient(NettyEventLoop loop, @Nullable String caCertificatePem) {
-    this(loop, () -> TlsContexts.createHttpClient(caCertificatePem));
+this(loop, () -> TlsContexts.createHttpClient(caCertificatePem));
   }
 
   private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory) {
@@ -55,7 +58,13 @@ public final class NettyHttpClient implements HttpClient {
     return () -> new NettyHttpClient(loop, () -> shared);
   }
 
-  /** Closes every connection. Open and later calls get no further event. */
+  /** Tunnels to each server through the proxy that {@code settings} name for it. Call it first. */
+public NettyHttpClient useProxies(HttpProxies settings) {
+proxies = settings;
+return this;
+}
+
+/** Closes every connection. Open and later calls get no further event. */
   public void close() {
     isClosed = true;
     pools.values().forEach(HttpConnectionPool::close);
@@ -80,14 +89,15 @@ public final class NettyHttpClient implements HttpClient {
       throw new IllegalArgumentException(
           "URL is '" + baseUrl + "', expected http[s]://HOST[:PORT]");
     }
-    Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
+    URI proxy = proxies.findProxy(base).orElse(null);
+Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
     if (usesTls && publicFactory != null) {
-      return new HttpConnectionPool(loop, base, publicFactory.get());
+      return new HttpConnectionPool(loop, base, publicFactory.get(), proxy);
     }
     // Loading the TLS library is a noticeable part of a CLI call, so it waits until it is needed.
     if (usesTls && tlsContext == null) {
       tlsContext = tlsContextFactory.get();
     }
-    return new HttpConnectionPool(loop, base, usesTls ? tlsContext : null);
+    return new HttpConnectionPool(loop, base, usesTls ? tlsContext : null, proxy);
   }
 }

@@ -55,8 +55,8 @@ final class TlsContexts {
   static SslContext createHttpClient(@Nullable String authorityPem) {
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-    return build(
-        authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)));
+    // Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2.
+return build(authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)), SslProvider.OPENSSL, "TLSv1.3", "TLSv1.2");
   }
 
   /** Trusts the system's authorities and {@code authorityPem}. */
@@ -102,18 +102,18 @@ final class TlsContexts {
 
   /** Its engines need no finalizer, which is cheaper, but the context itself is never freed. */
   static SslContext buildLongLived(SslContextBuilder builder) {
-    return build(builder, SslProvider.OPENSSL_REFCNT);
+    return build(builder, SslProvider.OPENSSL_REFCNT, "TLSv1.3");
   }
 
   private static SslContext build(SslContextBuilder builder) {
-    return build(builder, SslProvider.OPENSSL);
+    return build(builder, SslProvider.OPENSSL, "TLSv1.3");
   }
 
-  private static SslContext build(SslContextBuilder builder, SslProvider nativeProvider) {
+  private static SslContext build(SslContextBuilder builder, SslProvider nativeProvider, String... protocols) {
     try {
       return builder
           .sslProvider(OpenSsl.isAvailable() ? nativeProvider : SslProvider.JDK)
-          .protocols("TLSv1.3")
+          .protocols(protocols)
           .build();
     } catch (SSLException e) {
       throw new UncheckedIOException(e);

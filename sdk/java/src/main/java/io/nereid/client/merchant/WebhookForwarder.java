@@ -56,20 +56,20 @@ public final class WebhookForwarder {
   private final ChannelReader reader;
   private final Amounts amounts;
   private final WebhookEndpoint endpoint;
-  private final Consumer<CreditRecord> creditStore;
+  private final Consumer<List<CreditRecord>> creditStore;
   private final Listener listener;
   private Predicate<CreditRecord> isLate = _ -> false;
 
   /**
    * @param http reaches {@code endpoint}
-   * @param creditStore blocks, off the event loop, until a credit is durable
+   * @param creditStore blocks, off the event loop, until the credits are durable
    */
   public WebhookForwarder(
       NetworkClient network,
       ReadCredentials credentials,
       HttpClient http,
       WebhookEndpoint endpoint,
-      Consumer<CreditRecord> creditStore,
+      Consumer<List<CreditRecord>> creditStore,
       Listener listener) {
     this.creditStore = creditStore;
     this.loop = network.getLoop();
@@ -178,7 +178,7 @@ public final class WebhookForwarder {
       if (credits.isEmpty()) {
         finishPoll(credits);
       } else {
-        loop.runBlocking(() -> creditStore.accept(credits.getLast()), () -> finishPoll(credits));
+        loop.runBlocking(() -> creditStore.accept(credits), () -> finishPoll(credits));
       }
     }
 

@@ -208,7 +208,8 @@ public final class ChannelReader {
     return expectedPrior;
   }
 
-  <R> CompletableFuture<Void> verifyRecords(Chain<R> chain, List<R> records, Deadline deadline) {
+  /** Completes if {@code records}, from any source, are signed and belong to this channel. */
+public <R> CompletableFuture<Void> verifyRecords(Chain<R> chain, List<R> records, Deadline deadline) {
     return verifier.verifyAll(
         channel.zone(), records, (keys, record) -> chain.verify(keys, channel, record), deadline);
   }

@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import java.util.stream.Gatherers;
 import io.nereid.protocol.api.AccountView;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ClaimBatchFormat;
@@ -11,19 +12,16 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.WithdrawalView;
-import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +36,10 @@ import java.util.function.Function;
 public final class LedgerHttpClient {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
 
-  private final ServerGroup server;
+  /** This many claims of 64 receipts each fit in one request. */
+private static final int MAX_LARGE_CLAIMS = 4;
+
+private final ServerGroup server;
   private final ServerGroup node;
   private final Genesis genesis;
   private final RefreshingVerifier verifier;
@@ -92,25 +93,16 @@ public final class LedgerHttpClient {
         timeout);
   }
 
-  /**
-   * Files those {@code receipts}, at most one for each link, that the recipient zone's books do not
-   * cover, so that no payer can reclaim them. Returns false if one still waits at {@code deadline}.
-   * A rejection ends the wait: the cursors are final, or the zone's key awaits a rebuild.
-   */
-  public CompletableFuture<Boolean> fileReceipts(List<Receipt> receipts, Deadline deadline) {
-    if (receipts.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return pollUntilFound(
-            timeout ->
-                getHead(timeout)
-                    .thenCompose(head -> submitReceipts(receipts, head, deadline))
-                    .thenApply(isDone -> Optional.of(true).filter(_ -> isDone)),
-            deadline)
-        .thenApply(Optional::isPresent);
-  }
+  /** Like {@link #submitAll}, for any number of claims. Returns true if all are done. */
+public CompletableFuture<Boolean> fileClaims(List<Claim> claims, Deadline deadline) {
+CompletableFuture<Boolean> isDone = CompletableFuture.completedFuture(true);
+for (List<Claim> batch : claims.stream().gather(Gatherers.windowFixed(MAX_LARGE_CLAIMS)).toList()) {
+  isDone = isDone.thenCompose(earlier -> submitAll(batch, deadline.getRemaining()).thenApply(results -> earlier && results.stream().allMatch(result -> result.status() == ClaimResult.Status.DONE)));
+}
+return isDone;
+}
 
-  /**
+/**
    * Submits {@code claim} until {@code lookup} finds its effect, since a restart of the ledger
    * empties its queue. The result is empty if {@code deadline} passes first.
    */
@@ -181,21 +173,6 @@ public final class LedgerHttpClient {
       int zone, long fromIndex, int limit, Duration timeout) {
     return server.getJson(
         "/v1/zones/" + zone + "/exits", createPageQuery(fromIndex, limit), ExitPage.class, timeout);
-  }
-
-  private CompletableFuture<Boolean> submitReceipts(
-      List<Receipt> receipts, LedgerHead head, Deadline deadline) {
-    List<Claim> claims = new ArrayList<>();
-    for (Receipt receipt : receipts) {
-      BlockHeader header = receipt.credit().inclusion().header();
-      if (header.height() > head.getZone(header.zone()).booksHeight()) {
-        claims.add(new Claim.Received(receipt));
-      }
-    }
-    return claims.isEmpty()
-        ? CompletableFuture.completedFuture(true)
-        : submitAll(claims, deadline.getRemaining())
-            .thenApply(results -> results.stream().noneMatch(ClaimResult.QUEUED::equals));
   }
 
   private <T> CompletableFuture<T> get(String path, Class<T> type, Duration timeout) {

@@ -55,7 +55,8 @@ public final class RefreshingVerifier {
     return latestHead == null ? 0 : latestHead.getHeight();
   }
 
-  Optional<LedgerHead> findHead() {
+  /** Returns the latest ledger head that has been verified. */
+public Optional<LedgerHead> findHead() {
     return Optional.ofNullable(latestHead);
   }
 

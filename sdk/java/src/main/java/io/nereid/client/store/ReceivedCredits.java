@@ -1,81 +1,124 @@
 package io.nereid.client.store;
 
-import io.nereid.client.wallet.EvidenceBackup;
-import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
+import java.util.ArrayList;
+import io.nereid.client.Connection;
 import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.runtime.config.DirectoryLock;
-import io.nereid.runtime.config.JsonFiles;
-import io.nereid.runtime.disk.LocalDisk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.Duration;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.client.wallet.EvidenceBackup;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
+import io.nereid.client.rpc.Futures;
+import java.io.IOException;
 import java.util.stream.IntStream;
-
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.protocol.ledger.LedgerHead;
+import java.util.List;
+import io.nereid.runtime.disk.LocalDisk;
+import java.util.Locale;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
 /**
- * The latest credit that a listener has reported, for each channel. Listeners run beside the
- * process that has the wallet's store open, and beside each other, so each writes a slot that it
- * has locked. A slot's file is an {@link EvidenceBackup}. Calls block and are thread-safe.
+ * The credits of one channel that readers have reported. Readers run beside the process that has
+ * the wallet's store open, and beside each other, so each batch is a file of its own: an {@link
+ * EvidenceBackup}, deleted once an exit no longer needs it. Calls block and are thread-safe.
  */
-public record ReceivedCredits(Path directory, Hash networkId) {
-  private static final String FILE_NAME = "evidence.json";
+public final class ReceivedCredits {
+  /** After this many new files, the ledger is asked how far the zone's books reach. */
+  private static final int PRUNING_INTERVAL = 64;
 
-  /** Returns once the verified {@code credit}, or a later one of its channel, is durable. */
-  public void saveCredit(CreditRecord credit) {
-    Address channel = credit.credit().state().channel();
-    for (int index = 0; ; index++) {
-      Path slot = getSlot(channel, index);
-      try (DirectoryLock lock = DirectoryLock.tryAcquire(slot).orElse(null)) {
-        if (lock != null) {
-          writeIfLater(slot, channel, credit);
-          return;
+  private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The height of the last credit, its sequence, and the number of credits. Names sort by age. */
+  private static final String NAME_FORMAT = "%019d-%019d-%d.json";
+
+  private final Path root;
+  private final Path directory;
+  private final Address channel;
+  private final Connection connection;
+  private long booksHeight;
+  private long latestSequence;
+  private int newFileCount = -1;
+
+  public ReceivedCredits(Path root, Address channel, Connection connection) {
+    this.root = root.toAbsolutePath();
+    this.directory = this.root.resolve(channel.toString());
+    this.channel = channel;
+    this.connection = connection;
+  }
+
+  /** Returns once all that an exit needs of the verified {@code credits}, in order, is durable. */
+  public synchronized void saveCredits(List<CreditRecord> credits) {
+    if (newFileCount < 0) {
+      new LocalDisk(root.resolveSibling("")).openDirectory(String.valueOf(root.getFileName())).openDirectory(channel.toString());
+      newFileCount = listFiles().size();
+    }
+    if (newFileCount >= PRUNING_INTERVAL) {
+      newFileCount = 0;
+      deleteCoveredFiles();
+    }
+    List<CreditRecord> needed = StoredCredits.selectForExit(credits, booksHeight);
+    CreditRecord last = needed.getLast();
+    long height = StoredCredits.getHeight(last);
+    if (height > booksHeight || last.getCreditSequence() > latestSequence) {
+      JsonFiles.writeSecret(
+          directory.resolve(String.format(Locale.ROOT, NAME_FORMAT, height, last.getCreditSequence(), needed.size())),
+          EvidenceBackup.create(connection.getNetwork().getNetworkId(), channel, null, needed));
+      latestSequence = Math.max(latestSequence, last.getCreditSequence());
+      newFileCount++;
+    }
+  }
+
+  /** Returns the saved evidence, oldest first. The caller verifies it. */
+  public List<EvidenceBackup> listBackups() {
+    Stream<Path> version1Files =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> root.resolve(channel + "-" + index))
+            .takeWhile(Files::isDirectory)
+            .map(slot -> slot.resolve("evidence.json"));
+    List<EvidenceBackup> backups = new ArrayList<>();
+    for (Path file : Stream.concat(version1Files, listFiles().stream()).toList()) {
+      try {
+        backups.add(JsonFiles.read(file, EvidenceBackup.class));
+      } catch (UncheckedIOException e) {
+        // Another process deletes a file only if a later one replaces it.
+        if (!(e.getCause() instanceof NoSuchFileException)) {
+          throw e;
         }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
       }
     }
+    return backups;
   }
 
-  /** Returns the saved evidence of {@code channel}. The caller verifies it. */
-  public List<EvidenceBackup> listBackups(Address channel) {
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> getSlot(channel, index))
-        .takeWhile(Files::isDirectory)
-        .flatMap(slot -> readBackup(slot).stream())
-        .toList();
-  }
-
-  private void writeIfLater(Path slot, Address channel, CreditRecord credit) {
-    Optional<CreditRecord> saved = readBackup(slot).map(backup -> backup.evidence().credit());
-    if (saved.isEmpty()) {
-      syncParents(slot);
-    } else if (saved.get().getCreditSequence() >= credit.getCreditSequence()) {
+  private void deleteCoveredFiles() {
+    Optional<LedgerHead> head =
+        connection.await(() -> Futures.emptyOn(ErrorCode.UNAVAILABLE, connection.getNetwork().getLedger().getHead(LEDGER_TIMEOUT)));
+    if (head.isEmpty() || head.get().getZone(channel.zone()).booksHeight() <= booksHeight) {
       return;
     }
-    JsonFiles.writeSecret(
-        slot.resolve(FILE_NAME),
-        new EvidenceBackup(
-            EvidenceBackup.VERSION, networkId, channel, new ChannelEvidence(null, credit)));
+    booksHeight = head.get().getZone(channel.zone()).booksHeight();
+    List<Path> covered =
+        listFiles().stream().filter(file -> Long.parseLong(String.valueOf(file.getFileName()).split("-", 2)[0]) <= booksHeight).toList();
+    try {
+      for (Path file : covered.subList(0, Math.max(0, covered.size() - 1))) {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** Makes the creation of {@code slot}, and of {@code directory} itself, durable. */
-  private static void syncParents(Path slot) {
-    Path parent = slot.toAbsolutePath().resolveSibling("");
-    new LocalDisk(parent).syncDirectory();
-    new LocalDisk(parent.resolveSibling("")).syncDirectory();
-  }
-
-  private static Optional<EvidenceBackup> readBackup(Path slot) {
-    return Optional.of(slot.resolve(FILE_NAME))
-        .filter(Files::exists)
-        .map(file -> JsonFiles.read(file, EvidenceBackup.class));
-  }
-
-  private Path getSlot(Address channel, int index) {
-    return directory.resolve(channel + "-" + index);
+  private List<Path> listFiles() {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> String.valueOf(file.getFileName()).matches("[\\d-]+\\.json")).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

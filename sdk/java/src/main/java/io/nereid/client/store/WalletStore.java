@@ -12,7 +12,6 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.EventLoop;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a wallet keeps on disk: the states of its chain that it has seen, with their {@link
- * PaymentIndex}; the transfers that it has signed beyond them; and its latest credit. Owned by the
+ * PaymentIndex}; the transfers that it has signed beyond them; and its credits. Owned by the
  * event loop.
  */
 public final class WalletStore implements AutoCloseable {
@@ -70,7 +69,7 @@ public final class WalletStore implements AutoCloseable {
   private static final TrieKey IDENTITY = TrieKey.ofName("identity");
   private static final TrieKey HEAD = TrieKey.ofName("head");
   private static final TrieKey SUMMARY = TrieKey.ofName("summary");
-  private static final TrieKey CREDIT = TrieKey.ofName("credit");
+  
   private static final int STATE_TABLE = 1;
   private static final int SIGNED_TABLE = 2;
 
@@ -80,6 +79,7 @@ public final class WalletStore implements AutoCloseable {
   private final Hash initialStateHash;
   private final PaymentIndex index;
   private final OrphanedTransfers orphans;
+private final StoredCredits credits;
   private final Set<Long> pendingSequences = new TreeSet<>();
   private final Map<Integer, OtherChannel> otherChannels = new TreeMap<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
@@ -92,7 +92,7 @@ public final class WalletStore implements AutoCloseable {
   private long gapStart;
   private long gapEnd;
   private @Nullable StateEvidence confirmedState;
-  private @Nullable CreditRecord latestCredit;
+  
 
   /** Opens or creates the store of {@code address}. The transfers in flight become orphans. */
   public WalletStore(EventLoop loop, Disk directory, Hash networkId, Address address) {
@@ -123,7 +123,7 @@ public final class WalletStore implements AutoCloseable {
     gapStart = position.gapStart;
     gapEnd = position.gapEnd;
     confirmedState = confirmedSequence == 0 ? null : getState(confirmedSequence).state();
-    latestCredit = log.get(CREDIT, CreditRecord.class);
+    this.credits = new StoredCredits(log);
     for (long sequence = confirmedSequence + 1; sequence <= signedSequence; sequence++) {
       addOrphan(
           Objects.requireNonNull(
@@ -173,38 +173,36 @@ public final class WalletStore implements AutoCloseable {
     return confirmedState == null ? Totals.ZERO : confirmedState.opening().totals();
   }
 
-  public long getCreditSequence() {
+  public StoredCredits getCredits() {
+return credits;
+}
+
+public long getCreditSequence() {
+CreditRecord latestCredit = credits.getLatest();
     return latestCredit == null ? 0 : latestCredit.getCreditSequence();
   }
 
   /** Returns the totals of the latest credit. */
   public Totals getCreditTotals() {
+CreditRecord latestCredit = credits.getLatest();
     return latestCredit == null ? Totals.ZERO : latestCredit.credit().state().opening().totals();
   }
 
   public ChannelEvidence getEvidence() {
-    return new ChannelEvidence(findState(latestSequence), latestCredit);
+    return new ChannelEvidence(findState(latestSequence), credits.getLatest());
   }
 
-  /** Keeps each part of the verified {@code evidence} that is later than the stored one. */
+  /** Keeps each part of the verified {@code evidence}. */
   public void mergeEvidence(ChannelEvidence evidence) {
     if (evidence.state() != null) {
       putState(evidence.state());
     }
-    CreditRecord credit = evidence.credit();
-    if (credit != null && credit.getCreditSequence() > getCreditSequence()) {
-      latestCredit = credit;
-      log.put(CREDIT, CreditRecord.class, credit);
-      new LatestReceipts(log).addCredit(credit);
-    }
-  }
+    if (evidence.credit() != null) {
+credits.add(evidence.credit());
+}
+}
 
-  /** Returns the latest receipt from each other zone among the credits that were merged. */
-  public List<Receipt> listReceipts(int zoneCount) {
-    return new LatestReceipts(log).listReceipts(zoneCount);
-  }
-
-  public @Nullable StateRecord findState(long sequence) {
+public @Nullable StateRecord findState(long sequence) {
     return log.get(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class);
   }
 

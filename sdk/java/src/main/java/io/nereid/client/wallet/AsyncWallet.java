@@ -1,5 +1,8 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.rpc.Chain;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.client.MisdecodedText;
 import io.nereid.client.References;
 import io.nereid.client.rpc.ChannelReader;
@@ -245,15 +248,17 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Stores the latest evidence of the zone or, if it is silent, of the watchtowers. */
   public CompletableFuture<EvidenceSource> refreshEvidence(Duration timeout) {
-    return refresher.refreshFromAnySource(createDeadline(timeout));
+    // The head tells which credits an export can leave out.
+CompletableFuture<?> head = network.getSeals().checkSeal(getAddress().zone(), createDeadline(timeout).clamp(SealMonitor.CHECK_INTERVAL));
+return refresher.refreshFromAnySource(createDeadline(timeout)).thenCombine(head, (source, _) -> source);
   }
 
   public EvidenceBackup exportEvidence() {
-    return new EvidenceBackup(
-        EvidenceBackup.VERSION, network.getNetworkId(), getAddress(), store.getEvidence());
-  }
+    long booksHeight = network.getVerifier().findHead().map(head -> head.getZone(getAddress().zone()).booksHeight()).orElse(0L);
+return EvidenceBackup.create(network.getNetworkId(), getAddress(), store.getEvidence().state(), store.getCredits().listForExit(booksHeight));
+}
 
-  /** Verifies {@code backup}, and keeps each part that is later than the stored evidence. */
+/** Verifies {@code backup}, and keeps each part that the store lacks. */
   public CompletableFuture<Void> importEvidence(EvidenceBackup backup, Duration timeout) {
     if (!backup.networkId().equals(network.getNetworkId())
         || !backup.address().equals(getAddress())) {
@@ -262,7 +267,9 @@ public final class AsyncWallet implements AutoCloseable {
               .formatted(
                   backup.address(), backup.networkId(), getAddress(), network.getNetworkId()));
     }
-    return refresher.storeEvidence(getReader().verifyEvidence(backup.evidence(), timeout));
+    List<CreditRecord> credits = backup.listAllCredits().stream().filter(credit -> !store.getCredits().contains(credit)).toList();
+return refresher.storeEvidence(getReader().verifyEvidence(new ChannelEvidence(backup.evidence().state(), null), timeout))
+  .thenCompose(_ -> store.commitAfter(getReader().verifyRecords(Chain.CREDITS, credits, createDeadline(timeout)), _ -> credits.forEach(store.getCredits()::add)));
   }
 
   /**

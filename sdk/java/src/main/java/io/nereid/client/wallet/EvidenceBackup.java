@@ -1,16 +1,39 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.core.Hash;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import io.nereid.protocol.core.Ranges;
-
-/** The latest evidence of a channel. With the key, it allows an exit when every server is lost. */
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.stream.Stream;
+/**
+ * The evidence of a channel. With the key, it allows an exit when every server is lost.
+ *
+ * @param credits earlier credits than the one in {@code evidence}, which the zone's books may lack
+ */
 public record EvidenceBackup(
-    int version, Hash networkId, Address address, ChannelEvidence evidence) {
+    int version, Hash networkId, Address address, ChannelEvidence evidence, @Nullable List<CreditRecord> credits) {
   public static final int VERSION = 1;
 
   public EvidenceBackup {
     Ranges.require("version", version, VERSION, VERSION);
+  }
+
+  /** Returns the backup of {@code state} and of {@code credits}, which are in sequence order. */
+  public static EvidenceBackup create(Hash networkId, Address address, @Nullable StateRecord state, List<CreditRecord> credits) {
+    return new EvidenceBackup(
+        VERSION,
+        networkId,
+        address,
+        new ChannelEvidence(state, credits.isEmpty() ? null : credits.getLast()),
+        credits.size() < 2 ? null : List.copyOf(credits.subList(0, credits.size() - 1)));
+  }
+
+  /** Returns the earlier credits and the latest. */
+  public List<CreditRecord> listAllCredits() {
+    return Stream.concat(Stream.ofNullable(credits).flatMap(List::stream), Stream.ofNullable(evidence.credit())).toList();
   }
 }

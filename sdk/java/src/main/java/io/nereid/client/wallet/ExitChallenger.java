@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import org.jspecify.annotations.Nullable;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
@@ -9,16 +10,12 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.store.KeyValueLog.TrieKey;
-import io.nereid.client.store.LatestReceipts;
-import io.nereid.protocol.api.ClaimBatchFormat;
-import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
@@ -34,15 +31,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Challenges a payer's exit if this channel holds a receipt of a later state. The payout is then
- * held until someone opens that state. If the channel's zone is sealed, it also files the receipts
- * that the zone's books lack, so that no payer reclaims them. It has its own store, so it can run
- * beside the wallet. Owned by the event loop.
+ * Proves to the ledger each payment to this channel that a payer's exit leaves out. It has its own
+ * store, so it can run beside the wallet. Owned by the event loop.
  */
 public final class ExitChallenger implements AutoCloseable {
   private static final TrieKey PROGRESS_KEY = TrieKey.ofName("progress");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final int EXIT_PAGE_SIZE = 1_000;
+private static final int MAX_PAYERS_PER_ROUND = 1_024;
 
   /** Reading pauses at this backlog, which is far above the claims of one ledger block. */
   private static final int MAX_STALE_EXITS = 4_096;
@@ -58,17 +54,16 @@ public final class ExitChallenger implements AutoCloseable {
   private final LedgerHttpClient ledger;
   private final ChannelReader zoneReader;
   private final ChannelReader watchtowerReader;
-  private final int zone;
+  
   private final KeyValueLog store;
-  private final LatestReceipts latestReceipts;
+  
   private final List<Long> exitCounts;
   private final Set<Address> stalePayers;
   private long creditSequence;
   private boolean caughtUp;
   private boolean changed;
 
-  /** The ledger needs no receipt of a credit up to this one. */
-  private long filedCreditSequence;
+  
 
   public ExitChallenger(NetworkClient network, Disk directory, ReadCredentials credentials) {
     this.loop = network.getLoop();
@@ -78,9 +73,9 @@ public final class ExitChallenger implements AutoCloseable {
     this.watchtowerReader =
         network.createStaleReader(
             credentials, network.getWatchtowers(credentials.channel().zone()));
-    this.zone = credentials.channel().zone();
+    
     this.store = new KeyValueLog(loop, directory);
-    this.latestReceipts = new LatestReceipts(store);
+    
     Progress progress =
         Objects.requireNonNullElse(
             store.get(PROGRESS_KEY, Progress.class),
@@ -123,7 +118,7 @@ public final class ExitChallenger implements AutoCloseable {
             : readReceipts()
                 .thenCompose(_ -> commit())
                 .thenCompose(_ -> ledger.getHead(READ_TIMEOUT))
-                .thenCompose(head -> fileReceipts(head).thenCompose(_ -> readExits(head)));
+                .thenCompose(this::readExits);
     return reads
         .thenCompose(_ -> fileChallenges())
         .thenCompose(challenges -> commit().thenApply(_ -> challenges));
@@ -147,24 +142,19 @@ public final class ExitChallenger implements AutoCloseable {
       DebitEvidence debit = record.debit();
       if (debit != null) {
         // A link delivers in order, so a payer's later credit has the higher sequence.
-        store.put(TrieKey.ofName("receipt/" + debit.terms().sender()), DebitEvidence.class, debit);
-        checkPayer(debit.terms().sender());
+        DebitEvidence previous = findLatestDebit(debit.terms().sender());
+if (previous != null) {
+store.put(createPreviousKey(debit), DebitEvidence.class, previous);
+}
+store.put(TrieKey.ofName("receipt/" + debit.terms().sender()), DebitEvidence.class, debit);
+
+checkPayer(debit.terms().sender());
       }
-      latestReceipts.addCredit(record);
+      
       creditSequence = record.getCreditSequence();
       changed = true;
     }
     caughtUp &= creditSequence >= page.headSequence();
-  }
-
-  private CompletableFuture<Void> fileReceipts(LedgerHead head) {
-    if (!head.getZone(zone).isSealed() || filedCreditSequence == creditSequence) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return ledger
-        .fileReceipts(
-            latestReceipts.listReceipts(exitCounts.size()), Deadline.after(loop, READ_TIMEOUT))
-        .thenAccept(isFiled -> filedCreditSequence = isFiled ? creditSequence : 0);
   }
 
   private CompletableFuture<Void> readExits(LedgerHead head) {
@@ -197,54 +187,49 @@ public final class ExitChallenger implements AutoCloseable {
   }
 
   private void checkPayer(Address payer) {
-    Long provenSequence = store.get(TrieKey.ofName("exit/" + payer), Long.class);
-    DebitEvidence debit =
-        provenSequence == null
-            ? null
-            : store.get(TrieKey.ofName("receipt/" + payer), DebitEvidence.class);
-    if (provenSequence != null && debit != null && debit.terms().sequence() > provenSequence) {
-      stalePayers.add(payer);
-    }
-  }
+    Long openedSequence = store.get(TrieKey.ofName("exit/" + payer), Long.class);
+DebitEvidence debit = openedSequence == null ? null : findLatestDebit(payer);
+if (openedSequence != null && debit != null && debit.terms().sequence() > openedSequence) {
+  stalePayers.add(payer);
+}
+}
 
-  private CompletableFuture<List<DebitEvidence>> fileChallenges() {
-    List<DebitEvidence> debits =
-        stalePayers.stream()
-            .limit(ClaimBatchFormat.MAX_CLAIMS)
-            .map(
-                payer ->
-                    Objects.requireNonNull(
-                        store.get(TrieKey.ofName("receipt/" + payer), DebitEvidence.class)))
-            .toList();
-    if (debits.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    List<Claim> claims =
-        debits.stream()
-            .<Claim>map(debit -> new Claim.Challenge(debit.terms().sender(), null, null, debit))
-            .toList();
-    return ledger
-        .submitAll(claims, READ_TIMEOUT)
-        .thenApply(
-            results -> {
-              List<DebitEvidence> included = new ArrayList<>();
-              for (int i = 0; i < debits.size(); i++) {
-                Address payer = debits.get(i).terms().sender();
-                stalePayers.remove(payer);
-                if (results.get(i).status() == ClaimResult.Status.DONE) {
-                  included.add(debits.get(i));
-                  changed = true;
-                } else {
-                  // The ledger's queue is not durable, and a rejection lasts only until a rebuild
-                  // or seal.
-                  stalePayers.add(payer);
-                }
-              }
-              return included;
-            });
-  }
+private @Nullable DebitEvidence findLatestDebit(Address payer) {
+return store.get(TrieKey.ofName("receipt/" + payer), DebitEvidence.class);
+}
 
-  private CompletableFuture<Void> commit() {
+/** Returns the payments of {@code payer} that its exit leaves out, latest first. */
+private List<DebitEvidence> listOmittedDebits(Address payer) {
+long openedSequence = Objects.requireNonNull(store.get(TrieKey.ofName("exit/" + payer), Long.class));
+List<DebitEvidence> debits = new ArrayList<>();
+for (DebitEvidence debit = findLatestDebit(payer); debit != null && debit.terms().sequence() > openedSequence; debit = store.get(createPreviousKey(debit), DebitEvidence.class)) {
+  debits.add(debit);
+}
+return debits;
+}
+
+/** Returns the latest debit of each payer whose payments the ledger now knows. */
+private CompletableFuture<List<DebitEvidence>> fileChallenges() {
+List<Address> payers = stalePayers.stream().limit(MAX_PAYERS_PER_ROUND).toList();
+List<DebitEvidence> debits = payers.stream().flatMap(payer -> listOmittedDebits(payer).stream()).toList();
+return ledger.fileClaims(PaymentClaims.packDebits(debits), Deadline.after(loop, READ_TIMEOUT))
+  .thenApply(isDone -> {
+    payers.forEach(stalePayers::remove);
+    if (!isDone) {
+      // The ledger's queue is not durable.
+      stalePayers.addAll(payers);
+      return List.of();
+    }
+    changed |= !payers.isEmpty();
+    return payers.stream().map(payer -> Objects.requireNonNull(findLatestDebit(payer))).toList();
+  });
+}
+
+private static TrieKey createPreviousKey(DebitEvidence debit) {
+return TrieKey.ofName("previous/" + debit.terms().sender() + "/" + debit.terms().sequence());
+}
+
+private CompletableFuture<Void> commit() {
     if (changed) {
       changed = false;
       store.put(

@@ -1,5 +1,8 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.client.store.StoredCredits;
+import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
@@ -13,7 +16,6 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ExitOrder;
 import java.time.Duration;
@@ -94,18 +96,34 @@ final class LedgerOperations {
         .refreshFromAnySource(Deadline.after(network.getLoop(), evidenceWait))
         .thenCompose(
             source ->
-                fileExitWithReceipts(deadline).thenApply(exit -> new ExitResult(exit, source)));
-  }
+                (source == EvidenceSource.ZONE ? fileExit(deadline) : fileExitFromLostZone(deadline)).thenApply(exit -> new ExitResult(exit, source)));
+}
 
-  /** The exit collects credits that a lost zone's books may lack. */
-  private CompletableFuture<ExitView> fileExitWithReceipts(Deadline deadline) {
-    List<Receipt> receipts = store.listReceipts(network.getGenesis().zones().size());
-    return ledger
-        .fileReceipts(receipts, deadline)
-        .thenCombine(fileExit(deadline), (_, exit) -> exit);
+/**
+ * Also proves what the zone's books on the ledger may lack. The ledger takes those proofs once the
+ * zone is sealed, or an exit has started its countdown; they may be all that the channel has.
+ */
+private CompletableFuture<ExitView> fileExitFromLostZone(Deadline deadline) {
+return ledger.getHead(deadline.getRemaining()).thenCompose(head -> {
+  ZoneAccount zone = head.getZone(owner.channel().zone());
+  List<CreditRecord> credits = store.getCredits().listForExit(zone.booksHeight());
+  List<Claim> proofs = new ArrayList<>(PaymentClaims.packDebits(store.listPendingStates().stream().map(record -> record.state().debit()).toList()));
+  proofs.addAll(PaymentClaims.packReceipts(credits.stream().filter(credit -> StoredCredits.getHeight(credit) > zone.booksHeight()).map(CreditRecord::toReceipt).filter(Objects::nonNull).toList()));
+  List<Claim> afterExit = new ArrayList<>(zone.isSealed() ? List.of() : proofs);
+  if (credits.size() > 1) {
+    afterExit.add(new Claim.Challenge(owner.channel(), null, credits.getFirst().credit(), null));
   }
+  return fileUntilDone(zone.isSealed() ? proofs : List.of(), Deadline.after(network.getLoop(), deadline.getRemaining().dividedBy(2)))
+      .thenCompose(_ -> fileExit(deadline))
+      .thenCompose(exit -> Futures.emptyOn(ErrorCode.UNAVAILABLE, ledger.fileClaims(afterExit, deadline)).thenApply(_ -> exit));
+});
+}
 
-  private CompletableFuture<ExitView> fileExit(Deadline deadline) {
+private CompletableFuture<?> fileUntilDone(List<Claim> claims, Deadline deadline) {
+return ledger.pollUntilFound(_ -> ledger.fileClaims(claims, deadline).thenApply(isDone -> Optional.of(true).filter(_ -> isDone)), deadline);
+}
+
+private CompletableFuture<ExitView> fileExit(Deadline deadline) {
     ChannelEvidence evidence = store.getEvidence();
     Claim.Exit claim =
         new ExitOrder(network.getNetworkId(), owner.channel())

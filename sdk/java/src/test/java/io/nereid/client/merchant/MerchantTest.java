@@ -1,5 +1,6 @@
 package io.nereid.client.merchant;
 
+import io.nereid.client.store.StoredCredits;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -274,17 +275,16 @@ class MerchantTest {
   void subscriptionCatchesUpAcrossLeaderChangeAndSavesItsCredits(@TempDir Path directory) {
     alice.joinAll(alice.startPayments(shop, "a", 4_200));
     ReceivedCredits files =
-        new ReceivedCredits(directory.resolve("received"), shop.getSigner().networkId());
-    ChannelViewer viewer = shop.getViewer().withCreditStore(files::saveCredit);
+        new ReceivedCredits(directory.resolve("received"), shop.getAddress(), shop);
+    ChannelViewer viewer = shop.getViewer().withCreditStore(files::saveCredits);
     ChannelViewer.Subscription<CreditRecord> subscription = viewer.subscribe(Chain.CREDITS, 1);
 
     List<Long> sequences = new ArrayList<>();
     for (int poll = 1; sequences.size() < 4_201; poll++) {
       subscription.poll(TIMEOUT).forEach(credit -> sequences.add(credit.getCreditSequence()));
-      assertThat(files.listBackups(shop.getAddress()))
-          .extracting(backup -> backup.evidence().credit().getCreditSequence())
-          .containsExactly(sequences.getLast());
-      if (poll == 2) {
+      assertThat(files.listBackups().getLast().evidence().credit().getCreditSequence()).isEqualTo(sequences.getLast());
+
+if (poll == 2) {
         simulation.getHost(cluster.waitForLeader(1)).crash();
       }
     }
@@ -293,17 +293,33 @@ class MerchantTest {
 
     assertThat(sequences).isEqualTo(LongStream.rangeClosed(1, 4_201).boxed().toList());
     shop.join(
-        shop.getCore().importEvidence(files.listBackups(shop.getAddress()).getFirst(), TIMEOUT));
+        shop.getCore().importEvidence(files.listBackups().getLast(), TIMEOUT));
     assertThat(shop.getCore().getStoredBalance().balance()).isEqualTo(54_200);
   }
 
-  private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {
+  @Test
+void savedCreditsArePrunedToWhatAnExitNeeds(@TempDir Path directory) {
+ReceivedCredits files = new ReceivedCredits(directory.resolve("received"), shop.getAddress(), shop);
+ChannelViewer.Subscription<CreditRecord> subscription = shop.getViewer().withCreditStore(files::saveCredits).subscribe(Chain.CREDITS, 2);
+for (int i = 0; i < 80; i++) {
+  alice.pay(shop, 1, "order-" + i);
+  subscription.poll(TIMEOUT);
+  simulation.runFor(Duration.ofMillis(100));
+}
+
+List<Long> sequences = files.listBackups().stream().flatMap(backup -> backup.listAllCredits().stream()).map(CreditRecord::getCreditSequence).toList();
+assertThat(sequences).hasSizeLessThan(64).isEqualTo(LongStream.rangeClosed(sequences.getFirst(), 81).boxed().toList());
+long booksHeight = shop.getNetwork().getVerifier().findHead().orElseThrow().getZone(1).booksHeight();
+assertThat(StoredCredits.getHeight(files.listBackups().getFirst().evidence().credit())).isLessThanOrEqualTo(booksHeight);
+}
+
+private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {
     return new WebhookForwarder(
         shop.getNetwork(),
         shop.getSigner().toCredentials(),
         shop.getExternalHttpClient(),
         endpoint,
-        credit -> storedSequence = credit.getCreditSequence(),
+        credits -> storedSequence = credits.getLast().getCreditSequence(),
         new WebhookForwarder.Listener() {
           @Override
           public void onDelivered(WebhookEvent event) {}
