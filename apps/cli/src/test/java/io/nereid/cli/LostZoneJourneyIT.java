@@ -1,17 +1,22 @@
 package io.nereid.cli;
 
-import io.nereid.runtime.config.ClientConfig;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nereid.cluster.FreePorts;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.net.NodeId;
+import java.nio.file.Files;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.Map;
-import io.nereid.runtime.net.NodeId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-/** A wallet's owner loses the zone and pays again, with the launcher and a network from {@code init}. */
+
+/**
+ * A wallet's owner loses the zone and pays again, with the launcher and a network from {@code
+ * init}.
+ */
 @Timeout(400)
 class LostZoneJourneyIT extends ReleaseArchiveFixture {
   @Test
@@ -46,8 +51,12 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
   private Map<NodeId, Run> startNetwork() throws Exception {
     // Linux routes all of 127.0.0.0/8 to loopback, which gives each node a host of its own.
     int port = FreePorts.findRange(2);
-    IntFunction<String> machine = host -> "{\"host\": \"127.0.0.%d\", \"peer_port\": %d, \"http_port\": %d}".formatted(host, port, port + 1);
-    IntFunction<String> triple = first -> IntStream.range(first, first + 3).mapToObj(machine).toList().toString();
+    IntFunction<String> machine =
+        host ->
+            "{\"host\": \"127.0.0.%d\", \"peer_port\": %d, \"http_port\": %d}"
+                .formatted(host, port, port + 1);
+    IntFunction<String> triple =
+        first -> IntStream.range(first, first + 3).mapToObj(machine).toList().toString();
     Files.writeString(
         directory.resolve("topology.json"),
         """
@@ -69,7 +78,8 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
     return runInLocale("C.UTF-8", expectedExitCode, arguments);
   }
 
-  private String runInLocale(String locale, int expectedExitCode, String arguments) throws Exception {
+  private String runInLocale(String locale, int expectedExitCode, String arguments)
+      throws Exception {
     return startProcess(
             "sh -c",
             "LC_ALL=%s NEREID_CLUSTER=deployment/client.json NEREID_PASSPHRASE=\"$(printf 'geh\\303\\251im')\" ./nereid wallet %s"

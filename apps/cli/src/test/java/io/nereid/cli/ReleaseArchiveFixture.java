@@ -1,8 +1,8 @@
 package io.nereid.cli;
 
-import io.nereid.runtime.net.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

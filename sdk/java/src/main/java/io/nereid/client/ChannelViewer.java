@@ -52,7 +52,8 @@ public final class ChannelViewer {
     public List<R> poll(Duration wait) {
       long from = cursor;
       List<R> records = connection.await(() -> feed.peek(from, wait));
-      storeCredits(records); cursor = from + records.size();
+      storeCredits(records);
+      cursor = from + records.size();
       return records;
     }
 
@@ -190,16 +191,15 @@ public final class ChannelViewer {
   }
 
   /** A read of history keeps only its last credit, whose totals cover all earlier ones. */
-private <R> List<R> storeLastCredit(List<R> records) {
-storeCredits(records.subList(Math.max(0, records.size() - 1), records.size()));
-return records;
-}
+  private <R> List<R> storeLastCredit(List<R> records) {
+    storeCredits(records.subList(Math.max(0, records.size() - 1), records.size()));
+    return records;
+  }
 
-/** Store, then report. */
-private void storeCredits(List<?> records) {
-if (!records.isEmpty() && records.getFirst() instanceof CreditRecord) {
-creditStore.accept(records.stream().map(CreditRecord.class::cast).toList());
-}
-
+  /** Store, then report. */
+  private void storeCredits(List<?> records) {
+    if (!records.isEmpty() && records.getFirst() instanceof CreditRecord) {
+      creditStore.accept(records.stream().map(CreditRecord.class::cast).toList());
+    }
   }
 }

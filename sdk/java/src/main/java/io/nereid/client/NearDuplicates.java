@@ -3,6 +3,8 @@ package io.nereid.client;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.time.Month;
 import java.util.Collections;
@@ -20,6 +22,7 @@ public final class NearDuplicates {
   /** Spreadsheets keep this many significant digits. */
   private static final MathContext SPREADSHEET_PRECISION = new MathContext(15, RoundingMode.DOWN);
 
+  private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
   private static final Pattern PLAIN = Pattern.compile("[a-z][a-z0-9_:/-]*");
   private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}'\"\\u2018-\\u201f]");
   private static final Pattern DASHES = Pattern.compile("\\p{Pd}+");
@@ -36,7 +39,7 @@ public final class NearDuplicates {
   /** Returns keys of which two near-duplicates share at least one. */
   public static Set<String> listKeys(String reference) {
     String text = foldText(reference);
-    Set<String> keys = new LinkedHashSet<>(listRoundings(text));
+    Set<String> keys = new LinkedHashSet<>(listLossyForms(text));
     keys.add(text);
     keys.addAll(listDates(text));
     return keys;
@@ -46,7 +49,7 @@ public final class NearDuplicates {
   public static boolean isNearDuplicate(String first, String second) {
     String a = foldText(first);
     String b = foldText(second);
-    if (a.equals(b) || listRoundings(a).contains(b) || listRoundings(b).contains(a)) {
+    if (a.equals(b) || listLossyForms(a).contains(b) || listLossyForms(b).contains(a)) {
       return true;
     }
     // In one notation, 1/2/2027 and 2/1/2027 are two dates.
@@ -72,12 +75,16 @@ public final class NearDuplicates {
         .toList();
   }
 
-  /** Removes the differences of letter case, spacing, quotes, dashes and number format. */
+  /**
+   * Removes the differences of encoding, letter case, spacing, quotes, dashes and number format.
+   */
   private static String foldText(String reference) {
     if (PLAIN.matcher(reference).matches() && !reference.contains("--")) {
       return reference;
     }
-    String text = Normalizer.normalize(reference, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    String text =
+        Normalizer.normalize(repairEncoding(reference), Normalizer.Form.NFKC)
+            .toLowerCase(Locale.ROOT);
     text = DASHES.matcher(INVISIBLE.matcher(text).replaceAll("")).replaceAll("-");
     text = SPACES.matcher(text).replaceAll(" ").strip();
     return NUMBER.matcher(text).matches()
@@ -85,7 +92,23 @@ public final class NearDuplicates {
         : text;
   }
 
-  private static List<String> listRoundings(String text) {
+  /** Undoes a program's reading of UTF-8 as Windows-1252, as Excel opens a file without a BOM. */
+  private static String repairEncoding(String text) {
+    byte[] bytes = text.getBytes(WINDOWS_1252);
+    String repaired = new String(bytes, StandardCharsets.UTF_8);
+    return new String(bytes, WINDOWS_1252).equals(text)
+            && repaired.indexOf(MisdecodedText.REPLACEMENT) < 0
+        ? repaired
+        : text;
+  }
+
+  /** Returns {@code text} as a narrower encoding or a spreadsheet's precision would leave it. */
+  private static List<String> listLossyForms(String text) {
+    if (text.chars().anyMatch(character -> character > 0x7f)) {
+      return Stream.of(StandardCharsets.US_ASCII, WINDOWS_1252)
+          .map(charset -> new String(text.getBytes(charset), charset))
+          .toList();
+    }
     if (text.length() <= SPREADSHEET_PRECISION.getPrecision() || !NUMBER.matcher(text).matches()) {
       return List.of();
     }

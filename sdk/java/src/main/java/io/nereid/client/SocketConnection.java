@@ -1,10 +1,10 @@
 package io.nereid.client;
 
-import io.nereid.runtime.http.HttpProxies;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
 import java.io.UncheckedIOException;

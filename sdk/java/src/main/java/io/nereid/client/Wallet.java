@@ -268,10 +268,10 @@ public final class Wallet implements AutoCloseable {
   }
 
   private void importReceivedCredits() {
-receivedCredits.listBackups().forEach(this::importEvidence);
-}
+    receivedCredits.listBackups().forEach(this::importEvidence);
+  }
 
-/** Releases the lock. Transfers in flight stay listed as unresolved, and are not sent again. */
+  /** Releases the lock. Transfers in flight stay listed as unresolved, and are not sent again. */
   @Override
   public void close() {
     try (lock;

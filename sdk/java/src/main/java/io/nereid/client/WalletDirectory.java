@@ -1,9 +1,9 @@
 package io.nereid.client;
 
-import io.nereid.protocol.core.Address;
 import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.store.KeyFile;
 import io.nereid.client.store.ReceivedCredits;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.KeyRegistry;
@@ -94,11 +94,11 @@ public record WalletDirectory(Path path) {
   }
 
   /** Returns the files in which readers save the credits of {@code channel}. */
-public ReceivedCredits getReceivedCredits(Address channel, Connection connection) {
-return new ReceivedCredits(path.resolve("received"), channel, connection);
-}
+  public ReceivedCredits getReceivedCredits(Address channel, Connection connection) {
+    return new ReceivedCredits(path.resolve("received"), channel, connection);
+  }
 
-public IssuedInvoices getIssuedInvoices() {
+  public IssuedInvoices getIssuedInvoices() {
     return new IssuedInvoices(path.resolve("invoices"));
   }
 

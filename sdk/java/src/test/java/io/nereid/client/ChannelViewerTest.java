@@ -146,7 +146,8 @@ class ChannelViewerTest {
     alice.pay(shop, 5, "order");
     List<Long> stored = new ArrayList<>();
     ChannelViewer viewer =
-        shop.getViewer().withCreditStore(credits -> stored.add(credits.getLast().getCreditSequence()));
+        shop.getViewer()
+            .withCreditStore(credits -> stored.add(credits.getLast().getCreditSequence()));
 
     viewer.getBalance();
     viewer.readPage(Chain.CREDITS, 1, 1);

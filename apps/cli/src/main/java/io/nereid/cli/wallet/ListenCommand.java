@@ -88,14 +88,15 @@ public final class ListenCommand implements Callable<Integer> {
     }
     ReadCredentials credentials = read.createCredentials(options);
     WebhookEndpoint endpoint = new WebhookEndpoint(url, loadSecret(), concurrency);
-    
+
     IssuedInvoices invoices = options.getDirectory().getIssuedInvoices();
     try (WalletDirectory.Lock lock =
             replay == null
                 ? options.getDirectory().lock("listen-" + name + "-" + credentials.channel())
                 : null;
         Connection connection = options.connect()) {
-ReceivedCredits receivedCredits = options.getDirectory().getReceivedCredits(credentials.channel(), connection);
+      ReceivedCredits receivedCredits =
+          options.getDirectory().getReceivedCredits(credentials.channel(), connection);
       connection.await(
           () -> {
             WebhookForwarder forwarder =

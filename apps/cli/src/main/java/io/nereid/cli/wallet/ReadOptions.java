@@ -28,8 +28,9 @@ final class ReadOptions {
 
   ChannelViewer createViewer(WalletOptions wallet, Connection connection) {
     ReadCredentials credentials = createCredentials(wallet);
-return new ChannelViewer(connection, credentials, wallet.timeout).withCreditStore(wallet.getDirectory().getReceivedCredits(credentials.channel(), connection)::saveCredits)
-
-;
+    return new ChannelViewer(connection, credentials, wallet.timeout)
+        .withCreditStore(
+            wallet.getDirectory().getReceivedCredits(credentials.channel(), connection)
+                ::saveCredits);
   }
 }

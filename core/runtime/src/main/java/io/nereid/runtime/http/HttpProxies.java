@@ -1,21 +1,22 @@
 package io.nereid.runtime.http;
 
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.URI;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import java.net.URI;
-import java.net.Proxy;
-import java.net.ProxySelector;
 
 /** Finds the HTTP proxy of a URL: by the JVM's settings, and else by the usual variables. */
 public record HttpProxies(ProxySelector selector, Map<String, String> environment) {
   public static final HttpProxies NONE = new HttpProxies(ProxySelector.of(null), Map.of());
 
   public static HttpProxies fromSystem() {
-    return new HttpProxies(Objects.requireNonNullElse(ProxySelector.getDefault(), NONE.selector), System.getenv());
+    return new HttpProxies(
+        Objects.requireNonNullElse(ProxySelector.getDefault(), NONE.selector), System.getenv());
   }
 
   /** Returns the proxy's URL, which may have a user and a password. */
@@ -23,7 +24,12 @@ public record HttpProxies(ProxySelector selector, Map<String, String> environmen
     for (Proxy proxy : selector.select(target)) {
       if (proxy.type() == Proxy.Type.HTTP && proxy.address() instanceof InetSocketAddress address) {
         String host = address.getHostString();
-        return Optional.of(URI.create("http://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort()));
+        return Optional.of(
+            URI.create(
+                "http://"
+                    + (host.contains(":") ? "[" + host + "]" : host)
+                    + ":"
+                    + address.getPort()));
       }
     }
     String proxy = getVariable(target.getScheme() + "_proxy");
@@ -35,10 +41,15 @@ public record HttpProxies(ProxySelector selector, Map<String, String> environmen
   private boolean isExcluded(String host) {
     return host.matches("localhost|127(\\.\\d+){3}|\\[::1]")
         || Stream.of(getVariable("no_proxy").toLowerCase(Locale.ROOT).split("[,\\s]+"))
-            .anyMatch(entry -> entry.equals("*") || ("." + host).endsWith("." + entry.replaceFirst("^\\*?\\.", "")));
+            .anyMatch(
+                entry ->
+                    entry.equals("*")
+                        || ("." + host).endsWith("." + entry.replaceFirst("^\\*?\\.", "")));
   }
 
   private String getVariable(String name) {
-    return environment.getOrDefault(name, environment.getOrDefault(name.toUpperCase(Locale.ROOT), "")).strip();
+    return environment
+        .getOrDefault(name, environment.getOrDefault(name.toUpperCase(Locale.ROOT), ""))
+        .strip();
   }
 }

@@ -40,7 +40,7 @@ final class HttpConnectionPool {
   private final URI base;
   private final int port;
   private final @Nullable SslContext tlsContext;
-private final @Nullable URI proxy;
+  private final @Nullable URI proxy;
   private final LinkedHashMap<HttpClientConnection, Long> idleSince = new LinkedHashMap<>();
   private final LinkedHashSet<HttpCall> waitingCalls = new LinkedHashSet<>();
   private final Set<HttpClientConnection> connections = new HashSet<>();
@@ -49,8 +49,9 @@ private final @Nullable URI proxy;
   private int connectionCount;
   private int connectingCount;
 
-  HttpConnectionPool(NettyEventLoop loop, URI base, @Nullable SslContext tlsContext, @Nullable URI proxy) {
-this.proxy = proxy;
+  HttpConnectionPool(
+      NettyEventLoop loop, URI base, @Nullable SslContext tlsContext, @Nullable URI proxy) {
+    this.proxy = proxy;
     this.loop = loop;
     this.base = base;
     this.port = base.getPort() >= 0 ? base.getPort() : tlsContext == null ? 80 : 443;
@@ -111,10 +112,17 @@ this.proxy = proxy;
       connectingCount++;
       connectionCount++;
       if (proxy == null) {
-Sockets.connect(loop, base.getHost(), port, CONNECT_TIMEOUT, this::onConnect, this::onConnectFailure);
-} else {
-ProxyTunnel.open(loop, proxy, base.getHost() + ":" + port, CONNECT_TIMEOUT, this::onConnect, this::onConnectFailure);
-}
+        Sockets.connect(
+            loop, base.getHost(), port, CONNECT_TIMEOUT, this::onConnect, this::onConnectFailure);
+      } else {
+        ProxyTunnel.open(
+            loop,
+            proxy,
+            base.getHost() + ":" + port,
+            CONNECT_TIMEOUT,
+            this::onConnect,
+            this::onConnectFailure);
+      }
     }
   }
 

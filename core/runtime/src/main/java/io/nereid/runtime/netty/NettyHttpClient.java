@@ -1,9 +1,9 @@
 package io.nereid.runtime.netty;
 
-import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.http.HttpRequest;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
@@ -24,11 +24,11 @@ public final class NettyHttpClient implements HttpClient {
   private final Map<String, HttpConnectionPool> pools = new HashMap<>();
   private @Nullable SslContext tlsContext;
   private HttpProxies proxies = HttpProxies.NONE;
-private boolean isClosed;
+  private boolean isClosed;
 
   /** Trusts only the authority {@code caCertificatePem}, or the system's if it is null. */
   public NettyHttpClient(NettyEventLoop loop, @Nullable String caCertificatePem) {
-this(loop, () -> TlsContexts.createHttpClient(caCertificatePem));
+    this(loop, () -> TlsContexts.createHttpClient(caCertificatePem));
   }
 
   private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory) {
@@ -59,12 +59,12 @@ this(loop, () -> TlsContexts.createHttpClient(caCertificatePem));
   }
 
   /** Tunnels to each server through the proxy that {@code settings} name for it. Call it first. */
-public NettyHttpClient useProxies(HttpProxies settings) {
-proxies = settings;
-return this;
-}
+  public NettyHttpClient useProxies(HttpProxies settings) {
+    proxies = settings;
+    return this;
+  }
 
-/** Closes every connection. Open and later calls get no further event. */
+  /** Closes every connection. Open and later calls get no further event. */
   public void close() {
     isClosed = true;
     pools.values().forEach(HttpConnectionPool::close);
@@ -90,7 +90,7 @@ return this;
           "URL is '" + baseUrl + "', expected http[s]://HOST[:PORT]");
     }
     URI proxy = proxies.findProxy(base).orElse(null);
-Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
+    Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
     if (usesTls && publicFactory != null) {
       return new HttpConnectionPool(loop, base, publicFactory.get(), proxy);
     }

@@ -56,7 +56,11 @@ final class TlsContexts {
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
     // Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2.
-return build(authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)), SslProvider.OPENSSL, "TLSv1.3", "TLSv1.2");
+    return build(
+        authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)),
+        SslProvider.OPENSSL,
+        "TLSv1.3",
+        "TLSv1.2");
   }
 
   /** Trusts the system's authorities and {@code authorityPem}. */
@@ -109,7 +113,8 @@ return build(authorityPem == null ? builder : builder.trustManager(Pem.parseCert
     return build(builder, SslProvider.OPENSSL, "TLSv1.3");
   }
 
-  private static SslContext build(SslContextBuilder builder, SslProvider nativeProvider, String... protocols) {
+  private static SslContext build(
+      SslContextBuilder builder, SslProvider nativeProvider, String... protocols) {
     try {
       return builder
           .sslProvider(OpenSsl.isAvailable() ? nativeProvider : SslProvider.JDK)

@@ -1,30 +1,31 @@
 package io.nereid.runtime.netty;
 
-import org.junit.jupiter.api.AutoClose;
-import java.util.concurrent.BlockingQueue;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.nereid.runtime.http.HttpProxies;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.Map;
-import io.nereid.runtime.net.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.nereid.runtime.tls.Pem;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import java.net.URI;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.nereid.runtime.netty.NettyFixture.AUTHORITY;
 import static io.nereid.runtime.netty.NettyFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.tls.Pem;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ProxySelector;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The HTTP client with servers that are not nodes: proxies, and endpoints with an older TLS. */
 class ForeignServerTest {
@@ -34,17 +35,26 @@ class ForeignServerTest {
   @Test
   void tunnelsThroughProxyToTls12Server() throws Exception {
     SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(new KeyManager[] {new SingleKeyManager(NettyFixture.issue(AUTHORITY, NodeId.LEDGER, "shop.invalid"))}, null, null);
+    tls.init(
+        new KeyManager[] {
+          new SingleKeyManager(NettyFixture.issue(AUTHORITY, NodeId.LEDGER, "shop.invalid"))
+        },
+        null,
+        null);
     try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       BlockingQueue<Object> results = fetchThroughProxy(proxy);
       try (Socket tunnel = proxy.accept()) {
-        assertThat(readHead(tunnel)).startsWith("CONNECT shop.invalid:443 ").contains("Basic dXNlcjpzZWNyZXQ=");
+        assertThat(readHead(tunnel))
+            .startsWith("CONNECT shop.invalid:443 ")
+            .contains("Basic dXNlcjpzZWNyZXQ=");
         writeText(tunnel, "HTTP/1.1 200 OK\r\n\r\n");
         SSLSocket server = (SSLSocket) tls.getSocketFactory().createSocket(tunnel, null, true);
         server.setEnabledProtocols(new String[] {"TLSv1.2"});
         assertThat(readHead(server)).startsWith("GET /hooks ");
         writeText(server, "HTTP/1.1 204 No Content\r\n\r\n");
-        assertThat(NettyFixture.takeNext(results)).isInstanceOfSatisfying(HttpResponse.class, response -> assertThat(response.status()).isEqualTo(204));
+        assertThat(NettyFixture.takeNext(results))
+            .isInstanceOfSatisfying(
+                HttpResponse.class, response -> assertThat(response.status()).isEqualTo(204));
       }
     }
   }
@@ -62,9 +72,17 @@ class ForeignServerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"pay.invalid,true", "a.internal.invalid,false", "notinternal.invalid,true", "127.0.0.1,false"})
+  @CsvSource({
+    "pay.invalid,true",
+    "a.internal.invalid,false",
+    "notinternal.invalid,true",
+    "127.0.0.1,false"
+  })
   void excludesHostsFromProxy(String host, boolean expected) {
-    HttpProxies proxies = new HttpProxies(ProxySelector.of(null), Map.of("HTTPS_PROXY", "proxy.invalid:3128", "no_proxy", "other, .internal.invalid"));
+    HttpProxies proxies =
+        new HttpProxies(
+            ProxySelector.of(null),
+            Map.of("HTTPS_PROXY", "proxy.invalid:3128", "no_proxy", "other, .internal.invalid"));
     assertThat(proxies.findProxy(URI.create("https://" + host)).isPresent()).isEqualTo(expected);
   }
 
@@ -72,9 +90,19 @@ class ForeignServerTest {
     proxy.setSoTimeout((int) TIMEOUT.toMillis());
     NettyHttpClient client =
         new NettyHttpClient(loop, Pem.encode(AUTHORITY.getCertificate()))
-            .useProxies(new HttpProxies(ProxySelector.of(null), Map.of("https_proxy", "http://user:secret@127.0.0.1:" + proxy.getLocalPort())));
+            .useProxies(
+                new HttpProxies(
+                    ProxySelector.of(null),
+                    Map.of("https_proxy", "http://user:secret@127.0.0.1:" + proxy.getLocalPort())));
     BlockingQueue<Object> results = new LinkedBlockingQueue<>();
-    loop.execute(() -> client.fetch("https://shop.invalid", HttpRequest.ofGet("/hooks"), TIMEOUT, results::add, results::add));
+    loop.execute(
+        () ->
+            client.fetch(
+                "https://shop.invalid",
+                HttpRequest.ofGet("/hooks"),
+                TIMEOUT,
+                results::add,
+                results::add));
     return results;
   }
 

@@ -209,7 +209,8 @@ public final class ChannelReader {
   }
 
   /** Completes if {@code records}, from any source, are signed and belong to this channel. */
-public <R> CompletableFuture<Void> verifyRecords(Chain<R> chain, List<R> records, Deadline deadline) {
+  public <R> CompletableFuture<Void> verifyRecords(
+      Chain<R> chain, List<R> records, Deadline deadline) {
     return verifier.verifyAll(
         channel.zone(), records, (keys, record) -> chain.verify(keys, channel, record), deadline);
   }

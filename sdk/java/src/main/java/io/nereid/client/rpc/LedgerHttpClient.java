@@ -1,6 +1,5 @@
 package io.nereid.client.rpc;
 
-import java.util.stream.Gatherers;
 import io.nereid.protocol.api.AccountView;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ClaimBatchFormat;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /**
  * The ledger's HTTP API. Heads and blocks are signed and verified here; the other answers are the
@@ -37,9 +37,9 @@ public final class LedgerHttpClient {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** This many claims of 64 receipts each fit in one request. */
-private static final int MAX_LARGE_CLAIMS = 4;
+  private static final int MAX_LARGE_CLAIMS = 4;
 
-private final ServerGroup server;
+  private final ServerGroup server;
   private final ServerGroup node;
   private final Genesis genesis;
   private final RefreshingVerifier verifier;
@@ -94,15 +94,25 @@ private final ServerGroup server;
   }
 
   /** Like {@link #submitAll}, for any number of claims. Returns true if all are done. */
-public CompletableFuture<Boolean> fileClaims(List<Claim> claims, Deadline deadline) {
-CompletableFuture<Boolean> isDone = CompletableFuture.completedFuture(true);
-for (List<Claim> batch : claims.stream().gather(Gatherers.windowFixed(MAX_LARGE_CLAIMS)).toList()) {
-  isDone = isDone.thenCompose(earlier -> submitAll(batch, deadline.getRemaining()).thenApply(results -> earlier && results.stream().allMatch(result -> result.status() == ClaimResult.Status.DONE)));
-}
-return isDone;
-}
+  public CompletableFuture<Boolean> fileClaims(List<Claim> claims, Deadline deadline) {
+    CompletableFuture<Boolean> isDone = CompletableFuture.completedFuture(true);
+    for (List<Claim> batch :
+        claims.stream().gather(Gatherers.windowFixed(MAX_LARGE_CLAIMS)).toList()) {
+      isDone =
+          isDone.thenCompose(
+              earlier ->
+                  submitAll(batch, deadline.getRemaining())
+                      .thenApply(
+                          results ->
+                              earlier
+                                  && results.stream()
+                                      .allMatch(
+                                          result -> result.status() == ClaimResult.Status.DONE)));
+    }
+    return isDone;
+  }
 
-/**
+  /**
    * Submits {@code claim} until {@code lookup} finds its effect, since a restart of the ledger
    * empties its queue. The result is empty if {@code deadline} passes first.
    */

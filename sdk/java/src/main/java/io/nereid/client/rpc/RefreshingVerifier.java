@@ -56,7 +56,7 @@ public final class RefreshingVerifier {
   }
 
   /** Returns the latest ledger head that has been verified. */
-public Optional<LedgerHead> findHead() {
+  public Optional<LedgerHead> findHead() {
     return Optional.ofNullable(latestHead);
   }
 

@@ -1,26 +1,27 @@
 package io.nereid.client.store;
 
-import io.nereid.protocol.core.Address;
-import java.util.ArrayList;
 import io.nereid.client.Connection;
-import io.nereid.protocol.evidence.CreditRecord;
-import java.time.Duration;
-import io.nereid.protocol.api.ErrorCode;
-import io.nereid.client.wallet.EvidenceBackup;
-import java.nio.file.Files;
 import io.nereid.client.rpc.Futures;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.nereid.runtime.config.JsonFiles;
+import io.nereid.client.wallet.EvidenceBackup;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.ledger.LedgerHead;
-import java.util.List;
+import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.disk.LocalDisk;
-import java.util.Locale;
-import java.nio.file.NoSuchFileException;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * The credits of one channel that readers have reported. Readers run beside the process that has
  * the wallet's store open, and beside each other, so each batch is a file of its own: an {@link
@@ -53,7 +54,9 @@ public final class ReceivedCredits {
   /** Returns once all that an exit needs of the verified {@code credits}, in order, is durable. */
   public synchronized void saveCredits(List<CreditRecord> credits) {
     if (newFileCount < 0) {
-      new LocalDisk(root.resolveSibling("")).openDirectory(String.valueOf(root.getFileName())).openDirectory(channel.toString());
+      new LocalDisk(root.resolveSibling(""))
+          .openDirectory(String.valueOf(root.getFileName()))
+          .openDirectory(channel.toString());
       newFileCount = listFiles().size();
     }
     if (newFileCount >= PRUNING_INTERVAL) {
@@ -65,7 +68,9 @@ public final class ReceivedCredits {
     long height = StoredCredits.getHeight(last);
     if (height > booksHeight || last.getCreditSequence() > latestSequence) {
       JsonFiles.writeSecret(
-          directory.resolve(String.format(Locale.ROOT, NAME_FORMAT, height, last.getCreditSequence(), needed.size())),
+          directory.resolve(
+              String.format(
+                  Locale.ROOT, NAME_FORMAT, height, last.getCreditSequence(), needed.size())),
           EvidenceBackup.create(connection.getNetwork().getNetworkId(), channel, null, needed));
       latestSequence = Math.max(latestSequence, last.getCreditSequence());
       newFileCount++;
@@ -95,13 +100,22 @@ public final class ReceivedCredits {
 
   private void deleteCoveredFiles() {
     Optional<LedgerHead> head =
-        connection.await(() -> Futures.emptyOn(ErrorCode.UNAVAILABLE, connection.getNetwork().getLedger().getHead(LEDGER_TIMEOUT)));
+        connection.await(
+            () ->
+                Futures.emptyOn(
+                    ErrorCode.UNAVAILABLE,
+                    connection.getNetwork().getLedger().getHead(LEDGER_TIMEOUT)));
     if (head.isEmpty() || head.get().getZone(channel.zone()).booksHeight() <= booksHeight) {
       return;
     }
     booksHeight = head.get().getZone(channel.zone()).booksHeight();
     List<Path> covered =
-        listFiles().stream().filter(file -> Long.parseLong(String.valueOf(file.getFileName()).split("-", 2)[0]) <= booksHeight).toList();
+        listFiles().stream()
+            .filter(
+                file ->
+                    Long.parseLong(String.valueOf(file.getFileName()).split("-", 2)[0])
+                        <= booksHeight)
+            .toList();
     try {
       for (Path file : covered.subList(0, Math.max(0, covered.size() - 1))) {
         Files.deleteIfExists(file);
@@ -116,7 +130,10 @@ public final class ReceivedCredits {
       return List.of();
     }
     try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> String.valueOf(file.getFileName()).matches("[\\d-]+\\.json")).sorted().toList();
+      return files
+          .filter(file -> String.valueOf(file.getFileName()).matches("[\\d-]+\\.json"))
+          .sorted()
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,15 +1,16 @@
 package io.nereid.client.store;
 
+import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import java.util.List;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.TreeMap;
-import io.nereid.client.store.KeyValueLog.TrieKey;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The credits that a wallet has seen. An exit from a lost zone needs the newest one that the
- * zone's books on the ledger cover, and every later one. Owned by the event loop.
+ * The credits that a wallet has seen. An exit from a lost zone needs the newest one that the zone's
+ * books on the ledger cover, and every later one. Owned by the event loop.
  */
 public final class StoredCredits {
   private static final TrieKey LATEST = TrieKey.ofName("credit");
@@ -44,16 +45,17 @@ public final class StoredCredits {
   }
 
   /** Returns the height of the zone's block that signed {@code credit}. */
-public static long getHeight(CreditRecord credit) {
-return credit.credit().inclusion().header().height();
-}
+  public static long getHeight(CreditRecord credit) {
+    return credit.credit().inclusion().header().height();
+  }
 
-public @Nullable CreditRecord getLatest() {
+  public @Nullable CreditRecord getLatest() {
     return latest;
   }
 
   public boolean contains(CreditRecord credit) {
-    return log.get(TrieKey.ofSequence(SEQUENCE_TABLE, credit.getCreditSequence()), Long.class) != null;
+    return log.get(TrieKey.ofSequence(SEQUENCE_TABLE, credit.getCreditSequence()), Long.class)
+        != null;
   }
 
   /** Keeps the verified {@code credit}. */
@@ -74,7 +76,9 @@ public @Nullable CreditRecord getLatest() {
   public List<CreditRecord> listForExit(long booksHeight) {
     NavigableMap<Long, CreditRecord> selected = new TreeMap<>();
     for (long index = 0; index < count; index++) {
-      CreditRecord credit = Objects.requireNonNull(log.get(TrieKey.ofSequence(ARRIVAL_TABLE, index), CreditRecord.class));
+      CreditRecord credit =
+          Objects.requireNonNull(
+              log.get(TrieKey.ofSequence(ARRIVAL_TABLE, index), CreditRecord.class));
       selected.put(credit.getCreditSequence(), credit);
       if (getHeight(credit) <= booksHeight) {
         selected.headMap(credit.getCreditSequence()).clear();

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a wallet keeps on disk: the states of its chain that it has seen, with their {@link
- * PaymentIndex}; the transfers that it has signed beyond them; and its credits. Owned by the
- * event loop.
+ * PaymentIndex}; the transfers that it has signed beyond them; and its credits. Owned by the event
+ * loop.
  */
 public final class WalletStore implements AutoCloseable {
   /**
@@ -69,7 +69,7 @@ public final class WalletStore implements AutoCloseable {
   private static final TrieKey IDENTITY = TrieKey.ofName("identity");
   private static final TrieKey HEAD = TrieKey.ofName("head");
   private static final TrieKey SUMMARY = TrieKey.ofName("summary");
-  
+
   private static final int STATE_TABLE = 1;
   private static final int SIGNED_TABLE = 2;
 
@@ -79,7 +79,7 @@ public final class WalletStore implements AutoCloseable {
   private final Hash initialStateHash;
   private final PaymentIndex index;
   private final OrphanedTransfers orphans;
-private final StoredCredits credits;
+  private final StoredCredits credits;
   private final Set<Long> pendingSequences = new TreeSet<>();
   private final Map<Integer, OtherChannel> otherChannels = new TreeMap<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
@@ -92,7 +92,6 @@ private final StoredCredits credits;
   private long gapStart;
   private long gapEnd;
   private @Nullable StateEvidence confirmedState;
-  
 
   /** Opens or creates the store of {@code address}. The transfers in flight become orphans. */
   public WalletStore(EventLoop loop, Disk directory, Hash networkId, Address address) {
@@ -174,17 +173,17 @@ private final StoredCredits credits;
   }
 
   public StoredCredits getCredits() {
-return credits;
-}
+    return credits;
+  }
 
-public long getCreditSequence() {
-CreditRecord latestCredit = credits.getLatest();
+  public long getCreditSequence() {
+    CreditRecord latestCredit = credits.getLatest();
     return latestCredit == null ? 0 : latestCredit.getCreditSequence();
   }
 
   /** Returns the totals of the latest credit. */
   public Totals getCreditTotals() {
-CreditRecord latestCredit = credits.getLatest();
+    CreditRecord latestCredit = credits.getLatest();
     return latestCredit == null ? Totals.ZERO : latestCredit.credit().state().opening().totals();
   }
 
@@ -198,11 +197,11 @@ CreditRecord latestCredit = credits.getLatest();
       putState(evidence.state());
     }
     if (evidence.credit() != null) {
-credits.add(evidence.credit());
-}
-}
+      credits.add(evidence.credit());
+    }
+  }
 
-public @Nullable StateRecord findState(long sequence) {
+  public @Nullable StateRecord findState(long sequence) {
     return log.get(TrieKey.ofSequence(STATE_TABLE, sequence), StateRecord.class);
   }
 

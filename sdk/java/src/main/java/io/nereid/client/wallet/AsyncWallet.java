@@ -1,10 +1,8 @@
 package io.nereid.client.wallet;
 
-import io.nereid.client.rpc.Chain;
-import io.nereid.protocol.api.ChannelEvidence;
-import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.client.MisdecodedText;
 import io.nereid.client.References;
+import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
@@ -12,6 +10,7 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.WalletStore;
+import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
@@ -23,6 +22,7 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.disk.Disk;
@@ -249,16 +249,31 @@ public final class AsyncWallet implements AutoCloseable {
   /** Stores the latest evidence of the zone or, if it is silent, of the watchtowers. */
   public CompletableFuture<EvidenceSource> refreshEvidence(Duration timeout) {
     // The head tells which credits an export can leave out.
-CompletableFuture<?> head = network.getSeals().checkSeal(getAddress().zone(), createDeadline(timeout).clamp(SealMonitor.CHECK_INTERVAL));
-return refresher.refreshFromAnySource(createDeadline(timeout)).thenCombine(head, (source, _) -> source);
+    CompletableFuture<?> head =
+        network
+            .getSeals()
+            .checkSeal(
+                getAddress().zone(), createDeadline(timeout).clamp(SealMonitor.CHECK_INTERVAL));
+    return refresher
+        .refreshFromAnySource(createDeadline(timeout))
+        .thenCombine(head, (source, _) -> source);
   }
 
   public EvidenceBackup exportEvidence() {
-    long booksHeight = network.getVerifier().findHead().map(head -> head.getZone(getAddress().zone()).booksHeight()).orElse(0L);
-return EvidenceBackup.create(network.getNetworkId(), getAddress(), store.getEvidence().state(), store.getCredits().listForExit(booksHeight));
-}
+    long booksHeight =
+        network
+            .getVerifier()
+            .findHead()
+            .map(head -> head.getZone(getAddress().zone()).booksHeight())
+            .orElse(0L);
+    return EvidenceBackup.create(
+        network.getNetworkId(),
+        getAddress(),
+        store.getEvidence().state(),
+        store.getCredits().listForExit(booksHeight));
+  }
 
-/** Verifies {@code backup}, and keeps each part that the store lacks. */
+  /** Verifies {@code backup}, and keeps each part that the store lacks. */
   public CompletableFuture<Void> importEvidence(EvidenceBackup backup, Duration timeout) {
     if (!backup.networkId().equals(network.getNetworkId())
         || !backup.address().equals(getAddress())) {
@@ -267,9 +282,19 @@ return EvidenceBackup.create(network.getNetworkId(), getAddress(), store.getEvid
               .formatted(
                   backup.address(), backup.networkId(), getAddress(), network.getNetworkId()));
     }
-    List<CreditRecord> credits = backup.listAllCredits().stream().filter(credit -> !store.getCredits().contains(credit)).toList();
-return refresher.storeEvidence(getReader().verifyEvidence(new ChannelEvidence(backup.evidence().state(), null), timeout))
-  .thenCompose(_ -> store.commitAfter(getReader().verifyRecords(Chain.CREDITS, credits, createDeadline(timeout)), _ -> credits.forEach(store.getCredits()::add)));
+    List<CreditRecord> credits =
+        backup.listAllCredits().stream()
+            .filter(credit -> !store.getCredits().contains(credit))
+            .toList();
+    return refresher
+        .storeEvidence(
+            getReader()
+                .verifyEvidence(new ChannelEvidence(backup.evidence().state(), null), timeout))
+        .thenCompose(
+            _ ->
+                store.commitAfter(
+                    getReader().verifyRecords(Chain.CREDITS, credits, createDeadline(timeout)),
+                    _ -> credits.forEach(store.getCredits()::add)));
   }
 
   /**

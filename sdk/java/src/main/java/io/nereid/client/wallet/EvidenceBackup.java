@@ -1,21 +1,26 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.api.ChannelEvidence;
-import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateRecord;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The evidence of a channel. With the key, it allows an exit when every server is lost.
  *
  * @param credits earlier credits than the one in {@code evidence}, which the zone's books may lack
  */
 public record EvidenceBackup(
-    int version, Hash networkId, Address address, ChannelEvidence evidence, @Nullable List<CreditRecord> credits) {
+    int version,
+    Hash networkId,
+    Address address,
+    ChannelEvidence evidence,
+    @Nullable List<CreditRecord> credits) {
   public static final int VERSION = 1;
 
   public EvidenceBackup {
@@ -23,7 +28,8 @@ public record EvidenceBackup(
   }
 
   /** Returns the backup of {@code state} and of {@code credits}, which are in sequence order. */
-  public static EvidenceBackup create(Hash networkId, Address address, @Nullable StateRecord state, List<CreditRecord> credits) {
+  public static EvidenceBackup create(
+      Hash networkId, Address address, @Nullable StateRecord state, List<CreditRecord> credits) {
     return new EvidenceBackup(
         VERSION,
         networkId,
@@ -34,6 +40,8 @@ public record EvidenceBackup(
 
   /** Returns the earlier credits and the latest. */
   public List<CreditRecord> listAllCredits() {
-    return Stream.concat(Stream.ofNullable(credits).flatMap(List::stream), Stream.ofNullable(evidence.credit())).toList();
+    return Stream.concat(
+            Stream.ofNullable(credits).flatMap(List::stream), Stream.ofNullable(evidence.credit()))
+        .toList();
   }
 }

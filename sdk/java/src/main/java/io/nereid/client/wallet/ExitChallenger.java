@@ -1,6 +1,5 @@
 package io.nereid.client.wallet;
 
-import org.jspecify.annotations.Nullable;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves to the ledger each payment to this channel that a payer's exit leaves out. It has its own
@@ -38,7 +38,7 @@ public final class ExitChallenger implements AutoCloseable {
   private static final TrieKey PROGRESS_KEY = TrieKey.ofName("progress");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final int EXIT_PAGE_SIZE = 1_000;
-private static final int MAX_PAYERS_PER_ROUND = 1_024;
+  private static final int MAX_PAYERS_PER_ROUND = 1_024;
 
   /** Reading pauses at this backlog, which is far above the claims of one ledger block. */
   private static final int MAX_STALE_EXITS = 4_096;
@@ -54,16 +54,14 @@ private static final int MAX_PAYERS_PER_ROUND = 1_024;
   private final LedgerHttpClient ledger;
   private final ChannelReader zoneReader;
   private final ChannelReader watchtowerReader;
-  
+
   private final KeyValueLog store;
-  
+
   private final List<Long> exitCounts;
   private final Set<Address> stalePayers;
   private long creditSequence;
   private boolean caughtUp;
   private boolean changed;
-
-  
 
   public ExitChallenger(NetworkClient network, Disk directory, ReadCredentials credentials) {
     this.loop = network.getLoop();
@@ -73,9 +71,9 @@ private static final int MAX_PAYERS_PER_ROUND = 1_024;
     this.watchtowerReader =
         network.createStaleReader(
             credentials, network.getWatchtowers(credentials.channel().zone()));
-    
+
     this.store = new KeyValueLog(loop, directory);
-    
+
     Progress progress =
         Objects.requireNonNullElse(
             store.get(PROGRESS_KEY, Progress.class),
@@ -143,14 +141,14 @@ private static final int MAX_PAYERS_PER_ROUND = 1_024;
       if (debit != null) {
         // A link delivers in order, so a payer's later credit has the higher sequence.
         DebitEvidence previous = findLatestDebit(debit.terms().sender());
-if (previous != null) {
-store.put(createPreviousKey(debit), DebitEvidence.class, previous);
-}
-store.put(TrieKey.ofName("receipt/" + debit.terms().sender()), DebitEvidence.class, debit);
+        if (previous != null) {
+          store.put(createPreviousKey(debit), DebitEvidence.class, previous);
+        }
+        store.put(TrieKey.ofName("receipt/" + debit.terms().sender()), DebitEvidence.class, debit);
 
-checkPayer(debit.terms().sender());
+        checkPayer(debit.terms().sender());
       }
-      
+
       creditSequence = record.getCreditSequence();
       changed = true;
     }
@@ -188,48 +186,56 @@ checkPayer(debit.terms().sender());
 
   private void checkPayer(Address payer) {
     Long openedSequence = store.get(TrieKey.ofName("exit/" + payer), Long.class);
-DebitEvidence debit = openedSequence == null ? null : findLatestDebit(payer);
-if (openedSequence != null && debit != null && debit.terms().sequence() > openedSequence) {
-  stalePayers.add(payer);
-}
-}
-
-private @Nullable DebitEvidence findLatestDebit(Address payer) {
-return store.get(TrieKey.ofName("receipt/" + payer), DebitEvidence.class);
-}
-
-/** Returns the payments of {@code payer} that its exit leaves out, latest first. */
-private List<DebitEvidence> listOmittedDebits(Address payer) {
-long openedSequence = Objects.requireNonNull(store.get(TrieKey.ofName("exit/" + payer), Long.class));
-List<DebitEvidence> debits = new ArrayList<>();
-for (DebitEvidence debit = findLatestDebit(payer); debit != null && debit.terms().sequence() > openedSequence; debit = store.get(createPreviousKey(debit), DebitEvidence.class)) {
-  debits.add(debit);
-}
-return debits;
-}
-
-/** Returns the latest debit of each payer whose payments the ledger now knows. */
-private CompletableFuture<List<DebitEvidence>> fileChallenges() {
-List<Address> payers = stalePayers.stream().limit(MAX_PAYERS_PER_ROUND).toList();
-List<DebitEvidence> debits = payers.stream().flatMap(payer -> listOmittedDebits(payer).stream()).toList();
-return ledger.fileClaims(PaymentClaims.packDebits(debits), Deadline.after(loop, READ_TIMEOUT))
-  .thenApply(isDone -> {
-    payers.forEach(stalePayers::remove);
-    if (!isDone) {
-      // The ledger's queue is not durable.
-      stalePayers.addAll(payers);
-      return List.of();
+    DebitEvidence debit = openedSequence == null ? null : findLatestDebit(payer);
+    if (openedSequence != null && debit != null && debit.terms().sequence() > openedSequence) {
+      stalePayers.add(payer);
     }
-    changed |= !payers.isEmpty();
-    return payers.stream().map(payer -> Objects.requireNonNull(findLatestDebit(payer))).toList();
-  });
-}
+  }
 
-private static TrieKey createPreviousKey(DebitEvidence debit) {
-return TrieKey.ofName("previous/" + debit.terms().sender() + "/" + debit.terms().sequence());
-}
+  private @Nullable DebitEvidence findLatestDebit(Address payer) {
+    return store.get(TrieKey.ofName("receipt/" + payer), DebitEvidence.class);
+  }
 
-private CompletableFuture<Void> commit() {
+  /** Returns the payments of {@code payer} that its exit leaves out, latest first. */
+  private List<DebitEvidence> listOmittedDebits(Address payer) {
+    long openedSequence =
+        Objects.requireNonNull(store.get(TrieKey.ofName("exit/" + payer), Long.class));
+    List<DebitEvidence> debits = new ArrayList<>();
+    for (DebitEvidence debit = findLatestDebit(payer);
+        debit != null && debit.terms().sequence() > openedSequence;
+        debit = store.get(createPreviousKey(debit), DebitEvidence.class)) {
+      debits.add(debit);
+    }
+    return debits;
+  }
+
+  /** Returns the latest debit of each payer whose payments the ledger now knows. */
+  private CompletableFuture<List<DebitEvidence>> fileChallenges() {
+    List<Address> payers = stalePayers.stream().limit(MAX_PAYERS_PER_ROUND).toList();
+    List<DebitEvidence> debits =
+        payers.stream().flatMap(payer -> listOmittedDebits(payer).stream()).toList();
+    return ledger
+        .fileClaims(PaymentClaims.packDebits(debits), Deadline.after(loop, READ_TIMEOUT))
+        .thenApply(
+            isDone -> {
+              payers.forEach(stalePayers::remove);
+              if (!isDone) {
+                // The ledger's queue is not durable.
+                stalePayers.addAll(payers);
+                return List.of();
+              }
+              changed |= !payers.isEmpty();
+              return payers.stream()
+                  .map(payer -> Objects.requireNonNull(findLatestDebit(payer)))
+                  .toList();
+            });
+  }
+
+  private static TrieKey createPreviousKey(DebitEvidence debit) {
+    return TrieKey.ofName("previous/" + debit.terms().sender() + "/" + debit.terms().sequence());
+  }
+
+  private CompletableFuture<Void> commit() {
     if (changed) {
       changed = false;
       store.put(

@@ -1,13 +1,11 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.client.store.StoredCredits;
-import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.StoredCredits;
 import io.nereid.client.store.WalletStore;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.protocol.api.ApiException;
@@ -15,9 +13,11 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ExitOrder;
+import io.nereid.protocol.ledger.ZoneAccount;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,34 +96,63 @@ final class LedgerOperations {
         .refreshFromAnySource(Deadline.after(network.getLoop(), evidenceWait))
         .thenCompose(
             source ->
-                (source == EvidenceSource.ZONE ? fileExit(deadline) : fileExitFromLostZone(deadline)).thenApply(exit -> new ExitResult(exit, source)));
-}
-
-/**
- * Also proves what the zone's books on the ledger may lack. The ledger takes those proofs once the
- * zone is sealed, or an exit has started its countdown; they may be all that the channel has.
- */
-private CompletableFuture<ExitView> fileExitFromLostZone(Deadline deadline) {
-return ledger.getHead(deadline.getRemaining()).thenCompose(head -> {
-  ZoneAccount zone = head.getZone(owner.channel().zone());
-  List<CreditRecord> credits = store.getCredits().listForExit(zone.booksHeight());
-  List<Claim> proofs = new ArrayList<>(PaymentClaims.packDebits(store.listPendingStates().stream().map(record -> record.state().debit()).toList()));
-  proofs.addAll(PaymentClaims.packReceipts(credits.stream().filter(credit -> StoredCredits.getHeight(credit) > zone.booksHeight()).map(CreditRecord::toReceipt).filter(Objects::nonNull).toList()));
-  List<Claim> afterExit = new ArrayList<>(zone.isSealed() ? List.of() : proofs);
-  if (credits.size() > 1) {
-    afterExit.add(new Claim.Challenge(owner.channel(), null, credits.getFirst().credit(), null));
+                (source == EvidenceSource.ZONE
+                        ? fileExit(deadline)
+                        : fileExitFromLostZone(deadline))
+                    .thenApply(exit -> new ExitResult(exit, source)));
   }
-  return fileUntilDone(zone.isSealed() ? proofs : List.of(), Deadline.after(network.getLoop(), deadline.getRemaining().dividedBy(2)))
-      .thenCompose(_ -> fileExit(deadline))
-      .thenCompose(exit -> Futures.emptyOn(ErrorCode.UNAVAILABLE, ledger.fileClaims(afterExit, deadline)).thenApply(_ -> exit));
-});
-}
 
-private CompletableFuture<?> fileUntilDone(List<Claim> claims, Deadline deadline) {
-return ledger.pollUntilFound(_ -> ledger.fileClaims(claims, deadline).thenApply(isDone -> Optional.of(true).filter(_ -> isDone)), deadline);
-}
+  /**
+   * Also proves what the zone's books on the ledger may lack. The ledger takes those proofs once
+   * the zone is sealed, or an exit has started its countdown; they may be all that the channel has.
+   */
+  private CompletableFuture<ExitView> fileExitFromLostZone(Deadline deadline) {
+    return ledger
+        .getHead(deadline.getRemaining())
+        .thenCompose(
+            head -> {
+              ZoneAccount zone = head.getZone(owner.channel().zone());
+              List<CreditRecord> credits = store.getCredits().listForExit(zone.booksHeight());
+              List<Claim> proofs =
+                  new ArrayList<>(
+                      PaymentClaims.packDebits(
+                          store.listPendingStates().stream()
+                              .map(record -> record.state().debit())
+                              .toList()));
+              proofs.addAll(
+                  PaymentClaims.packReceipts(
+                      credits.stream()
+                          .filter(credit -> StoredCredits.getHeight(credit) > zone.booksHeight())
+                          .map(CreditRecord::toReceipt)
+                          .filter(Objects::nonNull)
+                          .toList()));
+              List<Claim> afterExit = new ArrayList<>(zone.isSealed() ? List.of() : proofs);
+              if (credits.size() > 1) {
+                afterExit.add(
+                    new Claim.Challenge(owner.channel(), null, credits.getFirst().credit(), null));
+              }
+              return fileUntilDone(
+                      zone.isSealed() ? proofs : List.of(),
+                      Deadline.after(network.getLoop(), deadline.getRemaining().dividedBy(2)))
+                  .thenCompose(_ -> fileExit(deadline))
+                  .thenCompose(
+                      exit ->
+                          Futures.emptyOn(
+                                  ErrorCode.UNAVAILABLE, ledger.fileClaims(afterExit, deadline))
+                              .thenApply(_ -> exit));
+            });
+  }
 
-private CompletableFuture<ExitView> fileExit(Deadline deadline) {
+  private CompletableFuture<?> fileUntilDone(List<Claim> claims, Deadline deadline) {
+    return ledger.pollUntilFound(
+        _ ->
+            ledger
+                .fileClaims(claims, deadline)
+                .thenApply(isDone -> Optional.of(true).filter(_ -> isDone)),
+        deadline);
+  }
+
+  private CompletableFuture<ExitView> fileExit(Deadline deadline) {
     ChannelEvidence evidence = store.getEvidence();
     Claim.Exit claim =
         new ExitOrder(network.getNetworkId(), owner.channel())

@@ -32,6 +32,9 @@ record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
   /** Returns the abandonment of {@code call} if it cannot be signed now. */
   @Nullable PaymentResult findViolation(PaymentCall call) {
     Payment payment = call.payment;
+    if (wallet.store().isExiting()) {
+      return PaymentResult.ofAbandonment(payment, AbandonReason.CHANNEL_EXITING, null);
+    }
     if (wallet.clock().getTimeMillis() > call.terms.notAfter()) {
       return PaymentResult.ofAbandonment(payment, AbandonReason.INVOICE_EXPIRED, null);
     }
@@ -48,12 +51,7 @@ record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
       }
     }
     return Int128.of(payment.amount()).isGreaterThan(pipeline.getSpendableTotals().computeBalance())
-        ? PaymentResult.ofAbandonment(
-            payment,
-            wallet.store().isExiting()
-                ? AbandonReason.CHANNEL_EXITING
-                : AbandonReason.INSUFFICIENT_FUNDS,
-            null)
+        ? PaymentResult.ofAbandonment(payment, AbandonReason.INSUFFICIENT_FUNDS, null)
         : null;
   }
 

@@ -1,10 +1,10 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.evidence.DebitEvidence;
-import java.util.function.Function;
-import java.util.List;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.Claim;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /** Packs proofs of payments into as few ledger claims as possible. */
@@ -20,6 +20,9 @@ final class PaymentClaims {
   }
 
   private static <T> List<Claim> pack(List<T> proofs, Function<List<T>, Claim> factory) {
-    return proofs.stream().gather(Gatherers.windowFixed(Claim.Payments.MAX_PAYMENTS)).map(factory).toList();
+    return proofs.stream()
+        .gather(Gatherers.windowFixed(Claim.Payments.MAX_PAYMENTS))
+        .map(factory)
+        .toList();
   }
 }

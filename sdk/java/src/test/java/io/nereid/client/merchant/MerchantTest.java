@@ -1,6 +1,5 @@
 package io.nereid.client.merchant;
 
-import io.nereid.client.store.StoredCredits;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import io.nereid.client.ChannelViewer;
 import io.nereid.client.TestWallet;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.store.ReceivedCredits;
+import io.nereid.client.store.StoredCredits;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -282,9 +282,10 @@ class MerchantTest {
     List<Long> sequences = new ArrayList<>();
     for (int poll = 1; sequences.size() < 4_201; poll++) {
       subscription.poll(TIMEOUT).forEach(credit -> sequences.add(credit.getCreditSequence()));
-      assertThat(files.listBackups().getLast().evidence().credit().getCreditSequence()).isEqualTo(sequences.getLast());
+      assertThat(files.listBackups().getLast().evidence().credit().getCreditSequence())
+          .isEqualTo(sequences.getLast());
 
-if (poll == 2) {
+      if (poll == 2) {
         simulation.getHost(cluster.waitForLeader(1)).crash();
       }
     }
@@ -292,28 +293,37 @@ if (poll == 2) {
     viewer.subscribe(Chain.CREDITS, 1).poll(TIMEOUT);
 
     assertThat(sequences).isEqualTo(LongStream.rangeClosed(1, 4_201).boxed().toList());
-    shop.join(
-        shop.getCore().importEvidence(files.listBackups().getLast(), TIMEOUT));
+    shop.join(shop.getCore().importEvidence(files.listBackups().getLast(), TIMEOUT));
     assertThat(shop.getCore().getStoredBalance().balance()).isEqualTo(54_200);
   }
 
   @Test
-void savedCreditsArePrunedToWhatAnExitNeeds(@TempDir Path directory) {
-ReceivedCredits files = new ReceivedCredits(directory.resolve("received"), shop.getAddress(), shop);
-ChannelViewer.Subscription<CreditRecord> subscription = shop.getViewer().withCreditStore(files::saveCredits).subscribe(Chain.CREDITS, 2);
-for (int i = 0; i < 80; i++) {
-  alice.pay(shop, 1, "order-" + i);
-  subscription.poll(TIMEOUT);
-  simulation.runFor(Duration.ofMillis(100));
-}
+  void savedCreditsArePrunedToWhatAnExitNeeds(@TempDir Path directory) {
+    ReceivedCredits files =
+        new ReceivedCredits(directory.resolve("received"), shop.getAddress(), shop);
+    ChannelViewer.Subscription<CreditRecord> subscription =
+        shop.getViewer().withCreditStore(files::saveCredits).subscribe(Chain.CREDITS, 2);
+    for (int i = 0; i < 80; i++) {
+      alice.pay(shop, 1, "order-" + i);
+      subscription.poll(TIMEOUT);
+      simulation.runFor(Duration.ofMillis(100));
+    }
 
-List<Long> sequences = files.listBackups().stream().flatMap(backup -> backup.listAllCredits().stream()).map(CreditRecord::getCreditSequence).toList();
-assertThat(sequences).hasSizeLessThan(64).isEqualTo(LongStream.rangeClosed(sequences.getFirst(), 81).boxed().toList());
-long booksHeight = shop.getNetwork().getVerifier().findHead().orElseThrow().getZone(1).booksHeight();
-assertThat(StoredCredits.getHeight(files.listBackups().getFirst().evidence().credit())).isLessThanOrEqualTo(booksHeight);
-}
+    List<Long> sequences =
+        files.listBackups().stream()
+            .flatMap(backup -> backup.listAllCredits().stream())
+            .map(CreditRecord::getCreditSequence)
+            .toList();
+    assertThat(sequences)
+        .hasSizeLessThan(64)
+        .isEqualTo(LongStream.rangeClosed(sequences.getFirst(), 81).boxed().toList());
+    long booksHeight =
+        shop.getNetwork().getVerifier().findHead().orElseThrow().getZone(1).booksHeight();
+    assertThat(StoredCredits.getHeight(files.listBackups().getFirst().evidence().credit()))
+        .isLessThanOrEqualTo(booksHeight);
+  }
 
-private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {
+  private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {
     return new WebhookForwarder(
         shop.getNetwork(),
         shop.getSigner().toCredentials(),

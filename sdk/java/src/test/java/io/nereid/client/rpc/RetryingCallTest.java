@@ -1,15 +1,17 @@
 package io.nereid.client.rpc;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
-import java.util.Map;
 import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RetryingCallTest {
   private static final int CHUNK_COUNT = 60;
 
@@ -49,6 +51,7 @@ class RetryingCallTest {
           }
           return () -> {};
         };
-    return ServerGroup.ofUrl(loop, http, "http://server.invalid").fetch(HttpRequest.ofGet("/"), body -> body.length, Duration.ofSeconds(10));
+    return ServerGroup.ofUrl(loop, http, "http://server.invalid")
+        .fetch(HttpRequest.ofGet("/"), body -> body.length, Duration.ofSeconds(10));
   }
 }

@@ -1,45 +1,60 @@
 package io.nereid.client.wallet;
 
-import java.util.ArrayList;
-import io.nereid.client.rpc.Chain;
-import io.nereid.client.ChannelViewer;
-import io.nereid.protocol.evidence.CreditRecord;
-import java.time.Duration;
-import io.nereid.protocol.api.ExitView;
-import io.nereid.simulator.Host;
-import io.nereid.protocol.core.Int128;
-import java.util.List;
-import io.nereid.runtime.net.NodeId;
-import io.nereid.simulator.SentResponse;
-import io.nereid.harness.SimulatedCluster;
-import io.nereid.simulator.Simulation;
-import org.junit.jupiter.api.Test;
-import io.nereid.client.TestWallet;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.client.ChannelViewer;
+import io.nereid.client.TestWallet;
+import io.nereid.client.rpc.Chain;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.SentResponse;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class GatewayWalletTest {
   private final Simulation simulation = new Simulation(9);
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(2).withChallengeWindow(40).withGateways(2));
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation, SimulatedCluster.Options.ofZones(2).withChallengeWindow(40).withGateways(2));
   private final TestWallet alice = new TestWallet(cluster, 0).fund(100);
   private final TestWallet shop = new TestWallet(cluster, 1);
-  private final List<Host> gateways = cluster.getTopology().listNames().stream().filter(node -> node.role() == NodeId.Role.GATEWAY).map(simulation::getHost).toList();
+  private final List<Host> gateways =
+      cluster.getTopology().listNames().stream()
+          .filter(node -> node.role() == NodeId.Role.GATEWAY)
+          .map(simulation::getHost)
+          .toList();
 
   @Test
   void paysAndListensThroughAnyGatewayAndIsSilentWhileIdle() {
     List<SentResponse> responses = new ArrayList<>();
-    simulation.getNetwork().addResponseObserver(response -> {
-      if (response.client() == alice.getHost() || response.client() == shop.getHost()) {
-        responses.add(response);
-      }
-    });
+    simulation
+        .getNetwork()
+        .addResponseObserver(
+            response -> {
+              if (response.client() == alice.getHost() || response.client() == shop.getHost()) {
+                responses.add(response);
+              }
+            });
     ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
     assertThat(credits.poll(Duration.ofSeconds(100))).isEmpty();
-    assertThat(responses.stream().map(response -> response.request().path()).filter(path -> !path.endsWith("/stream"))).hasSize(1);
+    assertThat(
+            responses.stream()
+                .map(response -> response.request().path())
+                .filter(path -> !path.endsWith("/stream")))
+        .hasSize(1);
 
     for (Host gateway : gateways) {
       gateway.crash();
-      assertThat(alice.pay(shop, 1, gateway.toString()).status()).isEqualTo(PaymentResult.Status.FINAL);
+      assertThat(alice.pay(shop, 1, gateway.toString()).status())
+          .isEqualTo(PaymentResult.Status.FINAL);
       assertThat(credits.poll(TIMEOUT)).hasSize(1);
       gateway.start();
     }
@@ -52,7 +67,8 @@ class GatewayWalletTest {
     gateways.forEach(Host::crash);
     TestWallet restored = alice.restoreFromKey();
 
-    assertThat(restored.join(restored.getCore().exit(TIMEOUT)).evidenceSource()).isEqualTo(EvidenceSource.WATCHTOWERS);
+    assertThat(restored.join(restored.getCore().exit(TIMEOUT)).evidenceSource())
+        .isEqualTo(EvidenceSource.WATCHTOWERS);
     assertThat(restored.waitForExitPhase(ExitView.Phase.PAID).paidTotal()).isEqualTo(Int128.of(70));
   }
 }

@@ -107,9 +107,9 @@ class LedgerOperationsTest {
   @Test
   void payeeHoldsStaleExitUntilItsStateIsOpened() {
     EvidenceBackup stale = alice.getCore().exportEvidence();
-alice.pay(shop, 300, "earlier order");
-alice.pay(shop, 400, "order");
-List<DebitEvidence> challenges = new ArrayList<>();
+    alice.pay(shop, 300, "earlier order");
+    alice.pay(shop, 400, "order");
+    List<DebitEvidence> challenges = new ArrayList<>();
     Runnable startChallenger =
         () ->
             new ExitChallenger(

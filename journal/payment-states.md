@@ -1,0 +1,52 @@
+# Payment states in the Java wallet
+
+## Problem
+
+Trials as a phone wallet found four faults with one cause: the wallet treated "stored" as "must be sent", and "my call timed out" as "not paid".
+
+- A payment that failed on a full disk, or was given up offline, went out with the next one.
+- The only way to learn an outcome was to call `pay` again, which signed if nothing had been signed.
+- A restored backup said "Nothing was paid" about a final payment while its zone was down.
+- A restored wallet read its whole history before it signed, and never finished on a slow link.
+
+## A transfer whose call has ended
+
+| Option | Result |
+| --- | --- |
+| Store a "sent" flag before the first request | A second sync for each payment, and a transfer that was sent but lost still goes out later. Rejected on paper |
+| Resubmit only after the expiry, as a pure query | The next payment waits up to 20 s. Rejected on paper |
+| Keep it as an orphan, and let the next transfer compete for its sequence | Chosen. The chain admits one of the two, so no flag or wait is needed |
+
+The first version never sent an orphan again, even for a repeat of the same payment, because one path was simpler. The whole-system simulation
+then failed P4's 30 s on 6 of its seeds. A repeat that is refused cannot be called abandoned while its orphan may still be signed, and that lasts
+30 s. With a repeat resending the orphan when it extends the head, so that the zone decides it at once, all of them passed.
+
+One cost remains. After a timeout the wallet reads before it signs again, and a read waits up to 1 s for a pending debit's recipient zone. A test that
+paid with a 200 ms timeout during a partition showed it.
+
+`not_sent` is a status of its own. `abandoned` would be wrong when another device has paid, and `unknown` would keep a shopper from paying cash.
+It needs proof that no byte left, so the HTTP client reports a request that never got a connection, and a request whose callers have all gone is cancelled.
+
+## A store with a gap
+
+The wallet now builds on the latest state, and records the range that it lacks. A payment searches that range at the zone, in parallel with the first
+read. With 300 earlier payments, `ColdStartTest` bounds the responses of a first payment, refund or repeated deposit at 15 KB.
+
+This trusts the zone not to omit a match, which the full index did not. Indexing in the background would end that, but costs a phone its whole history
+in traffic. Only `synchronize`, and so `payouts`, indexes everything.
+
+The first run on data of the released version found no old deposit, because old watchtower indexes lacked the new keys. The same miss on a reference
+would have paid twice. Watchtowers now rebuild such an index before they answer.
+
+## Near-duplicates
+
+Folding `000451` and `451` into one payment would silently skip a real one, and doing nothing pays twice, so a payout stops and names both. Single
+payments are exempt: programs choose their references, and no spreadsheet rewrites them. Two dates in one notation, such as 1/2/2027 and 2/1/2027,
+count as different, or a monthly payroll would stop in February.
+
+`ADDR,20,451,rent` under four headings may be 20 with reference 451, or 20,451 with a missing last cell. Refusing it would refuse most files with
+numeric references. It is refused only if the file's rows differ in length, the row has a surplus cell, or the next cell looks like `234.50`.
+
+## Outputs
+
+A list of protected file names would miss backups and other wallets. An output instead replaces only a file that starts like its own kind.
