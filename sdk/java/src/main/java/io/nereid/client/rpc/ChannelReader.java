@@ -90,18 +90,20 @@ public final class ChannelReader {
   /** Returns {@code evidence}, from any source, if it is signed and belongs to this channel. */
   public CompletableFuture<ChannelEvidence> verifyEvidence(
       ChannelEvidence evidence, Duration timeout) {
-    return verifier.verify(
-        channel.zone(),
-        evidence,
-        (keys, item) -> {
-          if (item.state() != null) {
-            Chain.STATES.verify(keys, channel, item.state());
-          }
-          if (item.credit() != null) {
-            Chain.CREDITS.verify(keys, channel, item.credit());
-          }
-        },
-        createDeadline(timeout));
+    return verifier
+        .verifyWhenConfirmed(
+            channel.zone(),
+            List.of(evidence),
+            (keys, item) -> {
+              if (item.state() != null) {
+                Chain.STATES.verify(keys, channel, item.state());
+              }
+              if (item.credit() != null) {
+                Chain.CREDITS.verify(keys, channel, item.credit());
+              }
+            },
+            createDeadline(timeout))
+        .thenApply(_ -> evidence);
   }
 
   public CompletableFuture<TitleProof> getTitleProof(Duration timeout) {
@@ -211,7 +213,7 @@ public final class ChannelReader {
   /** Completes if {@code records}, from any source, are signed and belong to this channel. */
   public <R> CompletableFuture<Void> verifyRecords(
       Chain<R> chain, List<R> records, Deadline deadline) {
-    return verifier.verifyAll(
+    return verifier.verifyWhenConfirmed(
         channel.zone(), records, (keys, record) -> chain.verify(keys, channel, record), deadline);
   }
 

@@ -4,6 +4,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.ledger.KeyRegistry;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RefreshingVerifier {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
   private static final int MIN_ITEMS_PER_TASK = 32;
 
   private final EventLoop loop;
@@ -104,6 +106,26 @@ public final class RefreshingVerifier {
                                     "no server sent the keys of zone %d in time: %s"
                                         .formatted(zone, Futures.describeFailure(failure))));
                       });
+            });
+  }
+
+  /**
+   * Like {@link #verifyAll}, for what a server has just sent. While a zone's key is being replaced,
+   * only a later ledger head can confirm that, so it waits, and fails with {@code UNAVAILABLE}.
+   */
+  <T> CompletableFuture<Void> verifyWhenConfirmed(
+      int zone, List<T> items, BiConsumer<EvidenceVerifier, T> check, Deadline deadline) {
+    return verifyAll(zone, items, check, deadline)
+        .exceptionallyCompose(
+            failure -> {
+              if (!(Futures.unwrap(failure) instanceof UnconfirmedEvidenceException)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return deadline.isExpired()
+                  ? CompletableFuture.failedFuture(
+                      new ApiException(ErrorCode.UNAVAILABLE, Futures.describeFailure(failure)))
+                  : Futures.delay(loop, deadline.clamp(CONFIRMATION_INTERVAL))
+                      .thenCompose(_ -> verifyWhenConfirmed(zone, items, check, deadline));
             });
   }
 

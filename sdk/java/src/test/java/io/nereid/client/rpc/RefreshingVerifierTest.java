@@ -1,18 +1,51 @@
 package io.nereid.client.rpc;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.TestWallet;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RefreshingVerifierTest {
+  @ParameterizedTest
+  @CsvSource({"2,true", "1000,false"})
+  void waitsForEvidenceThatOnlyALaterHeadConfirms(int delaySeconds, boolean isConfirmedInTime) {
+    TestWallet wallet = new TestWallet(TestWallet.startCluster(1), 0);
+    EventLoop loop = wallet.getNetwork().getLoop();
+    Deadline confirmation = Deadline.after(loop, Duration.ofSeconds(delaySeconds));
+
+    CompletableFuture<Void> result =
+        wallet
+            .getNetwork()
+            .getVerifier()
+            .verifyWhenConfirmed(
+                0,
+                List.of("evidence"),
+                (_, _) -> {
+                  if (!confirmation.isExpired()) {
+                    throw new UnconfirmedEvidenceException("the key of zone 0 is retired");
+                  }
+                },
+                Deadline.after(loop, Duration.ofSeconds(5)));
+
+    assertThat(
+            wallet
+                .join(Futures.emptyOn(ErrorCode.UNAVAILABLE, result.thenApply(_ -> true)))
+                .isPresent())
+        .isEqualTo(isConfirmedInTime);
+  }
+
   /** The ledger may know a new key, and it answers only after {@code pauseMillis}. */
   @ParameterizedTest
   @CsvSource({
