@@ -32,6 +32,16 @@ It needs proof that no byte left, so the HTTP client reports a request that neve
 The wallet now builds on the latest state, and records the range that it lacks. A payment searches that range at the zone, in parallel with the first
 read. With 300 earlier payments, `ColdStartTest` bounds the responses of a first payment, refund or repeated deposit at 15 KB.
 
+A first payment from the key alone, through a gateway with TLS and a delaying proxy, in a JVM that had already loaded its classes. These are single
+runs on a busy shared 32-core machine; bytes count both directions, with TLS but without TCP headers.
+
+| Link | 5 earlier payments | 100,000 earlier payments |
+| --- | --- | --- |
+| 150 ms, 1.6 Mbit/s | 730 ms, 19.3 KB | 719 ms, 19.4 KB |
+| 700 ms, 128 kbit/s | 3.9 s, 25.8 KB | 3.9 s, 26.0 KB |
+
+That is four round trips, on three parallel connections. The slow link opens a fourth, to ask the ledger about a seal after 2 s.
+
 This trusts the zone not to omit a match, which the full index did not. Indexing in the background would end that, but costs a phone its whole history
 in traffic. Only `synchronize`, and so `payouts`, indexes everything.
 

@@ -33,9 +33,6 @@ public final class ReceivedCredits {
 
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The height of the last credit, its sequence, and the number of credits. Names sort by age. */
-  private static final String NAME_FORMAT = "%019d-%019d-%d.json";
-
   private final Path root;
   private final Path directory;
   private final Address channel;
@@ -67,10 +64,15 @@ public final class ReceivedCredits {
     CreditRecord last = needed.getLast();
     long height = StoredCredits.getHeight(last);
     if (height > booksHeight || last.getCreditSequence() > latestSequence) {
+      // Names sort by age, and tell which files the books cover.
       JsonFiles.writeSecret(
           directory.resolve(
               String.format(
-                  Locale.ROOT, NAME_FORMAT, height, last.getCreditSequence(), needed.size())),
+                  Locale.ROOT,
+                  "%019d-%019d-%d.json",
+                  height,
+                  last.getCreditSequence(),
+                  needed.size())),
           EvidenceBackup.create(connection.getNetwork().getNetworkId(), channel, null, needed));
       latestSequence = Math.max(latestSequence, last.getCreditSequence());
       newFileCount++;
