@@ -11,30 +11,29 @@ import java.util.concurrent.TimeUnit;
 final class GroupClock {
   private final EventLoop loop;
 
-  /** Relative to the local monotonic clock, so a silent peer's last report stays usable. */
-  private final Map<NodeId, Long> peerOffsetMillis = new HashMap<>();
+  /** A report ages by the local monotonic clock, so a silent peer's last one stays usable. */
+  private record Report(long timeMillis, long receivedNanos) {}
+
+  private final Map<NodeId, Report> reports = new HashMap<>();
 
   GroupClock(EventLoop loop) {
     this.loop = loop;
   }
 
   void recordReport(NodeId peer, long timeMillis) {
-    peerOffsetMillis.put(peer, timeMillis - getMonotonicMillis());
+    reports.put(peer, new Report(timeMillis, loop.nanoTime()));
   }
 
   long getTimeMillis() {
-    long monotonicMillis = getMonotonicMillis();
-    long[] times = new long[peerOffsetMillis.size() + 1];
+    long nowNanos = loop.nanoTime();
+    long[] times = new long[reports.size() + 1];
     int count = 0;
-    for (long offset : peerOffsetMillis.values()) {
-      times[count++] = monotonicMillis + offset;
+    for (Report report : reports.values()) {
+      times[count++] =
+          report.timeMillis + TimeUnit.NANOSECONDS.toMillis(nowNanos - report.receivedNanos);
     }
     times[count] = loop.currentTimeMillis();
     Arrays.sort(times);
     return times[count / 2];
-  }
-
-  private long getMonotonicMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
   }
 }
