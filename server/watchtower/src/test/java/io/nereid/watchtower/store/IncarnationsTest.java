@@ -3,7 +3,8 @@ package io.nereid.watchtower.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.store.PeerTopics.Heartbeat;
+import io.nereid.watchtower.store.quorum.Incarnations;
+import io.nereid.watchtower.store.quorum.PeerTopics.Heartbeat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

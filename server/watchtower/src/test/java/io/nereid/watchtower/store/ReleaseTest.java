@@ -20,6 +20,7 @@ import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.store.StoreFixture.Leader;
+import io.nereid.watchtower.store.quorum.PeerTopics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

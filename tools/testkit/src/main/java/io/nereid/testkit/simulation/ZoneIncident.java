@@ -12,7 +12,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SentMessage;
-import io.nereid.watchtower.store.PeerTopics;
+import io.nereid.watchtower.store.quorum.PeerTopics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -54,7 +54,7 @@ enum Defect {
       case WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC ->
           List.of(
               new CodePatch(
-                  WATCHTOWER + "store.ZoneStore",
+                  WATCHTOWER + "store.quorum.ZoneStore",
                   "appendBlocks",
                   "flush",
                   Defect::runCallbackAtOnce));

@@ -1,0 +1,68 @@
+package io.nereid.watchtower.store.endpoint;
+
+import io.nereid.peer.watchtower.ReadPriority;
+import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.store.quorum.StoreContext;
+import io.nereid.watchtower.store.quorum.ZoneStore;
+import io.nereid.watchtower.store.read.HistoryReader;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clients' reads of one zone's archive, which never delay an exit or a link. Owned by the event
+ * loop.
+ */
+public final class PublicReader {
+  private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Shorter than a round of the collector, which drops later reports. */
+  private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(300);
+
+  private final StoreContext context;
+  private final ZoneStore store;
+  private final ReadBarrier barrier;
+
+  public PublicReader(StoreContext context, ZoneStore store, ReadBarrier barrier) {
+    this.context = context;
+    this.store = store;
+    this.barrier = barrier;
+  }
+
+  public ZoneArchive getArchive() {
+    return store.getArchive();
+  }
+
+  /** See {@link ReadBarrier#awaitCurrent}. */
+  public void awaitCurrent(Consumer<Boolean> callback) {
+    barrier.awaitCurrent(callback);
+  }
+
+  /** Like {@link ZoneArchive#read}. */
+  public <T> void readHistory(
+      Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+    read(ReadPriority.HISTORY, HISTORY_TIMEOUT, query, callback);
+  }
+
+  public <T> void readForAudit(
+      Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+    read(ReadPriority.AUDIT, AUDIT_TIMEOUT, query, callback);
+  }
+
+  private <T> void read(
+      ReadPriority priority,
+      Duration timeout,
+      Function<ZoneHistory, @Nullable T> query,
+      Consumer<@Nullable T> callback) {
+    context
+        .reads()
+        .read(
+            store.getChain().getZone(),
+            priority,
+            timeout,
+            blocks -> query.apply(new HistoryReader(blocks, context)),
+            callback);
+  }
+}

@@ -1,0 +1,113 @@
+package io.nereid.watchtower.store.endpoint;
+
+import io.nereid.peer.watchtower.WatchtowerClient;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.log.ZoneChain;
+import io.nereid.watchtower.store.quorum.StoreContext;
+import io.nereid.watchtower.store.quorum.ZoneStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Makes a watchtower's reads of one zone linearizable. A released block is on two of the three
+ * watchtowers, so the higher of any two recovered heads covers it. Owned by the event loop.
+ */
+public final class ReadBarrier {
+  private static final Duration TIMEOUT = Duration.ofMillis(800);
+
+  private final EventLoop loop;
+  private final WatchtowerClient client;
+  private final List<NodeId> watchtowers;
+  private final ZoneChain chain;
+
+  /** The rounds whose callbacks have not run, oldest first. */
+  private final List<Round> rounds = new ArrayList<>();
+
+  private List<Consumer<Boolean>> waiting = new ArrayList<>();
+
+  public ReadBarrier(StoreContext context, WatchtowerClient client, ZoneStore store) {
+    this.loop = context.environment().loop();
+    this.client = client;
+    this.chain = store.getChain();
+    this.watchtowers = context.topology().getWatchtowers(chain.getZone());
+    store
+        .getArchive()
+        .addBlockListener(
+            _ -> {
+              if (!rounds.isEmpty()) {
+                loop.execute(this::advanceRounds);
+              }
+            });
+  }
+
+  /**
+   * Passes true to {@code callback} once the archive holds every block that was released anywhere
+   * before this call, or false after a timeout. The caller bounds the open calls.
+   */
+  void awaitCurrent(Consumer<Boolean> callback) {
+    waiting.add(callback);
+    if (waiting.size() == 1) {
+      loop.execute(this::advanceRounds);
+    }
+  }
+
+  private void advanceRounds() {
+    for (Round round : List.copyOf(rounds)) {
+      long coveringCount =
+          round.heights.stream().filter(height -> height <= chain.getReleasedHeight()).count();
+      if (coveringCount >= Topology.WATCHTOWER_QUORUM) {
+        completeRound(round, true);
+      }
+    }
+    // Reads that arrive while a round collects heights share the next one.
+    if (!waiting.isEmpty()
+        && (rounds.isEmpty() || rounds.getLast().heights.size() >= Topology.WATCHTOWER_QUORUM)) {
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    Round round = new Round(waiting);
+    waiting = new ArrayList<>();
+    rounds.add(round);
+    round.timer =
+        loop.schedule(
+            TIMEOUT,
+            () -> {
+              completeRound(round, false);
+              advanceRounds();
+            });
+    for (NodeId watchtower : watchtowers) {
+      client.queryRecoveredHead(
+          watchtower,
+          chain.getZone(),
+          head -> {
+            if (head != null) {
+              round.heights.add(head.height());
+              advanceRounds();
+            }
+          });
+    }
+  }
+
+  private void completeRound(Round round, boolean isCurrent) {
+    round.timer.cancel();
+    rounds.remove(round);
+    round.callbacks.forEach(callback -> callback.accept(isCurrent));
+  }
+
+  private static final class Round {
+    final List<Consumer<Boolean>> callbacks;
+    final List<Long> heights = new ArrayList<>();
+    Cancellable timer = () -> {};
+
+    Round(List<Consumer<Boolean>> callbacks) {
+      this.callbacks = callbacks;
+    }
+  }
+}

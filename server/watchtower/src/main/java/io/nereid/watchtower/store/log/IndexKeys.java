@@ -1,0 +1,108 @@
+package io.nereid.watchtower.store.log;
+
+import io.nereid.protocol.codec.Encoder;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.watchtower.index.IndexKey;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of the history index. Thread-safe. */
+public final class IndexKeys {
+  /** What a key's entries mean. {@code tag} is stored, through the hash. */
+  public enum Kind {
+    /** By channel: sequence, to height and entry. */
+    STATES(1),
+    /** By channel: credit sequence, to height and entry. */
+    CREDITS(2),
+    /** By link: the last link sequence of a block's debits, to height. */
+    LINK_DEBITS(3),
+    /** By link: the last link sequence of a block's credits, to height. */
+    LINK_CREDITS(4),
+    /** By link: the last link sequence of a confirmation, to height and entry. */
+    CONFIRMATIONS(5),
+    /** By link and link sequence: present if that transfer was reclaimed. */
+    RECLAIM(6),
+    /** By zone: the last epoch that a checkpoint closes, to height. */
+    CHECKPOINTS(7),
+    /** By zone: height, to log position and the distance to the outline, or 0 without one. */
+    BLOCKS(8),
+    /** By zone and height: the log position of the books after that block. */
+    BOOKS(9),
+    /** By zone and height: the log positions of later copies of a corrupt block. */
+    REPLACEMENTS(10),
+    /** By link: the last link sequence that a notice of the ledger's deliveries covers. */
+    DELIVERIES(20),
+    /** By channel, recipient and reference: sequence, to height and entry. */
+    PAYMENTS(30),
+    /** By channel and deposit id: credit sequence, to height and entry. */
+    DEPOSITS(31),
+    /** By channel and the id of the refunded payment: sequence, to height and entry. */
+    REFUNDS(32);
+
+    final int tag;
+
+    Kind(int tag) {
+      this.tag = tag;
+    }
+  }
+
+  private final long salt0;
+  private final long salt1;
+
+  IndexKeys(Hash salt) {
+    this.salt0 = salt.word0();
+    this.salt1 = salt.word1();
+  }
+
+  /** Returns the key of a channel's chain, or of its elements that have {@code reference}. */
+  public IndexKey getChannelKey(Kind kind, Address channel, @Nullable String reference) {
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out -> {
+              channel.key().value().writeTo(writePrefix(out, kind, channel.zone()));
+              if (reference != null) {
+                out.writeByte(1).writeRaw(reference.getBytes(StandardCharsets.UTF_8));
+              }
+            }));
+  }
+
+  public IndexKey getPaymentKey(Address sender, Address recipient, String reference) {
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out -> {
+              sender.key().value().writeTo(writePrefix(out, Kind.PAYMENTS, sender.zone()));
+              recipient
+                  .key()
+                  .value()
+                  .writeTo(out)
+                  .writeInt(recipient.zone())
+                  .writeRaw(reference.getBytes(StandardCharsets.UTF_8));
+            }));
+  }
+
+  public IndexKey getSourceKey(Kind kind, Address channel, Hash sourceId) {
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out ->
+                sourceId.writeTo(
+                    channel.key().value().writeTo(writePrefix(out, kind, channel.zone())))));
+  }
+
+  public IndexKey getZoneKey(Kind kind, int zone, long... qualifiers) {
+    return IndexKey.of(
+        Domain.hashUntagged(
+            out -> {
+              writePrefix(out, kind, zone);
+              for (long qualifier : qualifiers) {
+                out.writeLong(qualifier);
+              }
+            }));
+  }
+
+  /** A key without a reference has at most 55 bytes, which is one SHA-256 block. */
+  private Encoder writePrefix(Encoder out, Kind kind, int zone) {
+    return out.writeLong(salt0).writeLong(salt1).writeByte(kind.tag).writeShort(zone);
+  }
+}

@@ -1,0 +1,192 @@
+package io.nereid.watchtower.store.log;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.BooksAccumulator;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.watchtower.store.ZoneHead;
+import io.nereid.watchtower.store.read.BlockReader;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of one zone's chain: its newest released block, and the blocks after it, which may still
+ * be truncated. It does no I/O. Owned by the event loop.
+ */
+public final class ZoneChain {
+  private static final int RECENT_HEADER_COUNT = 256;
+
+  /** A block in the log, at {@code position}. */
+  public record StoredBlock(DecodedBlock block, Books books, long position) {
+    ZoneHead toHead() {
+      return new ZoneHead(block.getSignedHeader(), books);
+    }
+  }
+
+  /** A header with its hash. */
+  public record KnownHeader(BlockId id, SignedHeader signed) {}
+
+  private final int zone;
+  private final Books emptyBooks;
+  private final NavigableMap<Long, StoredBlock> unreleased = new TreeMap<>();
+  private final NavigableMap<Long, KnownHeader> recentHeaders = new TreeMap<>();
+  private @Nullable ZoneHead releasedHead;
+  private BlockId releasedId = BlockId.EMPTY_CHAIN;
+  private long syncedHeight;
+  private long unreleasedBytes;
+
+  ZoneChain(int zone, int zoneCount, @Nullable ZoneHead releasedHead) {
+    this.zone = zone;
+    this.emptyBooks = Books.createEmpty(zoneCount);
+    this.releasedHead = releasedHead;
+    if (releasedHead != null) {
+      releasedId = BlockId.of(releasedHead.block().header());
+      syncedHeight = releasedId.height();
+      recentHeaders.put(syncedHeight, new KnownHeader(releasedId, releasedHead.block()));
+    }
+  }
+
+  public int getZone() {
+    return zone;
+  }
+
+  public @Nullable ZoneHead getReleasedHead() {
+    return releasedHead;
+  }
+
+  public BlockId getReleasedId() {
+    return releasedId;
+  }
+
+  public long getReleasedHeight() {
+    return releasedId.height();
+  }
+
+  public BlockId getLastId() {
+    return unreleased.isEmpty() ? releasedId : unreleased.lastEntry().getValue().block.id();
+  }
+
+  public long getLastHeight() {
+    return releasedId.height() + unreleased.size();
+  }
+
+  public long getSyncedHeight() {
+    return syncedHeight;
+  }
+
+  public BlockId getSyncedId() {
+    return Objects.requireNonNull(findId(syncedHeight));
+  }
+
+  public long getUnreleasedBytes() {
+    return unreleasedBytes;
+  }
+
+  public Collection<StoredBlock> listUnreleased(long fromHeight) {
+    return unreleased.tailMap(fromHeight, true).values();
+  }
+
+  /** Returns as many of the unreleased blocks in the inclusive range as one message may hold. */
+  public List<DecodedBlock> listUnreleasedBatch(long fromHeight, long toHeight) {
+    List<DecodedBlock> blocks = new ArrayList<>();
+    long byteCount = 0;
+    for (StoredBlock stored : listUnreleased(fromHeight)) {
+      int size = stored.block.payload().size();
+      if (stored.block.id().height() > toHeight
+          || !BlockReader.fitsBatch(blocks.size(), byteCount, size)) {
+        break;
+      }
+      blocks.add(stored.block);
+      byteCount += size;
+    }
+    return blocks;
+  }
+
+  public @Nullable StoredBlock findUnreleased(BlockId id) {
+    return containsRecent(id) ? unreleased.get(id.height()) : null;
+  }
+
+  /** Returns the header of a recent or unsynced block, or null for any other height. */
+  public @Nullable KnownHeader findHeader(long height) {
+    return recentHeaders.get(height);
+  }
+
+  public @Nullable BlockId findId(long height) {
+    KnownHeader header = findHeader(height);
+    return height == 0 ? BlockId.EMPTY_CHAIN : header == null ? null : header.id;
+  }
+
+  public boolean containsRecent(BlockId id) {
+    return id.equals(findId(id.height()));
+  }
+
+  public boolean isExtendedBy(BlockHeader header) {
+    BlockId last = getLastId();
+    return header.height() == last.height() + 1 && header.priorHash().equals(last.hash());
+  }
+
+  /**
+   * Returns the books after {@code block}, which extends this chain.
+   *
+   * @throws VerificationException if they are not the books that its header names
+   */
+  Books computeBooks(SignedBlock block) {
+    Books prior =
+        !unreleased.isEmpty()
+            ? unreleased.lastEntry().getValue().books
+            : releasedHead == null ? emptyBooks : releasedHead.books();
+    BooksAccumulator accumulator = new BooksAccumulator(prior);
+    block.entries().forEach(accumulator::apply);
+    Books books = accumulator.toBooks();
+    if (!books.computeHash().equals(block.header().booksHash())) {
+      throw new VerificationException(
+          "books_hash of block " + block.header().height() + " does not follow from its entries");
+    }
+    return books;
+  }
+
+  void append(StoredBlock stored) {
+    BlockId id = stored.block.id();
+    unreleased.put(id.height(), stored);
+    unreleasedBytes += stored.block.payload().size();
+    recentHeaders.put(id.height(), new KnownHeader(id, stored.block.getSignedHeader()));
+  }
+
+  /** Notes that the log is durable up to {@code id}, unless that block has been truncated. */
+  public void markSynced(BlockId id) {
+    if (id.height() > syncedHeight && containsRecent(id)) {
+      syncedHeight = id.height();
+    }
+  }
+
+  /** Releases the oldest unreleased block. */
+  StoredBlock releaseNext() {
+    StoredBlock stored = unreleased.pollFirstEntry().getValue();
+    unreleasedBytes -= stored.block.payload().size();
+    releasedHead = stored.toHead();
+    releasedId = stored.block.id();
+    long oldestKept = Math.min(syncedHeight, releasedId.height()) - RECENT_HEADER_COUNT;
+    while (recentHeaders.firstKey() < oldestKept) {
+      recentHeaders.pollFirstEntry();
+    }
+    return stored;
+  }
+
+  /** Drops the blocks above {@code height}, which is at least the released height. */
+  public void truncateAbove(long height) {
+    while (!unreleased.isEmpty() && unreleased.lastKey() > height) {
+      StoredBlock stored = unreleased.pollLastEntry().getValue();
+      unreleasedBytes -= stored.block.payload().size();
+      recentHeaders.remove(stored.block.id().height());
+    }
+    syncedHeight = Math.min(syncedHeight, getLastHeight());
+  }
+}

@@ -1,0 +1,69 @@
+package io.nereid.watchtower.store.quorum;
+
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.quorum.PeerTopics.ChainReport;
+import io.nereid.watchtower.store.quorum.PeerTopics.Heartbeat;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Tracks which process runs on each peer watchtower. An empty disk rules out a counter, so each
+ * process picks a random id. A peer's new id is recognized only if it comes with the current
+ * challenge, which then changes, so a delayed heartbeat cannot bring an earlier process back.
+ */
+public final class Incarnations {
+  private static final class Peer {
+    long incarnation;
+    long challenge;
+    long echo;
+  }
+
+  private final RandomGenerator random;
+  private final NodeId localNode;
+  private final long localIncarnation;
+  private final Map<NodeId, Peer> peers = new HashMap<>();
+
+  public Incarnations(RandomGenerator random, NodeId localNode) {
+    this.random = random;
+    this.localNode = localNode;
+    this.localIncarnation = generateId();
+  }
+
+  /** Returns the id of the process on {@code watchtower}, or 0 if none is recognized. */
+  public long getIncarnation(NodeId watchtower) {
+    return watchtower.equals(localNode) ? localIncarnation : getPeer(watchtower).incarnation;
+  }
+
+  public Heartbeat createHeartbeat(NodeId receiver, List<ChainReport> chains) {
+    Peer peer = getPeer(receiver);
+    return new Heartbeat(localIncarnation, peer.challenge, peer.echo, peer.incarnation, chains);
+  }
+
+  /** Returns whether this process and the one that sent {@code heartbeat} recognize each other. */
+  public boolean acceptHeartbeat(NodeId sender, Heartbeat heartbeat) {
+    Peer peer = getPeer(sender);
+    peer.echo = heartbeat.challenge();
+    if (heartbeat.incarnation() != peer.incarnation && heartbeat.echo() == peer.challenge) {
+      peer.incarnation = heartbeat.incarnation();
+      peer.challenge = generateId();
+    }
+    return heartbeat.incarnation() == peer.incarnation
+        && heartbeat.receiverIncarnation() == localIncarnation;
+  }
+
+  private Peer getPeer(NodeId watchtower) {
+    return peers.computeIfAbsent(
+        watchtower,
+        _ -> {
+          Peer peer = new Peer();
+          peer.challenge = generateId();
+          return peer;
+        });
+  }
+
+  private long generateId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,169 @@
+package io.nereid.watchtower.store.quorum;
+
+import io.nereid.peer.watchtower.ReleaseTopics.Standing;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.ArchiveStatus;
+import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.store.log.ZoneChain;
+import io.nereid.watchtower.store.quorum.PeerTopics.ChainReport;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks what the ledger and the peers say about one zone, and derives from it whether this
+ * watchtower counts toward the zone's quorum and may serve reads. Owned by the event loop.
+ */
+public final class StandingTracker {
+  /** Covers a new connection to a peer and several of its heartbeats. */
+  private static final Duration BACKFILL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final StoreContext context;
+  private final ZoneChain chain;
+  private final ZoneRecovery recovery;
+
+  /** Null until the first fresh ledger head. */
+  private @Nullable ZoneFence fence;
+
+  /** When a peer last reported more than this watchtower holds; at first, the first head's time. */
+  private long lastBehindNanos;
+
+  /** The last released height above this watchtower's that a peer reported, and when. */
+  private long peerReleasedHeight;
+
+  private long peerReleasedNanos;
+  private boolean contradictsLedger;
+
+  StandingTracker(StoreContext context, ZoneChain chain) {
+    this.context = context;
+    this.chain = chain;
+    this.recovery = new ZoneRecovery(context.listPeers(chain.getZone()));
+  }
+
+  public @Nullable ZoneFence getFence() {
+    return fence;
+  }
+
+  /** Returns whether {@code newFence} is the first one, or has another key generation. */
+  boolean updateFence(ZoneFence newFence) {
+    boolean newGeneration = fence == null || fence.getGeneration() != newFence.getGeneration();
+    fence = newFence;
+    recovery.addBooksHeight(newFence.account().booksHeight());
+    if (newGeneration) {
+      recovery.clearHeights();
+      lastBehindNanos = getNanos();
+    }
+    return newGeneration;
+  }
+
+  /** Fences the zone until this process ends, since a cut excludes a released block. */
+  void markLedgerContradiction() {
+    contradictsLedger = true;
+  }
+
+  public @Nullable String describeContradiction() {
+    return contradictsLedger
+        ? "a released block of zone " + chain.getZone() + " is void under the cut on the ledger"
+        : null;
+  }
+
+  public void receiveReleasedHeight(long height) {
+    recovery.addReleasedHeight(height);
+  }
+
+  public void receiveRecoveryPoint(int generation, long height) {
+    if (fence != null && generation == fence.getGeneration()) {
+      recovery.addLeaderHeight(height);
+    }
+  }
+
+  /** Takes a report that {@code peer} sent after it recognized this process. */
+  void recordReport(NodeId peer, ChainReport report) {
+    if (report.released().height() > chain.getReleasedHeight()) {
+      peerReleasedHeight = report.released().height();
+      peerReleasedNanos = getNanos();
+    }
+    if (fence != null && report.generation() == fence.getGeneration()) {
+      recovery.addPeerHeight(peer, report.synced().height());
+      if (report.synced().height() > chain.getSyncedHeight()) {
+        lastBehindNanos = getNanos();
+      }
+    }
+  }
+
+  public ChainReport createReport() {
+    return new ChainReport(
+        chain.getZone(),
+        getGeneration(),
+        getStanding(),
+        chain.getSyncedId(),
+        chain.getReleasedId());
+  }
+
+  public ArchiveStatus getStatus() {
+    return new ArchiveStatus(
+        chain.getZone(),
+        chain.getSyncedId(),
+        chain.getReleasedHeight(),
+        fence == null ? 0 : fence.account().booksHeight(),
+        getGeneration(),
+        fence != null && fence.isRetired(),
+        isSealed(),
+        isRecovering(),
+        isAwaitingBackfill(),
+        isOutdated(),
+        context.lease().isFresh());
+  }
+
+  public int getGeneration() {
+    return fence == null ? 0 : fence.getGeneration();
+  }
+
+  public Standing getStanding() {
+    return !isAccepting()
+        ? Standing.FENCED
+        : isRecovering() ? Standing.RECOVERING : Standing.ACTIVE;
+  }
+
+  /**
+   * Returns whether the chain holds every block that this watchtower has acknowledged, and is known
+   * to be valid under the cut of {@code generation}.
+   */
+  public boolean isWitness(int generation) {
+    return fence != null && fence.getGeneration() >= generation && hasRecovered(Set.of());
+  }
+
+  /** See {@link ZoneArchive#hasRecovered}. */
+  boolean hasRecovered(Set<NodeId> lostPeers) {
+    return !contradictsLedger
+        && (!isRecovering() || recovery.hasCaughtUpWithPeers(chain.getSyncedHeight(), lostPeers));
+  }
+
+  private boolean isSealed() {
+    return fence != null && fence.account().isSealed();
+  }
+
+  boolean isAccepting() {
+    return fence != null && fence.isOpen() && !contradictsLedger && context.lease().isFresh();
+  }
+
+  private boolean isRecovering() {
+    return !recovery.isComplete(chain.getSyncedHeight());
+  }
+
+  /** Once the zone is sealed, a lone watchtower awaits no backfill from a silent peer. */
+  private boolean isAwaitingBackfill() {
+    boolean alone = isSealed() && getNanos() - lastBehindNanos > BACKFILL_TIMEOUT.toNanos();
+    return isRecovering() && !alone;
+  }
+
+  private boolean isOutdated() {
+    return isSealed()
+        && peerReleasedHeight > chain.getReleasedHeight()
+        && getNanos() - peerReleasedNanos <= BACKFILL_TIMEOUT.toNanos();
+  }
+
+  private long getNanos() {
+    return context.environment().loop().nanoTime();
+  }
+}

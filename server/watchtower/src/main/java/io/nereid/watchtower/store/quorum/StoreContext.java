@@ -1,0 +1,29 @@
+package io.nereid.watchtower.store.quorum;
+
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.log.BlockStore;
+import io.nereid.watchtower.store.log.BlockVerifier;
+import io.nereid.watchtower.store.read.ReadPool;
+import java.util.List;
+
+/** What the zones of one watchtower share. */
+public record StoreContext(
+    Environment environment,
+    Topology topology,
+    BlockStore store,
+    BlockVerifier verifier,
+    ReadPool reads,
+    Incarnations incarnations,
+    LedgerLease lease) {
+  public Network getNetwork() {
+    return environment.network();
+  }
+
+  public List<NodeId> listPeers(int zone) {
+    NodeId localNode = getNetwork().getLocalNode();
+    return topology.getWatchtowers(zone).stream().filter(node -> !node.equals(localNode)).toList();
+  }
+}

@@ -1,0 +1,100 @@
+package io.nereid.watchtower.store.quorum;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.store.ArchiveStatus;
+import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.store.ZoneHead;
+import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.store.log.ZoneChain;
+import io.nereid.watchtower.store.log.ZoneChain.KnownHeader;
+import io.nereid.watchtower.store.read.HistoryReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The read side of a {@link ZoneStore}. Owned by the event loop. */
+final class StoredArchive implements ZoneArchive {
+  private final StoreContext context;
+  private final ZoneChain chain;
+  private final StandingTracker tracker;
+  private final List<Consumer<ProvenBlock>> blockListeners = new ArrayList<>();
+  private final List<BiConsumer<SignedHeader, SignedHeader>> equivocationListeners =
+      new ArrayList<>();
+
+  StoredArchive(StoreContext context, ZoneChain chain, StandingTracker tracker) {
+    this.context = context;
+    this.chain = chain;
+    this.tracker = tracker;
+  }
+
+  @Override
+  public int getZone() {
+    return chain.getZone();
+  }
+
+  @Override
+  public @Nullable ZoneHead getHead() {
+    return chain.getReleasedHead();
+  }
+
+  @Override
+  public ArchiveStatus getStatus() {
+    return tracker.getStatus();
+  }
+
+  @Override
+  public boolean hasRecovered(Set<NodeId> lostPeers) {
+    return tracker.hasRecovered(lostPeers);
+  }
+
+  @Override
+  public boolean hasRecentHeader(BlockHeader header) {
+    KnownHeader known = chain.findHeader(header.height());
+    return known != null
+        && header.height() <= chain.getReleasedHeight()
+        && known.signed().header().equals(header);
+  }
+
+  @Override
+  public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+    KnownHeader known = chain.findHeader(height);
+    if (known != null) {
+      callback.accept(known.signed());
+    } else {
+      context.reads().read(getZone(), blocks -> blocks.findHeader(height), callback);
+    }
+  }
+
+  @Override
+  public <T> void read(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+
+    context
+        .reads()
+        .read(getZone(), blocks -> query.apply(new HistoryReader(blocks, context)), callback);
+  }
+
+  @Override
+  public void addBlockListener(Consumer<ProvenBlock> listener) {
+    blockListeners.add(listener);
+  }
+
+  @Override
+  public void addEquivocationListener(BiConsumer<SignedHeader, SignedHeader> listener) {
+    equivocationListeners.add(listener);
+  }
+
+  void publishBlock(ProvenBlock block) {
+    blockListeners.forEach(listener -> listener.accept(block));
+  }
+
+  void publishEquivocation(SignedHeader stored, SignedHeader other) {
+    equivocationListeners.forEach(listener -> listener.accept(stored, other));
+  }
+}

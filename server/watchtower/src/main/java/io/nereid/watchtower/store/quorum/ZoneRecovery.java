@@ -1,0 +1,74 @@
+package io.nereid.watchtower.store.quorum;
+
+import io.nereid.runtime.net.NodeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides when a started watchtower again holds every block of a zone that it may have acknowledged
+ * before. It cannot tell an old or empty disk from a current one, so every start recovers.
+ */
+final class ZoneRecovery {
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final List<NodeId> peers;
+  private final Map<NodeId, Long> peerHeights = new HashMap<>();
+  private long leaderHeight = UNKNOWN;
+  private long booksHeight = UNKNOWN;
+  private long releasedHeight = UNKNOWN;
+  private boolean complete;
+
+  ZoneRecovery(List<NodeId> peers) {
+    this.peers = peers;
+  }
+
+  /** Notes the height that {@code peer} had synced after it recognized this process. */
+  void addPeerHeight(NodeId peer, long height) {
+    peerHeights.merge(peer, height, Math::min);
+  }
+
+  /** Notes the height that a confirmed leader had signed after this process started. */
+  void addLeaderHeight(long height) {
+    leaderHeight = Math.min(leaderHeight, height);
+  }
+
+  /** Notes the height of the zone's books on the ledger. */
+  void addBooksHeight(long height) {
+    booksHeight = Math.min(booksHeight, height);
+  }
+
+  /** Notes the height that a leader has released. */
+  void addReleasedHeight(long height) {
+    releasedHeight = Math.min(releasedHeight, height);
+  }
+
+  /** Forgets the heights, which a cut may have made void. */
+  void clearHeights() {
+    peerHeights.clear();
+    leaderHeight = UNKNOWN;
+  }
+
+  boolean isComplete(long syncedHeight) {
+    complete =
+        complete || syncedHeight >= leaderHeight || hasCaughtUpWithPeers(syncedHeight, Set.of());
+    return complete;
+  }
+
+  /**
+   * Returns whether the chain is as long as those of the peers that are not lost; one must remain.
+   * Peers that were all restored from backups agree with each other, so it must also reach the
+   * ledger's books and what a leader has released.
+   */
+  boolean hasCaughtUpWithPeers(long syncedHeight, Set<NodeId> lostPeers) {
+    return !lostPeers.containsAll(peers)
+        && syncedHeight >= booksHeight
+        && (releasedHeight == UNKNOWN || syncedHeight >= releasedHeight)
+        && peers.stream()
+            .allMatch(
+                peer ->
+                    lostPeers.contains(peer)
+                        || syncedHeight >= peerHeights.getOrDefault(peer, UNKNOWN));
+  }
+}

@@ -1,0 +1,99 @@
+package io.nereid.watchtower.store.repair;
+
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.metrics.HealthCheck;
+import io.nereid.runtime.metrics.Metrics;
+import io.nereid.watchtower.index.IndexEntry;
+import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.store.quorum.StoreContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds and repairs damage to the block log and its index while the node serves. Owned by the event
+ * loop.
+ */
+public final class StoreRepair {
+  /** A repair that takes less is not worth an alert. */
+  private static final Duration ALERT_DELAY = Duration.ofSeconds(10);
+
+  private final StoreContext context;
+  private final EventLoop loop;
+  private final StoreScrubber scrubber;
+  private final IndexRepair indexRepair;
+  private final Map<Integer, BlockRestorer> restorers = new TreeMap<>();
+  private long lastIntactNanos;
+
+  public StoreRepair(StoreContext context, BlockFetcher fetcher, StoreOptions options) {
+    this.context = context;
+    this.loop = context.environment().loop();
+    this.scrubber =
+        new StoreScrubber(
+            loop,
+            context.store(),
+            (from, to) -> restorers.values().forEach(it -> it.addRange(from, to)));
+    this.indexRepair = new IndexRepair(loop, context.store(), fetcher, options.flushRecords());
+    this.lastIntactNanos = loop.nanoTime();
+    Metrics metrics = context.environment().metrics();
+    for (int zone : context.topology().listAssignedZones(context.getNetwork().getLocalNode())) {
+      BlockRestorer restorer = new BlockRestorer(context, fetcher, zone);
+      restorers.put(zone, restorer);
+      metrics.registerCounter(
+          "nereid_watchtower_restored_blocks_total",
+          "Unreadable blocks that were replaced with a fetched copy.",
+          restorer::getRestoredCount,
+          "zone",
+          Integer.toString(zone));
+    }
+    metrics.registerCounter(
+        "nereid_watchtower_rebuilt_index_runs_total",
+        "Damaged index files that were rebuilt.",
+        context.store().getIndex()::getRebuiltCount);
+    metrics.registerHealthCheck(
+        HealthCheck.DATA_DAMAGED,
+        () -> loop.nanoTime() - lastIntactNanos < ALERT_DELAY.toNanos() ? null : describeDamage());
+  }
+
+  /** Repairs a block that a read found corrupt, and then the rest of its segment. */
+  public void addCorruptBlock(int zone, long height) {
+    BlockRestorer restorer = Objects.requireNonNull(restorers.get(zone));
+    context
+        .reads()
+        .<List<IndexEntry>>read(
+            zone,
+            blocks -> blocks.listBlockEntries(height, 1),
+            entries -> {
+              for (IndexEntry entry : Objects.requireNonNullElse(entries, List.<IndexEntry>of())) {
+                restorer.addRange(entry.location(), entry.location() + 1);
+                scrubber.addDamagedPosition(entry.location());
+              }
+            });
+  }
+
+  public void tick() {
+    scrubber.tick();
+    indexRepair.tick();
+    if (describeDamage() == null) {
+      lastIntactNanos = loop.nanoTime();
+    }
+  }
+
+  private @Nullable String describeDamage() {
+    for (Map.Entry<Integer, BlockRestorer> entry : restorers.entrySet()) {
+      long height = entry.getValue().getCorruptHeight();
+      if (height > 0) {
+        return "block "
+            + height
+            + " of zone "
+            + entry.getKey()
+            + " is unreadable, and is not restored yet";
+      }
+    }
+    String path = context.store().getIndex().findDamagedFile();
+    return path == null ? null : path + " is damaged, and is not rebuilt yet";
+  }
+}
