@@ -10,6 +10,7 @@ import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.Metrics;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -126,10 +127,52 @@ public final class LedgerNode {
         "key_retired",
         "1 if the zone's newest key is retired",
         zone -> zone.isKeyRetired() ? 1 : 0);
+    registerDisputeGauges(metrics, zoneCount);
+  }
+
+  private void registerDisputeGauges(Metrics metrics, int zoneCount) {
+    registerHeadGauges(
+        metrics,
+        zoneCount,
+        "frozen",
+        "1 if the sealed zone's books are final",
+        (head, zone) -> head.getDisputes(zone).isFrozen() ? 1 : 0);
+    registerHeadGauges(
+        metrics,
+        zoneCount,
+        "in_fallback",
+        "1 if the zone's exits are paid without approval",
+        (head, zone) -> head.getDisputes(zone).isInFallback() ? 1 : 0);
+    registerHeadGauges(
+        metrics,
+        zoneCount,
+        "unattested_blocks",
+        "Blocks since the countdown to the fallback started",
+        (head, zone) -> {
+          long since = head.getDisputes(zone).unattestedSince();
+          return since == 0 ? 0 : head.getHeight() - since;
+        });
+    registerHeadGauges(
+        metrics,
+        zoneCount,
+        "attesting_slots",
+        "Watchtower slots that have a key",
+        (head, zone) ->
+            head.getDisputes(zone).slots().stream().filter(slot -> slot.key() != null).count());
   }
 
   private void registerZoneGauges(
       Metrics metrics, int zoneCount, String name, String help, ToLongFunction<ZoneAccount> value) {
+    registerHeadGauges(
+        metrics, zoneCount, name, help, (head, zone) -> value.applyAsLong(head.getZone(zone)));
+  }
+
+  private void registerHeadGauges(
+      Metrics metrics,
+      int zoneCount,
+      String name,
+      String help,
+      ToLongBiFunction<LedgerHead, Integer> value) {
     for (int i = 0; i < zoneCount; i++) {
       int zone = i;
       metrics.registerGauge(
@@ -137,7 +180,7 @@ public final class LedgerNode {
           help,
           () -> {
             LedgerHead head = getHead();
-            return head == null ? 0 : value.applyAsLong(head.getZone(zone));
+            return head == null ? 0 : value.applyAsLong(head, zone);
           },
           "zone",
           Integer.toString(zone));

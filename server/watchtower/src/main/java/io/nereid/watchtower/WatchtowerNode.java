@@ -27,7 +27,9 @@ public final class WatchtowerNode {
       StoreOptions options,
       WatchtowerCredentials credentials) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
-    WatchtowerStore store = new WatchtowerStore(environment, genesis, topology, ledger, options);
+    WatchtowerStore store =
+        new WatchtowerStore(
+            environment, genesis, topology, ledger, options, credentials.generation());
     WatchtowerServices.start(environment, genesis, topology, ledger, store, credentials);
     return new WatchtowerNode(store.listArchives());
   }

@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exits and netting when watchtowers are slow, cut off or lost. Each zone has three of its own. */
 class SettlementTest {
@@ -279,5 +282,66 @@ class SettlementTest {
 
   private static Receipt pay(Account sender, Account recipient, long amount) {
     return ((Outcome.Final) sender.submit(sender.sign(recipient, amount))).receipt();
+  }
+
+  @Test
+  void paysExactlyWhenWatchtowersReturnAfterTheFallbackFrozeOlderBooks() {
+    startCluster(2);
+    Account neighbour = new Account(cluster, 0, 500);
+    Account remote = new Account(cluster, 1, 500);
+    Account merchant = new Account(cluster, 0, 0);
+    pay(neighbour, merchant, 1);
+    ledger.runForBlocks(6);
+    network.partition(listZoneHosts(0), listLedgerHosts());
+    pay(neighbour, merchant, 2);
+    pay(remote, merchant, 4);
+    Claim exit = ledger.signExit(merchant);
+    Submission pending = remote.sign(merchant, 8);
+    cluster.listReplicas(0).forEach(ZoneFixture::wipeDisk);
+    assertThat(remote.submit(pending)).isInstanceOf(Outcome.Pending.class);
+    ledger.waitUntil("the fallback", () -> ledger.readHead().getDisputes(0).isInFallback());
+
+    network.heal();
+    cluster.submitClaim(exit);
+
+    assertThat(ledger.waitForPayout(merchant, 0)).isEqualTo(15);
+    assertThat(ledger.verifyNextCut(3).pool()).isEqualTo(Int128.of(985));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attestsFromTheTotalsTableAndRebuildsADamagedOne(boolean damaged) {
+    startCluster(1);
+    Account payer = new Account(cluster, 0, 10_000);
+    Claim staleExit = ledger.signExit(payer);
+    pay(payer, new Account(cluster, 0, 0), 9_000);
+    cluster.listReplicas(0).forEach(ZoneFixture::wipeDisk);
+    simulation.runFor(Duration.ofMinutes(11));
+    for (Host watchtower : cluster.listWatchtowers(0)) {
+      watchtower.restart();
+      simulation.runFor(Duration.ofSeconds(3));
+      List<String> paths = watchtower.getDrive().listPaths().stream().filter(path -> path.contains("totals")).toList();
+      assertThat(paths).as("%s", watchtower.getDrive().listPaths()).hasSize(1);
+      if (damaged) {
+        watchtower.getDrive().corruptByte(paths.getFirst(), 50);
+      }
+    }
+    network.dropMessages(
+        message ->
+            message.decode(LedgerTopics.REQUESTS).orElse(null)
+                    instanceof LedgerTopics.SubmitClaims submit
+                && submit.claims().getFirst() instanceof Claim.Challenge);
+
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(payer, 0)).isEqualTo(1_000);
+    long lookupCount =
+        cluster.listWatchtowers(0).stream()
+            .mapToLong(
+                host ->
+                    host.getMetrics()
+                        .getValue("nereid_watchtower_attestation_lookups_total", "zone", "0"))
+            .sum();
+    assertThat(lookupCount > 0).as("lookups in the history").isEqualTo(damaged);
   }
 }

@@ -93,8 +93,8 @@ final class Pool {
    * can tell which of them holds the money for an unnetted transfer, so they settle as one zone.
    */
   void settleDebts(List<Integer> sharingZones) {
-    sharingZones.forEach(zone -> sharingZones.forEach(debts.get(zone)::remove));
     settleFromOwnFunds();
+    sharingZones.forEach(zone -> sharingZones.forEach(debts.get(zone)::remove));
     for (int zone : sharingZones) {
       gatherFunds(
           zone, debts.get(zone).values().stream().reduce(Int128.ZERO, Int128::add), sharingZones);

@@ -55,6 +55,7 @@ public final class BlockReleaser {
     final NodeId node;
     final int index;
     List<Long> incarnations;
+    int keyGeneration;
     boolean active;
     long syncedHeight;
     long sentHeight;
@@ -187,7 +188,9 @@ public final class BlockReleaser {
       return;
     }
     for (Target target : targets) {
-      if (target.node.equals(sender)) {
+      // A replaced watchtower may still run, but its successor has not copied what it stores now.
+      if (target.node.equals(sender) && acknowledgement.keyGeneration() >= target.keyGeneration) {
+        target.keyGeneration = acknowledgement.keyGeneration();
         updateTarget(target, acknowledgement);
         sendBlocks(target);
         advanceRelease();

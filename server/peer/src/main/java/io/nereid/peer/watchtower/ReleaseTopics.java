@@ -41,6 +41,7 @@ public final class ReleaseTopics {
    * A watchtower's report to a leader.
    *
    * @param generation the zone's key generation in the newest ledger head that the sender knows
+   * @param keyGeneration that of the sender's own signing key
    * @param synced the end of a chain that the sender has synced
    * @param incarnations for each of the zone's watchtowers, the random id of the process that the
    *     sender takes to be running there, or 0 if it knows none
@@ -49,6 +50,7 @@ public final class ReleaseTopics {
   public record Acknowledgement(
       int zone,
       int generation,
+      int keyGeneration,
       Standing standing,
       BlockId synced,
       List<Long> incarnations,

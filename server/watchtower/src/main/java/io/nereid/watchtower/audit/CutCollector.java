@@ -115,6 +115,11 @@ final class CutCollector {
       } else if (exits == null) {
         missing.add("the exit payouts of zone " + zone + " are not compared with its titles yet");
         awaitsComparison = true;
+      } else if (ledger.getDisputes(zone).isFrozen()
+          && position.getHeight() > ledger.getZone(zone).booksHeight()) {
+        // Those books count credits that the ledger has delivered too.
+        missing.add("zone " + zone + " has blocks above its frozen books");
+        statements.add(new ZoneStatement(new ZonePosition.Unavailable(), exits));
       } else {
         statements.add(new ZoneStatement(position, exits));
       }

@@ -37,6 +37,7 @@ final class AttestationDuty {
 
   private final DutyContext context;
   private final WatchtowerCredentials credentials;
+  private final TotalsTable table;
   private final SigningKey key;
   private final int slot;
 
@@ -48,12 +49,23 @@ final class AttestationDuty {
   private Claim.@Nullable Attested claim;
 
   private boolean busy;
+  private long lookupCount;
 
-  AttestationDuty(DutyContext context, WatchtowerCredentials credentials) {
+  AttestationDuty(DutyContext context, WatchtowerCredentials credentials, TotalsTable table) {
+    this.table = table;
     this.context = context;
     this.credentials = credentials;
     this.key = credentials.toSigningKey();
     this.slot = context.schedule().index();
+    context
+        .env()
+        .metrics()
+        .registerCounter(
+            "nereid_watchtower_attestation_lookups_total",
+            "Exits whose totals were read from the history, since the local table was incomplete.",
+            () -> lookupCount,
+            "zone",
+            Integer.toString(context.zone()));
   }
 
   void checkDue() {
@@ -111,6 +123,20 @@ final class AttestationDuty {
   }
 
   private void readTotals(BlockId head, int firstIndex, List<ExitView> exits) {
+    table.readTotals(
+        exits.stream().map(exit -> exit.channel().key()).toList(),
+        totals -> {
+          if (totals == null) {
+            readTotalsFromHistory(head, firstIndex, exits);
+          } else {
+            signClaim(head, firstIndex, totals);
+          }
+        });
+  }
+
+  /** Serves while the table is being built, which takes as long as reading every block. */
+  private void readTotalsFromHistory(BlockId head, int firstIndex, List<ExitView> exits) {
+    lookupCount += exits.size();
     List<List<ExitView>> parts =
         exits.stream().gather(Gatherers.windowFixed(EXITS_PER_READ)).toList();
     Map<Integer, List<ExitTotals>> results = new TreeMap<>();

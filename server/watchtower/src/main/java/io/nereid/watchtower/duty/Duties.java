@@ -10,23 +10,28 @@ import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.ZoneArchive;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defends the users of a watchtower's zones on the ledger. Duties store nothing: they read the
- * contract's exits and cursors at each start, and follow the ledger's blocks from there. Owned by
- * the event loop.
+ * Defends the users of a watchtower's zones on the ledger. Duties store only derived totals: they
+ * read the contract's exits and cursors at each start, and follow the ledger's blocks from there.
+ * Owned by the event loop.
  */
 public final class Duties {
+  private static final Duration TOTALS_CHECK_PERIOD = Duration.ofSeconds(1);
+
   private final LedgerClient ledger;
   private final Map<Integer, ZoneDuties> zones = new TreeMap<>();
   private boolean started;
@@ -56,6 +61,7 @@ public final class Duties {
             "The last ledger block whose events the duties have processed.",
             this::getFollowedHeight);
     ledger.followHead(this::handleHead);
+    completeTotals(env.loop());
   }
 
   /** Returns the last ledger block whose events are processed; 0 while exits are being loaded. */
@@ -66,6 +72,24 @@ public final class Duties {
   /** Returns the comparison of {@code zone}'s exit payouts, or null if it is behind the epoch. */
   public @Nullable ExitAttestation findAttestation(int zone, long epoch) {
     return Objects.requireNonNull(zones.get(zone)).findAttestation(epoch);
+  }
+
+  /** Reads for one zone at a time, which leaves the other read threads to the claims. */
+  private void completeTotals(EventLoop loop) {
+    List<TotalsTable> incomplete =
+        zones.values().stream()
+            .map(ZoneDuties::getTotalsTable)
+            .filter(TotalsTable::canReadMissingBlocks)
+            .toList();
+    Consumer<Boolean> repeat =
+        progressed ->
+            loop.schedule(
+                progressed ? Duration.ZERO : TOTALS_CHECK_PERIOD, () -> completeTotals(loop));
+    if (incomplete.isEmpty()) {
+      repeat.accept(false);
+    } else {
+      incomplete.get(loop.getRandom().nextInt(incomplete.size())).readMissingBlocks(repeat);
+    }
   }
 
   private void checkConflicts(ProvenBlock block) {

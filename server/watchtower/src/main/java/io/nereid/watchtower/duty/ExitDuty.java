@@ -8,6 +8,7 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.watchtower.store.ZoneHistory;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +34,7 @@ final class ExitDuty {
   private static final int TOP_UP_RETRY_FACTOR = 5;
 
   private final DutyContext context;
-  private final Map<Address, Knowledge> exits = new HashMap<>();
+  private final Map<Address, Knowledge> exits = new LinkedHashMap<>();
   private final Map<Address, Knowledge> claimed = new HashMap<>();
   private final ClaimQueue<Address> challenges;
   private final ClaimQueue<Address> topUps;
@@ -57,6 +58,13 @@ final class ExitDuty {
 
   boolean isEmpty() {
     return exits.isEmpty();
+  }
+
+  /** Returns the exiting channels after the first {@code skippedCount}. */
+  List<Address> listChannels(int skippedCount) {
+    return skippedCount == exits.size()
+        ? List.of()
+        : exits.keySet().stream().skip(skippedCount).toList();
   }
 
   void updateExit(Address channel, long openedSequence, Int128 creditTotal) {

@@ -19,6 +19,8 @@ final class ZoneDuties {
   private final BooksDuty books;
   private final WithdrawalDuty withdrawals;
   private final PaymentDuty payments;
+  private final TotalsTable totals;
+  private final LateBlockDuty lateBlocks;
   private final AttestationDuty attestations;
   private final CloseDuty closeRequests;
   private final ConflictDetector conflicts;
@@ -30,7 +32,9 @@ final class ZoneDuties {
     this.books = new BooksDuty(context);
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);
-    this.attestations = new AttestationDuty(context, credentials);
+    this.lateBlocks = new LateBlockDuty(context, exits);
+    this.totals = new TotalsTable(context);
+    this.attestations = new AttestationDuty(context, credentials, totals);
     this.closeRequests = new CloseDuty(context);
     EquivocationDuty equivocations = new EquivocationDuty(context);
     this.conflicts = new ConflictDetector(context, equivocations);
@@ -45,6 +49,7 @@ final class ZoneDuties {
   void handleHead() {
     books.checkDue();
     attestations.checkDue();
+    lateBlocks.checkDue();
   }
 
   void loadExits(Runnable callback) {
@@ -95,6 +100,10 @@ final class ZoneDuties {
 
   @Nullable ExitAttestation findAttestation(long epoch) {
     return payouts.findAttestation(epoch);
+  }
+
+  TotalsTable getTotalsTable() {
+    return totals;
   }
 
   ConflictDetector getConflictDetector() {

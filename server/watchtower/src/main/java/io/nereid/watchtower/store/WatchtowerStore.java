@@ -82,7 +82,8 @@ public final class WatchtowerStore {
       Genesis genesis,
       Topology topology,
       LedgerClient ledger,
-      StoreOptions options) {
+      StoreOptions options,
+      int keyGeneration) {
     EventLoop loop = environment.loop();
     this.network = environment.network();
     this.watchtowers = new WatchtowerClient(environment, topology);
@@ -105,7 +106,7 @@ public final class WatchtowerStore {
             store,
             new BlockVerifier(loop, store.getKeys(), genesis.zones().size()),
             new ReadPool(loop, store, options.cacheBytes(), this::repairCorruptBlock),
-            new Incarnations(loop.getRandom(), network.getLocalNode()),
+            new Incarnations(loop.getRandom(), network.getLocalNode(), keyGeneration),
             new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
     BlockFetcher fetcher = new BlockFetcher(context, this::findFence);
     this.storeRepair = new StoreRepair(context, fetcher, options);
@@ -245,11 +246,20 @@ public final class WatchtowerStore {
   }
 
   private void applyLedgerHead(LedgerHead head) {
+    for (int zone : zones.keySet()) {
+      List<NodeId> watchtowers = context.topology().getWatchtowers(zone);
+      for (int slot = 0; slot < watchtowers.size(); slot++) {
+        context
+            .incarnations()
+            .raiseKeyGeneration(
+                watchtowers.get(slot), head.getDisputes(zone).slots().get(slot).generation());
+      }
+    }
     KeyRegistry registry = head.toRegistry();
     zones.forEach(
         (zone, assigned) ->
             assigned.store.applyFence(
-                new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone).isFrozen())));
+                new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone))));
   }
 
   private void repairCorruptBlock(int zone, long height) {

@@ -11,6 +11,7 @@ import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import java.util.List;
@@ -71,6 +72,9 @@ public interface ZoneHistory {
 
   /** Returns the first checkpoint whose {@code nextEpoch} is above {@code epoch}, if any. */
   @Nullable CheckpointEvidence readCheckpoint(long epoch);
+
+  /** Returns the first of the actionable blocks {@code fromHeight} to {@code toHeight}. */
+  List<ProvenBlock> readBlocks(long fromHeight, long toHeight);
 
   /** Returns the header and the books of block {@code height}, if it is actionable. */
   @Nullable ZoneHead readHead(long height);

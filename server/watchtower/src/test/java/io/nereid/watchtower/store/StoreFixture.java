@@ -146,7 +146,7 @@ final class StoreFixture {
       case WATCHTOWER -> {
         LedgerClient ledger = new LedgerClient(environment, genesis);
         List<ZoneArchive> opened =
-            new WatchtowerStore(environment, genesis, topology, ledger, OPTIONS).listArchives();
+            new WatchtowerStore(environment, genesis, topology, ledger, OPTIONS, 1).listArchives();
         opened
             .getFirst()
             .addEquivocationListener((first, second) -> equivocations.add(List.of(first, second)));

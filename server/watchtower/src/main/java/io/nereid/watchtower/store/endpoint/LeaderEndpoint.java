@@ -106,6 +106,7 @@ public final class LeaderEndpoint {
             new Acknowledgement(
                 chain.getZone(),
                 tracker.getGeneration(),
+                context.incarnations().getLocalKeyGeneration(),
                 tracker.getStanding(),
                 synced,
                 incarnations,

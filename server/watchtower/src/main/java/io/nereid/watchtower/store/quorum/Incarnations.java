@@ -11,21 +11,25 @@ import java.util.random.RandomGenerator;
 /**
  * Tracks which process runs on each peer watchtower. An empty disk rules out a counter, so each
  * process picks a random id. A peer's new id is recognized only if it comes with the current
- * challenge, which then changes, so a delayed heartbeat cannot bring an earlier process back.
+ * challenge, which then changes, so a delayed heartbeat cannot bring an earlier process back. A
+ * process whose key has been replaced is never recognized again, although it may still run.
  */
 public final class Incarnations {
   private static final class Peer {
     long incarnation;
     long challenge;
     long echo;
+    int keyGeneration;
   }
 
   private final RandomGenerator random;
   private final NodeId localNode;
+  private final int localKeyGeneration;
   private final long localIncarnation;
   private final Map<NodeId, Peer> peers = new HashMap<>();
 
-  public Incarnations(RandomGenerator random, NodeId localNode) {
+  public Incarnations(RandomGenerator random, NodeId localNode, int localKeyGeneration) {
+this.localKeyGeneration = localKeyGeneration;
     this.random = random;
     this.localNode = localNode;
     this.localIncarnation = generateId();
@@ -36,14 +40,32 @@ public final class Incarnations {
     return watchtower.equals(localNode) ? localIncarnation : getPeer(watchtower).incarnation;
   }
 
+  public int getLocalKeyGeneration() {
+    return localKeyGeneration;
+  }
+
+  /** Notes that {@code watchtower} has a key of {@code generation}, which outranks earlier ones. */
+  public void raiseKeyGeneration(NodeId watchtower, int generation) {
+    Peer peer = getPeer(watchtower);
+    if (generation > peer.keyGeneration) {
+      peer.keyGeneration = generation;
+      peer.incarnation = 0;
+    }
+  }
+
   public Heartbeat createHeartbeat(NodeId receiver, List<ChainReport> chains) {
     Peer peer = getPeer(receiver);
-    return new Heartbeat(localIncarnation, peer.challenge, peer.echo, peer.incarnation, chains);
+    return new Heartbeat(
+        localKeyGeneration, localIncarnation, peer.challenge, peer.echo, peer.incarnation, chains);
   }
 
   /** Returns whether this process and the one that sent {@code heartbeat} recognize each other. */
   public boolean acceptHeartbeat(NodeId sender, Heartbeat heartbeat) {
     Peer peer = getPeer(sender);
+    raiseKeyGeneration(sender, heartbeat.keyGeneration());
+    if (heartbeat.keyGeneration() < peer.keyGeneration) {
+      return false;
+    }
     peer.echo = heartbeat.challenge();
     if (heartbeat.incarnation() != peer.incarnation && heartbeat.echo() == peer.challenge) {
       peer.incarnation = heartbeat.incarnation();

@@ -53,7 +53,8 @@ public final class LastBlockExchange {
     }
     long booksHeight = fence.account().booksHeight();
     downloadBlocks(booksHeight);
-    if (chain.getSyncedHeight() > Math.max(booksHeight, chain.getReleasedHeight())) {
+    if (!fence.disputes().isFrozen()
+        && chain.getSyncedHeight() > Math.max(booksHeight, chain.getReleasedHeight())) {
       uploadBlocks();
       claimUploadedBlocks(booksHeight);
     } else if (upload != null) {

@@ -15,12 +15,13 @@ public final class PeerTopics {
   /**
    * What a watchtower tells each peer at every tick.
    *
+   * @param keyGeneration that of the sender's signing key
    * @param incarnation the random id of the sender's process
    * @param challenge what a new process of the receiver must echo to be recognized
    * @param echo the receiver's last challenge
    * @param receiverIncarnation the receiver's process that the sender recognizes, or 0
    */
-  public record Heartbeat(
+  public record Heartbeat(int keyGeneration,
       long incarnation,
       long challenge,
       long echo,

@@ -6,16 +6,24 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.protocol.ledger.ZoneKey;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the ledger says about one zone: which blocks are valid, and whether new ones may count.
- *
- * @param hasFinalBooks true once the books are frozen. The ledger pays exits and delivers transfers
- *     without the blocks above them, so those are void unless their release is known
  */
-public record ZoneFence(KeyRegistry registry, ZoneAccount account, boolean hasFinalBooks) {
+public record ZoneFence(KeyRegistry registry, ZoneAccount account, ZoneDisputes disputes) {
+  /** Returns whether two attestations ended the chain: later blocks are void unless known released. */
+  public boolean hasAttestedBooks() {
+    return disputes.isFrozen() && !hasUnattestedBooks();
+  }
+
+  /** Returns whether the fallback froze the books, so that any later block may have been final. */
+  public boolean hasUnattestedBooks() {
+    return disputes.isFrozen() && disputes.frozenAt() == disputes.fallbackAt();
+  }
+
   public int getGeneration() {
     return account.getGeneration();
   }

@@ -109,9 +109,9 @@ public final class ZoneStore {
       dropVoidBlocks(newFence);
     }
     long endHeight = Math.max(chain.getReleasedHeight(), newFence.account().booksHeight());
-    if (newFence.hasFinalBooks() && chain.getLastHeight() > endHeight) {
+    if (newFence.hasAttestedBooks() && chain.getLastHeight() > endHeight) {
       LOG.warn(
-          "Dropped the unreleased blocks {} to {} of zone {}, whose last books are final",
+          "Dropped the unreleased blocks {} to {} of zone {}, whose chain two attestations have ended",
           endHeight + 1,
           chain.getLastHeight(),
           zone);
@@ -159,7 +159,8 @@ public final class ZoneStore {
     }
     BlockId peerBlock = report.synced();
     if (chain.containsRecent(peerBlock)) {
-      if (report.standing() == Standing.ACTIVE && tracker.getStanding() == Standing.ACTIVE) {
+      if (fence.hasUnattestedBooks()
+          || (report.standing() == Standing.ACTIVE && tracker.getStanding() == Standing.ACTIVE)) {
         releaseUpTo(Math.min(peerBlock.height(), chain.getSyncedHeight()));
       } else if (chain.containsRecent(fence.getCut())
           && fence.getCut().height() <= Math.min(peerBlock.height(), chain.getSyncedHeight())) {
@@ -246,7 +247,7 @@ public final class ZoneStore {
       return;
     }
     if (source != Source.PEER_RELEASED
-        && fence.hasFinalBooks()
+        && fence.hasAttestedBooks()
         && header.height() > fence.account().booksHeight()) {
       return;
     }

@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers history queries from the index and the blocks that it names. */
@@ -229,6 +230,14 @@ public final class HistoryReader implements ZoneHistory {
     ProvenBlock block = blocks.readBlock(entry.location());
     return new CheckpointEvidence(
         block.getBlock().signedHeader(), (Entry.Checkpoint) block.getEntry(entry.offset()));
+  }
+
+  @Override
+  public List<ProvenBlock> readBlocks(long fromHeight, long toHeight) {
+    return readPage(
+        LongStream.rangeClosed(fromHeight, toHeight).limit(MAX_SEGMENTS).boxed().toList(),
+        1,
+        height -> blocks.readBlock(height));
   }
 
   @Override
