@@ -7,19 +7,28 @@ import io.nereid.client.rpc.ServerGroup;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Leaves;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.channel.CreditOpening;
+import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ExitOrder;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
@@ -27,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +62,9 @@ final class MaliciousWallet {
     INFLATED_TOTALS,
     EXPIRED_TRANSFER,
     /** Claims on the ledger that reuse a debit: a second payout, a delivery, an equivocation. */
-    FALSE_CLAIM
+    FALSE_CLAIM,
+    /** Exit evidence with false totals, under the key that a rebuild has replaced. */
+    RETIRED_KEY
   }
 
   /** A state on which the next transfer builds. */
@@ -110,6 +122,8 @@ final class MaliciousWallet {
       case INFLATED_TOTALS -> readHead(owner.channel(), this::inflateTotals);
       case EXPIRED_TRANSFER -> readHead(owner.channel(), this::submitExpired);
       case FALSE_CLAIM -> traffic.drawDebit().ifPresent(this::fileFalseClaim);
+      case RETIRED_KEY ->
+          Futures.observe(loop, network.getLedger().getHead(TIMEOUT), this::forgeEvidence, _ -> {});
     }
   }
 
@@ -183,6 +197,55 @@ final class MaliciousWallet {
             new Claim.StateEquivocation(debit, other),
             new Claim.HeaderEquivocation(header, traffic.findVoidHeader(header).orElse(header)));
     Futures.observe(loop, network.getLedger().submitAll(claims, TIMEOUT), _ -> {}, _ -> {});
+  }
+
+  /** Raises this channel's credit total, and another one's debit total. */
+  private void forgeEvidence(LedgerHead head) {
+    Address victim = drawOtherChannel();
+    Int128 amount = Int128.of(Wallets.DEPOSIT);
+    List<Claim> claims = new ArrayList<>();
+    forgeCredit(head, victim, new Totals(amount, Int128.of(1), Int128.ZERO)).ifPresent(claims::add);
+    // With a lost watchtower the fallback can begin, where nothing disproves a credit.
+    if (!context.scenario().losesWatchtower()) {
+      Int128 creditTotal = Int128.of(100 * Wallets.DEPOSIT);
+      forgeCredit(head, owner.channel(), new Totals(Int128.ZERO, creditTotal, Int128.ZERO))
+          .ifPresent(
+              claim -> {
+                fileStaleExit();
+                claims.add(claim);
+              });
+    }
+    context.coverage().add("attack.forged_evidence", claims.size());
+    Futures.observe(loop, network.getLedger().submitAll(claims, TIMEOUT), _ -> {}, _ -> {});
+  }
+
+  /** Signs a block at the first cut of the channel's zone, if there is one. */
+  private Optional<Claim> forgeCredit(LedgerHead head, Address channel, Totals totals) {
+    List<ZoneKey> zoneKeys = head.getZone(channel.zone()).keys();
+    if (zoneKeys.size() < 2 || zoneKeys.get(1).cutHeight() == 0) {
+      return Optional.empty();
+    }
+    CreditState state =
+        new CreditState(
+            channel, Hash.ZERO, 1, new CreditOpening(1, Hash.ZERO, 0, totals, Hash.ZERO));
+    Hash leaf = Leaves.hashCredit(state.sourceId(), state.computeHash());
+    SignedHeader block =
+        new BlockHeader(
+                network.getNetworkId(),
+                channel.zone(),
+                0,
+                zoneKeys.get(1).cutHeight(),
+                Hash.ZERO,
+                0,
+                0,
+                0,
+                1,
+                leaf,
+                Hash.ZERO)
+            .sign(context.cluster().getZoneKey(channel.zone(), 0));
+    return Optional.of(
+        new Claim.Challenge(
+            channel, null, new CreditEvidence(state, new Inclusion(block, 0, List.of())), null));
   }
 
   private Submission signValid(Head head) {

@@ -3,6 +3,7 @@ package io.nereid.testkit.simulation;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.replication.SnapshotPolicy;
+import io.nereid.runtime.config.Topology;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.SimulatedDrive;
 import io.nereid.watchtower.store.StoreOptions;
@@ -50,10 +51,21 @@ public record Scenario(
     OLD_REPLICAS_RETURN,
     /** The zone is destroyed and sealed, and its users exit. */
     DESTRUCTION,
-    /** The zone runs without the ledger, in some runs until after its seal. */
+    /**
+     * The zone, its watchtowers or both run without the ledger, in some runs until after its seal.
+     */
     LEDGER_CUTOFF,
     /** Like {@link #DESTRUCTION}, with the last blocks on one watchtower, which loses its disk. */
-    LONE_WATCHTOWER
+    LONE_WATCHTOWER,
+    /** Like {@link #DESTRUCTION}, and two of its watchtowers are away until the fallback begins. */
+    TWO_WATCHTOWERS_LOST,
+    /** The zone and all its watchtowers stop. The watchtowers return after the fallback begins. */
+    ALL_WATCHTOWERS_LOST;
+
+    /** Returns whether the zone needs watchtowers that no other zone depends on. */
+    boolean losesWatchtowerQuorum() {
+      return this == TWO_WATCHTOWERS_LOST || this == ALL_WATCHTOWERS_LOST;
+    }
   }
 
   static Scenario draw(RandomGenerator random) {
@@ -69,7 +81,9 @@ public record Scenario(
     List<Incident> incidents =
         Stream.generate(() -> drawIncident(random)).limit(cluster.zoneCount()).toList();
     return new Scenario(
-        cluster,
+        incidents.stream().anyMatch(Incident::losesWatchtowerQuorum)
+            ? cluster.withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount())
+            : cluster,
         isSmall ? drawZoneOptions(random) : ZoneOptions.DEFAULT,
         isSmall ? drawStoreOptions(random) : StoreOptions.DEFAULT,
         NetworkConditions.RELIABLE.withDelay(

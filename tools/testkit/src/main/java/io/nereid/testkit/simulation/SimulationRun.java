@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 public final class SimulationRun {
   /**
    * The time without faults between two rounds. A round lasts less than half a challenge window, so
-   * watchtowers reach the ledger as often as the fault model requires.
+   * it ends no watchtower's lease.
    */
   private static final Duration ROUND_GAP = Duration.ofSeconds(3);
 
@@ -194,6 +194,7 @@ public final class SimulationRun {
   private void checkKeys(LedgerHead head) {
     for (int zone = 0; zone < context.getZoneCount(); zone++) {
       ZoneAccount account = head.getZone(zone);
+      context.coverage().add("ledger.fallbacks", head.getDisputes(zone).isInFallback() ? 1 : 0);
       context.coverage().add("ledger.seals", account.isSealed() ? 1 : 0);
       context.coverage().add("zone.rebuilds", account.isSealed() ? 0 : account.getGeneration());
       account.reclaimed().forEach(it -> context.coverage().add("ledger.deliveries", it.count()));

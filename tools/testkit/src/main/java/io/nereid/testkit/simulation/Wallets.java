@@ -71,12 +71,19 @@ final class Wallets {
     context.repeatWhile(
         condition, 2 * gapMillis, () -> context.drawElement(maliciousWallets).runAttack());
     if (context.scenario().hasExits()) {
-      context.schedule(
-          context.drawDuration(exitPeriod), context.drawElement(maliciousWallets)::fileStaleExit);
+      int zone = context.getRandom().nextInt(context.getZoneCount());
+      scheduleExit(zone, exitPeriod, () -> fileStaleExit(zone));
       if (context.getRandom().nextBoolean()) {
-        context.schedule(
-            context.drawDuration(exitPeriod), context.drawElement(honestWallets)::startExit);
+        HonestWallet wallet = context.drawElement(honestWallets);
+        scheduleExit(wallet.getAddress().zone(), exitPeriod, wallet::startExit);
       }
+    }
+  }
+
+  /** The fallback overpays an exit whose later debits nobody proves, which no rule can prevent. */
+  private void scheduleExit(int zone, Duration maxDelay, Runnable exit) {
+    if (context.scenario().incidents().get(zone) != Scenario.Incident.ALL_WATCHTOWERS_LOST) {
+      context.schedule(context.drawDuration(maxDelay), exit);
     }
   }
 

@@ -6,6 +6,7 @@ import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Cancellable;
@@ -15,9 +16,12 @@ import io.nereid.simulator.SentMessage;
 import io.nereid.watchtower.store.quorum.PeerTopics;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Carries out one {@link Scenario.Incident}, including the operator's part. */
 final class ZoneIncident {
@@ -113,10 +117,7 @@ final class ZoneIncident {
     if (!isDecommissioned) {
       isDecommissioned = true;
       context.coverage().increment("incident.decommissioning");
-      OperatorOrder order =
-          new OperatorOrder(
-              operatorClient.getNetworkId(), zone, new OperatorOrder.RetireKey(generation));
-      context.cluster().submitClaim(order.sign(context.cluster().getOperatorKey()));
+      context.cluster().submitClaim(signRetirement(generation));
     }
   }
 
@@ -130,6 +131,8 @@ final class ZoneIncident {
       case DESTRUCTION -> destroyZone(this::abandonZone);
       case LEDGER_CUTOFF -> cutOffLedger();
       case LONE_WATCHTOWER -> destroyZoneWithOneCopy();
+      case TWO_WATCHTOWERS_LOST -> destroyZoneUntilFallback(2);
+      case ALL_WATCHTOWERS_LOST -> destroyZoneUntilFallback(3);
     }
   }
 
@@ -180,6 +183,61 @@ final class ZoneIncident {
                   wallets.exitZone(zone);
                   scheduleStep(window.plus(context.drawDuration(window.dividedBy(2))), loseHolder);
                 }));
+  }
+
+  /**
+   * With one watchtower left, its challenges make the fallback exact. With none, a stale exit would
+   * be overpaid, so the owners wait for their return. The operator retires the key at some time.
+   */
+  private void destroyZoneUntilFallback(int awayCount) {
+    List<Host> watchtowers = new ArrayList<>(context.cluster().listWatchtowers(zone));
+    // The watchtower that stays is not the one that the run loses.
+    watchtowers.sort(
+        Comparator.comparing(
+            host -> !disks.findLostWatchtower(zone).equals(Optional.of(host.getNodeId()))));
+    List<Host> away = watchtowers.subList(0, awayCount);
+    List<Host> cutOff = new ArrayList<>(away);
+    cutOff.addAll(replicas);
+    Cancellable cutoff = partitions.block(cutOff, List.of(context.getLedgerHost()));
+    outageCount++;
+    Runnable endIncident =
+        () -> {
+          cutoff.cancel();
+          wallets.exitZone(zone);
+        };
+    scheduleStep(
+        context.drawDuration(MAX_REACTION_TIME),
+        () ->
+            destroyZone(
+                () -> {
+                  if (away.size() < watchtowers.size()) {
+                    wallets.exitZone(zone);
+                  }
+                  runAfterFallback(endIncident);
+                }));
+  }
+
+  private void runAfterFallback(Runnable step) {
+    if (isGaugeSet(context.getLedgerHost(), "nereid_ledger_zone_in_fallback")) {
+      scheduleStep(context.drawDuration(MAX_REACTION_TIME), step);
+      return;
+    }
+    // Unless an exit or a peer's claim seals the zone first.
+    if (context.getRandom().nextInt(30) == 0) {
+      isDecommissioned = true;
+      Futures.observe(
+          operatorClient.getLoop(),
+          operatorClient.getLedger().submit(signRetirement(0), OPERATOR_TIMEOUT),
+          _ -> {},
+          _ -> {});
+    }
+    scheduleStep(POLL_PERIOD.multipliedBy(5), () -> runAfterFallback(step));
+  }
+
+  private Claim signRetirement(int generation) {
+    return new OperatorOrder(
+            operatorClient.getNetworkId(), zone, new OperatorOrder.RetireKey(generation))
+        .sign(context.cluster().getOperatorKey());
   }
 
   private boolean isRepairOfZone(SentMessage message, Host source) {
@@ -233,15 +291,13 @@ final class ZoneIncident {
 
   /** An exit that the zone cannot acknowledge seals it one challenge window later. */
   private void cutOffLedger() {
-    List<Host> side = new ArrayList<>(replicas);
-
-    if (context.getRandom().nextBoolean() && !context.scenario().losesWatchtower()) {
-      // Their leases run out. One watchtower of each zone keeps the ledger, to challenge exits.
-      side.addAll(context.cluster().listWatchtowers(zone));
-      for (int anyZone = 0; anyZone < context.getZoneCount(); anyZone++) {
-        side.remove(context.cluster().listWatchtowers(anyZone).getFirst());
-      }
-    }
+    List<Host> watchtowers = context.cluster().listWatchtowers(zone);
+    List<Host> side =
+        context.drawElement(
+            List.of(
+                replicas,
+                watchtowers,
+                Stream.concat(replicas.stream(), watchtowers.stream()).toList()));
     Cancellable cutoff = partitions.block(side, List.of(context.getLedgerHost()));
     wallets.fileStaleExit(zone);
     Duration window = context.scenario().getChallengeWindow();

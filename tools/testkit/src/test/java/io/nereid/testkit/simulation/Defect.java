@@ -21,6 +21,7 @@ enum Defect {
   LINK_ENTRY_APPLIED_TWICE,
   READ_FROM_DEPOSED_LEADER,
   APPROVAL_WITHOUT_TOTALS,
+  RETIRED_KEY_TRUSTED,
   NO_ACKNOWLEDGEMENT;
 
   private static final String REPLICATION = "io.nereid.replication.";
@@ -95,6 +96,7 @@ enum Defect {
                   "onReleased",
                   "exitCount",
                   (code, _) -> code.pop().iconst_0()));
+      case RETIRED_KEY_TRUSTED -> List.of(new CodePatch(LEDGER + "ExitValuation", "isTrusted", "isRetired", (code, _) -> code.pop2().iconst_0()));
       case APPROVAL_WITHOUT_TOTALS ->
           List.of(
               new CodePatch(
@@ -112,7 +114,7 @@ enum Defect {
     Scenario scenario = Scenario.draw(new Simulation(seed).getRandom());
     List<Fault> faults = scenario.faults();
     return scenario.minRoundCount() == 1
-        && scenario.incidents().stream().allMatch(Scenario.Incident.NONE::equals)
+        && scenario.incidents().stream().allMatch((this == RETIRED_KEY_TRUSTED ? Scenario.Incident.KEY_ROTATION : Scenario.Incident.NONE)::equals)
         && switch (this) {
           case NO_STARTUP_GUARD ->
               faults.size() <= 3
@@ -120,7 +122,7 @@ enum Defect {
                   && !scenario.hasExits();
           case READ_FROM_DEPOSED_LEADER ->
               faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
-          case APPROVAL_WITHOUT_TOTALS, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
+          case APPROVAL_WITHOUT_TOTALS, RETIRED_KEY_TRUSTED, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
           default -> !scenario.hasExits();
         };
   }

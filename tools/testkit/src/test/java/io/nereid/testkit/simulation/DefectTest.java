@@ -30,6 +30,7 @@ class DefectTest {
     "LINK_ENTRY_APPLIED_TWICE,             Conservation,      2",
     "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 8941",
     "APPROVAL_WITHOUT_TOTALS,              ExactExits,        58",
+    "RETIRED_KEY_TRUSTED,                  ExactExits|Settlement|ValidEvidence.*overpaid, 1",
     "NO_ACKNOWLEDGEMENT,                   NoAvoidableSeal,   58"
   })
   void catchesTheDefect(Defect defect, String violationRegex, long knownSeed) throws Exception {

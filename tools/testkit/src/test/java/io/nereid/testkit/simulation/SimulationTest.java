@@ -35,6 +35,11 @@ class SimulationTest {
         .containsKeys(listNames("incident", Scenario.Incident.values()))
         .containsKeys(
             "audit.verified",
+            "attack.forged_evidence",
+            "claim.attested",
+            "claim.closing",
+            "claim.payments",
+            "ledger.fallbacks",
             "claim.challenge",
             "claim.lastbooks",
             "claim.withdrawal",
