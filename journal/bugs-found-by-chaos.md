@@ -135,6 +135,6 @@ timed out after 15 s. A higher rate made that certain, which confirmed the cause
 
 One run reported at least ten transfers as both final and reclaimed. The scenario cuts a zone and its watchtowers off, and then waited without a bound for the payee to read its credit.
 Half a window later, 5 s, the watchtowers are fenced and no read is answered. The scenario hung for 120 s, so nobody filed a receipt before the reclaims, which is the
-[documented limit](../docs/security.md#credits-above-a-lost-zones-books). Why the payee had not seen its credit in the first 4.3 s is not known, since the servers' logs were not kept.
+[documented limit](../docs/disputes.md#deliveries). Why the payee had not seen its credit in the first 4.3 s is not known, since the servers' logs were not kept.
 An attempt now ends after a third of the window, heals the partition and starts again. No check changed, and a model-labelled review found the scenario as strict.
 Forcing a second attempt then showed that the scenario still expected the first credit; that was fixed after the review.

@@ -4,7 +4,7 @@
 
 A zone of 250,000 channels dies, and every owner must be paid exactly. The contract's tests show this for a contract with its queue. They
 cannot show that real watchtowers challenge fast enough, or what the true balance is of an owner whose payment was in flight at the kill.
-Current figures are in [docs/disputes.md](../docs/disputes.md#on-real-processes). All runs here shared a 32-core machine with a load
+Current figures are in [docs/disputes.md](../docs/disputes.md#scenarios). All runs here shared a 32-core machine with a load
 average of 40 to 200.
 
 ## What a true balance is

@@ -43,3 +43,5 @@ small form of it is sound.
 The last option changes most of the exit rules. The contract keeps only each total's maximum, so it would have to keep every observation in order to
 take one back. A top-up is paid at once, so each would need a window of its own. The thief can forge again after each voiding, so a voiding would also
 have to close the exit to unproven evidence. A zone that is sealed without a rebuild has no root at all. Old keys must be destroyed instead.
+
+[Approvals](exit-approvals.md) later solved it from the other side: they state the true totals, so no evidence needs voiding.

@@ -34,6 +34,13 @@ groups:
           summary: "Zone {{ $labels.zone }} is sealed."
           runbook: docs/runbooks.md#zonesealed
 
+      - alert: FallbackCountdown
+        expr: nereid_ledger_zone_unattested_blocks > 300
+        labels: { severity: critical }
+        annotations:
+          summary: "Sealed zone {{ $labels.zone }} has lacked two attestations for {{ $value }} ledger blocks."
+          runbook: docs/runbooks.md#fallbackcountdown
+
       - alert: ZoneKeyRetired
         expr: |
           nereid_ledger_zone_key_retired == 1

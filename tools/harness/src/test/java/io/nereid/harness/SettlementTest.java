@@ -320,7 +320,10 @@ class SettlementTest {
     for (Host watchtower : cluster.listWatchtowers(0)) {
       watchtower.restart();
       simulation.runFor(Duration.ofSeconds(3));
-      List<String> paths = watchtower.getDrive().listPaths().stream().filter(path -> path.contains("totals")).toList();
+      List<String> paths =
+          watchtower.getDrive().listPaths().stream()
+              .filter(path -> path.contains("totals"))
+              .toList();
       assertThat(paths).as("%s", watchtower.getDrive().listPaths()).hasSize(1);
       if (damaged) {
         watchtower.getDrive().corruptByte(paths.getFirst(), 50);

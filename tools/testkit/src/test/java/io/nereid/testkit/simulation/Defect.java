@@ -96,7 +96,13 @@ enum Defect {
                   "onReleased",
                   "exitCount",
                   (code, _) -> code.pop().iconst_0()));
-      case RETIRED_KEY_TRUSTED -> List.of(new CodePatch(LEDGER + "ExitValuation", "isTrusted", "isRetired", (code, _) -> code.pop2().iconst_0()));
+      case RETIRED_KEY_TRUSTED ->
+          List.of(
+              new CodePatch(
+                  LEDGER + "ExitValuation",
+                  "isTrusted",
+                  "isRetired",
+                  (code, _) -> code.pop2().iconst_0()));
       case APPROVAL_WITHOUT_TOTALS ->
           List.of(
               new CodePatch(
@@ -114,7 +120,12 @@ enum Defect {
     Scenario scenario = Scenario.draw(new Simulation(seed).getRandom());
     List<Fault> faults = scenario.faults();
     return scenario.minRoundCount() == 1
-        && scenario.incidents().stream().allMatch((this == RETIRED_KEY_TRUSTED ? Scenario.Incident.KEY_ROTATION : Scenario.Incident.NONE)::equals)
+        && scenario.incidents().stream()
+            .allMatch(
+                (this == RETIRED_KEY_TRUSTED
+                        ? Scenario.Incident.KEY_ROTATION
+                        : Scenario.Incident.NONE)
+                    ::equals)
         && switch (this) {
           case NO_STARTUP_GUARD ->
               faults.size() <= 3
@@ -122,7 +133,8 @@ enum Defect {
                   && !scenario.hasExits();
           case READ_FROM_DEPOSED_LEADER ->
               faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
-          case APPROVAL_WITHOUT_TOTALS, RETIRED_KEY_TRUSTED, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
+          case APPROVAL_WITHOUT_TOTALS, RETIRED_KEY_TRUSTED, NO_ACKNOWLEDGEMENT ->
+              scenario.hasExits();
           default -> !scenario.hasExits();
         };
   }

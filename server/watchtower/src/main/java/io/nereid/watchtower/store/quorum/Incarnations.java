@@ -29,7 +29,7 @@ public final class Incarnations {
   private final Map<NodeId, Peer> peers = new HashMap<>();
 
   public Incarnations(RandomGenerator random, NodeId localNode, int localKeyGeneration) {
-this.localKeyGeneration = localKeyGeneration;
+    this.localKeyGeneration = localKeyGeneration;
     this.random = random;
     this.localNode = localNode;
     this.localIncarnation = generateId();

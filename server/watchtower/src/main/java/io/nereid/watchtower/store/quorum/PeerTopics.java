@@ -21,7 +21,8 @@ public final class PeerTopics {
    * @param echo the receiver's last challenge
    * @param receiverIncarnation the receiver's process that the sender recognizes, or 0
    */
-  public record Heartbeat(int keyGeneration,
+  public record Heartbeat(
+      int keyGeneration,
       long incarnation,
       long challenge,
       long echo,

@@ -10,11 +10,11 @@ import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.protocol.ledger.ZoneKey;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the ledger says about one zone: which blocks are valid, and whether new ones may count.
- */
+/** What the ledger says about one zone: which blocks are valid, and whether new ones may count. */
 public record ZoneFence(KeyRegistry registry, ZoneAccount account, ZoneDisputes disputes) {
-  /** Returns whether two attestations ended the chain: later blocks are void unless known released. */
+  /**
+   * Returns whether two attestations ended the chain: later blocks are void unless known released.
+   */
   public boolean hasAttestedBooks() {
     return disputes.isFrozen() && !hasUnattestedBooks();
   }
