@@ -5,9 +5,9 @@ import { InputError, requireEqual, requireEvidence, TimeoutError } from '../erro
 import { referenceText } from '../protocol/channel-types.js';
 import type { ChannelEndpoint } from './channel-endpoint.js';
 import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js';
-import { type CallOptions, sleep } from './deadline.js';
+import { type CallOptions, ignoreTimeout, sleep } from './deadline.js';
 import type { ChainEntry, ChainFormat } from './entries.js';
-import { ConnectionError, decodeAnswer, isTransient } from './http.js';
+import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
 import { splitLines } from './lines.js';
 
 export const MAX_PAGE_SIZE = 1000;
@@ -150,9 +150,10 @@ export class Chain<E extends ChainEntry> {
             : sleep(POLL_INTERVAL_MILLIS, signal, 'the next poll'));
         } catch (error) {
           if (!isTransient(error) && !(error instanceof TimeoutError)) throw error;
+          if (error instanceof SilenceError && !signal?.aborted) monitor.reportSilence(error);
           monitor.startConnecting();
           // An abort rejects this wait, and the loop's condition then ends the stream.
-          await nodes.backOff(attemptIndex, error, signal).catch(() => undefined);
+          await ignoreTimeout(nodes.backOff(attemptIndex, error, signal));
         }
       }
     } finally {
@@ -176,7 +177,10 @@ export class Chain<E extends ChainEntry> {
 
   /** Catches up with binary pages, which are cheaper to decode, then reads the live stream. */
   async *#followChain(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
-    yield* this.#readPages(cursor.sequence, { signal });
+    for await (const entries of this.#readPages(cursor.sequence, { signal })) {
+      // An empty page is no sign of a connection: a gateway serves it from the watchtowers during an outage.
+      if (entries.length > 0 || !this.endpoint.nodes.canStream) yield entries;
+    }
     if (!this.endpoint.nodes.canStream) return;
     const chunks = this.endpoint.streamChunks(`${this.format.path}/stream?from=${cursor.sequence}`, signal);
     for await (const lines of splitLines(chunks)) {

@@ -3,7 +3,7 @@ import type { Codec } from '../encoding/codec.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { type Delegation, signReadRequest } from '../protocol/signing.js';
 import { BINARY_MEDIA_TYPE, hasErrorCode } from './http.js';
-import type { Network } from './network.js';
+import type { Network, SingleWatchtower } from './network.js';
 import type { NodeGroup } from './node-group.js';
 
 /** Half of the 10 minutes that nodes allow, so that the clock may be off in either direction. */
@@ -16,7 +16,7 @@ export interface ChannelAccess {
   readonly delegation?: Delegation;
   readonly useWatchtowers?: boolean;
   /** Reads whatever this one watchtower holds, which may lack final payments. */
-  readonly staleWatchtower?: NodeGroup;
+  readonly staleWatchtower?: SingleWatchtower;
 }
 
 /** Makes the authorized requests for one channel. It verifies nothing. */
@@ -33,7 +33,8 @@ export class ChannelEndpoint {
     const { address, zone } = parseAddress(access.address);
     this.address = address;
     this.nodes =
-      access.staleWatchtower ?? network.getZone(zone)[access.useWatchtowers ? 'watchtowers' : 'replicas'];
+      access.staleWatchtower?.nodes ??
+      network.getZone(zone)[access.useWatchtowers ? 'watchtowers' : 'replicas'];
     this.#streamNodes = access.useWatchtowers ? this.nodes : network.getZone(zone).streams;
   }
 
@@ -73,8 +74,10 @@ export class ChannelEndpoint {
   }
 
   #getPath(subpath: string): string {
-    const query = this.access.staleWatchtower ? `${subpath.includes('?') ? '&' : '?'}consistency=stale` : '';
-    return `/v1/channels/${this.address}${subpath}${query}`;
+    const path = `/v1/channels/${this.address}${subpath}`;
+    const { staleWatchtower } = this.access;
+    if (!staleWatchtower) return path;
+    return `${path}${path.includes('?') ? '&' : '?'}consistency=stale&watchtower=${staleWatchtower.index}`;
   }
 
   #getToken(): Promise<string> {

@@ -26,6 +26,10 @@ export class ConnectionMonitor {
     }, RECONNECTION_MILLIS);
   }
 
+  reportSilence(cause: Error): void {
+    this.#report({ isConnected: false, cause });
+  }
+
   acceptAnswer(): void {
     this.stopTimer();
     this.#report({ isConnected: true });

@@ -49,6 +49,9 @@ export class ConnectionError extends NereidError {
   override readonly name = 'ConnectionError';
 }
 
+/** A connection showed no progress for its whole idle timeout. */
+export class SilenceError extends ConnectionError {}
+
 export function isTransient(error: unknown): error is ApiError | ConnectionError {
   return error instanceof ConnectionError || hasErrorCode(error, 'not_leader', 'overloaded', 'unavailable');
 }

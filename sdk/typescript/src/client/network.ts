@@ -3,7 +3,7 @@ import { text } from '../encoding/primitives.js';
 import { InputError, ZoneSealedError } from '../errors.js';
 import { Genesis, LedgerHead } from '../protocol/ledger-types.js';
 import { Verifier } from '../protocol/verifier.js';
-import { type CallOptions, runWithDeadline } from './deadline.js';
+import { type CallOptions, ignoreTimeout, runWithDeadline, sleep } from './deadline.js';
 import type { Fetch } from './http.js';
 import { NetworkClock } from './network-clock.js';
 import { NodeGroup } from './node-group.js';
@@ -29,19 +29,28 @@ export interface ClientOptions {
   readonly useGateways?: boolean;
 }
 
+export interface SingleWatchtower {
+  readonly nodes: NodeGroup;
+  /** Its index among its zone's watchtowers, by which a gateway selects it. */
+  readonly index: number;
+}
+
 export interface ZoneNodes {
   /** The gateways, or else the zone's replicas. */
   readonly replicas: NodeGroup;
   readonly streams: NodeGroup;
   readonly watchtowers: NodeGroup;
-  /** Each watchtower by itself, for reads that need no quorum. */
-  readonly singleWatchtowers: readonly NodeGroup[];
+  /** Each watchtower by itself, directly and through the gateways, for reads that need no quorum. */
+  readonly singleWatchtowers: readonly SingleWatchtower[];
 }
 
 /** Allows for one silent node, and then a slow link. */
 const HEAD_TIMEOUT_MILLIS = 15_000;
 /** Two missed keep-alives of a gateway, which are 20 s apart, or three of a replica's 5 s. */
 const STREAM_IDLE_MILLIS = { gateway: 45_000, replica: 15_000 };
+/** A gateway holds a request for up to 4 s during an election. */
+const GATEWAY_IDLE_MILLIS = 5000;
+const MAX_SEAL_CHECK_WAIT_MILLIS = 1000;
 const SEAL_CHECK_INTERVAL_BLOCKS = 5;
 
 /** The nodes of one network and its verifiers, shared by a client's channels and wallets. */
@@ -70,11 +79,12 @@ export class Network {
     };
     const ledgerUrls = listUrls('the ledger', (name) => name === 'ledger');
     const watchtowerUrls = listUrls('a watchtower', (name) => name.startsWith('watchtower-'));
-    // Each client starts at a random gateway, and keeps one connection pool for all of its zones.
+    // Each client starts at a random gateway. An exit must not depend on one, so the nodes follow them.
     const gateways = shuffle(options.useGateways === false ? [] : (topology.gateways ?? []));
     const gatewayUrls = gateways.map(({ url }) => url);
+    const groupOptions = gateways.length > 0 ? { idleTimeoutMillis: GATEWAY_IDLE_MILLIS } : {};
     const createPublicGroup = (urls: readonly string[]) =>
-      new NodeGroup([...gatewayUrls, ...urls], fetchResponse);
+      new NodeGroup([...gatewayUrls, ...urls], fetchResponse, groupOptions);
     this.genesis = genesis;
     this.timeoutMillis = options.timeoutMillis ?? 30_000;
     this.streamIdleMillis = STREAM_IDLE_MILLIS[gateways.length > 0 ? 'gateway' : 'replica'];
@@ -83,7 +93,10 @@ export class Network {
     this.#headSources = createPublicGroup([...ledgerUrls, ...watchtowerUrls]);
     this.#zones = genesis.zones.map((_, zone) => {
       const createZoneGroup = (urls: readonly string[]) =>
-        new NodeGroup(urls, fetchResponse, (signal) => this.#checkSeal(zone, signal));
+        new NodeGroup(urls, fetchResponse, {
+          ...groupOptions,
+          onOutage: (signal) => this.#checkSeal(zone, signal),
+        });
       const replicas = createZoneGroup(
         gateways.length > 0
           ? gatewayUrls
@@ -97,7 +110,11 @@ export class Network {
         replicas,
         streams: gateways.length > 0 ? createZoneGroup(gateways.map(({ streamUrl }) => streamUrl)) : replicas,
         watchtowers: createPublicGroup(urls),
-        singleWatchtowers: urls.map((url) => new NodeGroup([url], fetchResponse)),
+        singleWatchtowers: urls.flatMap((url, index) =>
+          [[url], gatewayUrls]
+            .filter(({ length }) => length > 0)
+            .map((route) => ({ nodes: new NodeGroup(route, fetchResponse, groupOptions), index })),
+        ),
       };
     });
     this.verifier = new Verifier(genesis, () => this.fetchHead());
@@ -142,18 +159,24 @@ export class Network {
     return (this.#head?.summary.zones[zone]?.sealedAt ?? 0n) > 0n;
   }
 
-  /** Ends the retries of a silent zone once it is known to be sealed. They do not wait for the ledger. */
-  #checkSeal(zone: number, signal: AbortSignal | undefined): void {
+  /** Ends the retries of a silent zone if it is sealed. A silent ledger delays them only briefly. */
+  async #checkSeal(zone: number, signal: AbortSignal | undefined): Promise<void> {
+    if (!this.#isKnownSealed(zone) && performance.now() >= this.#nextSealCheckAt) {
+      await this.runCall({ signal }, (waitSignal) =>
+        Promise.race([
+          this.#refreshSeals(signal),
+          ignoreTimeout(sleep(MAX_SEAL_CHECK_WAIT_MILLIS, waitSignal, 'the ledger is silent')),
+        ]),
+      );
+    }
     if (this.#isKnownSealed(zone)) throw new ZoneSealedError(zone);
-    if (performance.now() < this.#nextSealCheckAt) return;
+  }
+
+  async #refreshSeals(signal: AbortSignal | undefined): Promise<void> {
     this.#nextSealCheckAt = Infinity;
-    this.fetchHead({ signal, timeoutMillis: HEAD_TIMEOUT_MILLIS }).then(
-      () => {
-        this.#nextSealCheckAt =
-          performance.now() + SEAL_CHECK_INTERVAL_BLOCKS * this.genesis.blockIntervalMillis;
-      },
-      () => (this.#nextSealCheckAt = performance.now() + (signal?.aborted ? 0 : HEAD_TIMEOUT_MILLIS)),
-    );
+    await this.fetchHead({ signal, timeoutMillis: HEAD_TIMEOUT_MILLIS }).catch(() => undefined);
+    const intervalMillis = SEAL_CHECK_INTERVAL_BLOCKS * this.genesis.blockIntervalMillis;
+    this.#nextSealCheckAt = performance.now() + (signal?.aborted ? 0 : intervalMillis);
   }
 }
 

@@ -13,6 +13,7 @@ import {
   hasErrorCode,
   isTransient,
   readBody,
+  SilenceError,
 } from './http.js';
 
 /** A zone answers a submission within 2 s, so a node that is silent for longer is skipped. */
@@ -30,6 +31,12 @@ export interface NodeRequest {
   readonly idleTimeoutMillis?: number;
 }
 
+export interface GroupOptions {
+  readonly idleTimeoutMillis?: number;
+  /** Runs before each retry of a lasting failure, and may reject to end the retries. */
+  readonly onOutage?: (signal: AbortSignal | undefined) => Promise<void>;
+}
+
 /** Interchangeable nodes, such as a zone's replicas. Requests go to the last one that answered. */
 export class NodeGroup {
   /** The latest transient failure since the last success, which explains a timeout. */
@@ -40,11 +47,10 @@ export class NodeGroup {
   #failingSince = 0;
   #timeoutCount = 0;
 
-  /** `onOutage` runs before each retry of a lasting failure, and may throw to end the retries. */
   constructor(
     private readonly urls: readonly string[],
     private readonly fetch: Fetch,
-    private readonly onOutage?: (signal: AbortSignal | undefined) => void,
+    private readonly options: GroupOptions = {},
   ) {}
 
   fetchJson<T>(codec: Codec<T>, request: NodeRequest): Promise<T> {
@@ -81,8 +87,10 @@ export class NodeGroup {
     const url = `${this.urls[index] ?? ''}${request.path}`;
     // If several nodes in turn were too slow, the link is. A handshake shows no progress to wait on.
     const slowLinkMillis = IDLE_TIMEOUT_MILLIS * Math.min(Math.max(this.#timeoutCount - 1, 0), 3);
-    const idleMillis = (request.idleTimeoutMillis ?? IDLE_TIMEOUT_MILLIS) + slowLinkMillis;
+    const idleMillis =
+      (request.idleTimeoutMillis ?? this.options.idleTimeoutMillis ?? IDLE_TIMEOUT_MILLIS) + slowLinkMillis;
     const idleDeadline = new Deadline(idleMillis, request.signal);
+    const startTime = performance.now();
     let isComplete = false;
     try {
       const response = await this.fetch(url, {
@@ -93,16 +101,24 @@ export class NodeGroup {
         redirect: 'error',
       });
       this.canStream = response.body !== undefined;
+      // The empty chunk says that a node has accepted the request.
+      if (response.status === 200) yield new Uint8Array();
       yield* readBody(url, response, idleDeadline);
       isComplete = true;
     } catch (cause) {
       const isTimedOut = idleDeadline.signal.aborted;
       const reason = isTimedOut ? 'no answer in time' : describeFailure(cause);
       const error =
-        cause instanceof NereidError ? cause : new ConnectionError(`${url}: ${reason}`, { cause });
+        cause instanceof NereidError
+          ? cause
+          : new (isTimedOut ? SilenceError : ConnectionError)(`${url}: ${reason}`, { cause });
       if (isTransient(error) && !request.signal?.aborted) {
         if (isTimedOut && index === this.#index) this.#timeoutCount++;
         this.reportFailure(error, index);
+        this.#failingSince = Math.min(
+          this.#failingSince,
+          Math.max(startTime, performance.now() - idleMillis),
+        );
       }
       throw error;
     } finally {
@@ -129,7 +145,8 @@ export class NodeGroup {
 
   /** Waits before the next attempt: exponentially longer, or as long as the node asked. */
   async backOff(attemptIndex: number, error: Error, signal: AbortSignal | undefined): Promise<void> {
-    if (this.lastFailure && performance.now() - this.#failingSince >= OUTAGE_MILLIS) this.onOutage?.(signal);
+    if (this.lastFailure && performance.now() - this.#failingSince >= OUTAGE_MILLIS)
+      await this.options.onOutage?.(signal);
     const body = error instanceof ApiError ? error.body : undefined;
     const delayMillis = attemptIndex < FAST_RETRY_COUNT ? Math.min(2 ** attemptIndex, 250) : 1000;
     const requestedMillis = body?.leaderUrl === undefined ? (body?.retryAfterMillis ?? 0) : 0;

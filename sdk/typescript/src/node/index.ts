@@ -14,11 +14,33 @@ import { createFetch } from './fetch.js';
 export { createFetch } from './fetch.js';
 export { FileStore } from './file-store.js';
 
+interface ClientJson {
+  readonly ca_certificate?: string;
+  readonly topology: {
+    readonly nodes: readonly { readonly url: string }[];
+    readonly gateways?: readonly { readonly url: string; readonly stream_url: string }[];
+  };
+}
+
+/** Returns the gateways' names that are no node's, whose certificates may be from a public authority. */
+function listPublicHosts({ topology: { nodes, gateways = [] } }: ClientJson): string[] {
+  const getHost = (url: string) => new URL(url).hostname;
+  const nodeHosts = nodes.map(({ url }) => getHost(url));
+  return gateways
+    .flatMap(({ url, stream_url }) => [url, stream_url].map(getHost))
+    .filter((host) => !nodeHosts.includes(host));
+}
+
 /** Creates a client from the path of a `client.json`. HTTPS requests trust the CA in that file. */
 export function loadClient(clientFile: string, options: ClientOptions = {}): Promise<Nereid> {
   return parseFile(clientFile, (content) => {
-    const json = JSON.parse(content) as { ca_certificate?: string } | null;
-    return new Nereid(json, { ...options, fetch: options.fetch ?? createFetch(json?.ca_certificate) });
+    const json = JSON.parse(content) as ClientJson;
+    // The constructor validates the file before the first request needs a `fetch`.
+    let { fetch } = options;
+    return new Nereid(json, {
+      ...options,
+      fetch: (url, init) => (fetch ??= createFetch(json.ca_certificate, listPublicHosts(json)))(url, init),
+    });
   });
 }
 

@@ -178,7 +178,8 @@ export class PaymentQueue {
       for (const attempt of unsent) attempt.state = 'sent';
       try {
         const submissions = entries.map(({ attempt }) => attempt.submission);
-        for await (const decision of submitBatch(submissions, context)) {
+        for await (const decisions of submitBatch(submissions, context)) {
+ for (const decision of decisions) {
           const entry = batch[debitedCount] as BatchEntry;
           if (this.#applyDecision(entry, decision)) remainingCalls.delete(entry.call);
           if (decision.type !== 'debited') {
@@ -187,7 +188,8 @@ export class PaymentQueue {
             return;
           }
           debitedCount++;
-          retryIndex = 0;
+          }
+ retryIndex = 0;
         }
       } catch (error) {
         if (isConnectFailure(error))

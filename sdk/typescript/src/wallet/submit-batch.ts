@@ -25,13 +25,14 @@ export interface BatchContext {
 }
 
 /**
- * Submits consecutive transfers in one request, and yields their decisions in order. It throws if the
- * response lacks one. Resubmitting is always safe.
+ * Submits consecutive transfers in one request, and yields their decisions in order, as many at a time
+ * as have arrived, so that they share a write. It throws if the response lacks one.
+ * Resubmitting is always safe.
  */
 export async function* submitBatch(
   submissions: readonly Submission[],
   context: BatchContext,
-): AsyncGenerator<Decision> {
+): AsyncGenerator<Decision[]> {
   try {
     yield* readDecisions(submissions, context);
   } catch (error) {
@@ -43,7 +44,7 @@ export async function* submitBatch(
 async function* readDecisions(
   submissions: readonly Submission[],
   { replicas, verifier, signal }: BatchContext,
-): AsyncGenerator<Decision> {
+): AsyncGenerator<Decision[]> {
   const chunks = replicas.streamChunks({
     path: '/v1/transfers/batch',
     headers: { 'content-type': BINARY_MEDIA_TYPE },
@@ -63,10 +64,15 @@ async function* readDecisions(
       decision.catch(() => undefined);
       decisions.set(index, decision);
     }
-    for (let decision; (decision = decisions.get(nextIndex)); nextIndex++) {
-      const value = await decision;
-      replicas.reportSuccess();
-      yield value;
+    const verified: Decision[] = [];
+    try {
+      for (let decision; (decision = decisions.get(nextIndex)); nextIndex++) verified.push(await decision);
+    } finally {
+      // The decisions before a failed one still count.
+      if (verified.length > 0) {
+        replicas.reportSuccess();
+        yield verified;
+      }
     }
   }
   if (nextIndex < submissions.length) throw new ConnectionError('the response ended before every outcome');

@@ -1,4 +1,5 @@
-// One cluster serves all of these tests, since starting it takes longer than they do.
+// One cluster serves all of these tests, since starting it takes longer than they do. It has no
+// gateway, unlike those of the other files.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { readFile, writeFile } from 'node:fs/promises';
@@ -20,7 +21,7 @@ import { createFetch, FileStore, loadClient, loadKey } from '../../src/node/inde
 import { TestCluster } from '../support/test-cluster.js';
 import { assertStatus, listEntries, openWallet, runConcurrently } from '../support/test-wallets.js';
 
-const cluster = await TestCluster.startDev();
+const cluster = await TestCluster.startDev('--gateways', '0');
 after(() => cluster.stop());
 const nereid = await loadClient(cluster.clientFile, { timeoutMillis: 120_000 });
 

@@ -5,6 +5,7 @@ import { existsSync } from 'node:fs';
 import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import type { Readable } from 'node:stream';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 import { collectChunks, readBody } from '../../src/client/http.js';
@@ -54,6 +55,8 @@ export class TestCluster {
   readonly treasuryKeyFile: string;
   clientJson!: ClientJson;
   nodes: ClusterNode[] = [];
+  /** What `nereid dev` prints, as JSON. */
+  devOutput: Readable | null = null;
   #fetch = createFetch(undefined);
   readonly #children: ChildProcess[] = [];
   readonly #environment: NodeJS.ProcessEnv = { ...process.env, NEREID_CLUSTER: 'cluster/client.json' };
@@ -64,10 +67,19 @@ export class TestCluster {
   }
 
   /** Starts two zones with `nereid dev`. */
-  static startDev(): Promise<TestCluster> {
+  static startDev(...options: string[]): Promise<TestCluster> {
     return TestCluster.#start(async (cluster) => {
       cluster.#environment.NEREID_CLUSTER = 'cluster/cluster.json';
-      const launcher = cluster.startCli('dev', '--data-dir', 'cluster', '--block-interval', '500ms');
+      const launcher = cluster.startCli(
+        'dev',
+        '--data-dir',
+        'cluster',
+        '--block-interval',
+        '500ms',
+        '--json',
+        ...options,
+      );
+      cluster.devOutput = launcher.stdout;
       const manifestFile = join(cluster.directory, 'cluster/cluster.json');
       await waitUntil(manifestFile, () => {
         if (launcher.exitCode !== null) throw new Error(`nereid dev exited with ${launcher.exitCode}`);
@@ -78,7 +90,7 @@ export class TestCluster {
     });
   }
 
-  /** Starts a network as an operator does: `nereid init`, then `nereid node` on each host. It uses TLS. */
+  /** Starts a network as an operator does: `nereid init`, then `nereid node` on each host. It has TLS and a gateway. */
   static startDeployment(zoneCount: number): Promise<TestCluster> {
     return TestCluster.#start(async (cluster) => {
       cluster.#environment.NEREID_PASSPHRASE = PASSPHRASE;
@@ -91,9 +103,11 @@ export class TestCluster {
         bond: 1_000_000_000,
         block_interval_millis: 250,
         challenge_window: 60,
+        fallback_window: 120,
         https_on_loopback: true,
         ledger: listMachines(1)[0],
         watchtowers: listMachines(2, 3, 4),
+        gateways: listMachines(8),
         zones: Array.from({ length: zoneCount }, () => ({ replicas: listMachines(5, 6, 7) })),
       };
       await writeFile(join(cluster.directory, 'topology.json'), JSON.stringify(topology));
@@ -131,19 +145,27 @@ export class TestCluster {
       .stdout;
   }
 
-  /** Starts a `nereid` command that `stop` ends. */
+  /** Starts a `nereid` command that `stop` ends. It blocks if it prints much and nobody reads. */
   startCli(...args: string[]): ChildProcess {
     return this.#startProcess([LAUNCHER, ...args], 'inherit');
   }
 
   /** Starts a node that is not running, and waits until it is ready. */
   async startNode(node: ClusterNode): Promise<void> {
-    const child = this.#startProcess(node.command, 'ignore');
+    const child = this.#startProcess(node.command, 'pipe');
+    let log = '';
+    child.stderr?.on('data', (chunk: Buffer) => (log = (log + chunk.toString()).slice(-2000)));
     node.pid = child.pid as number;
     await waitUntil(`${node.name} to be ready`, () => {
-      if (child.exitCode !== null) throw new Error(`${node.name} exited with ${child.exitCode}`);
+      if (child.exitCode !== null) throw new Error(`${node.name} exited with ${child.exitCode}: ${log}`);
       return this.#fetchJson(node, '/v1/ready');
     });
+  }
+
+  async restartNode(node: ClusterNode): Promise<void> {
+    const child = this.#children.find(({ pid }) => pid === node.pid);
+    if (child?.kill()) await once(child, 'exit');
+    await this.startNode(node);
   }
 
   listReplicas(zone: number): ClusterNode[] {
@@ -205,11 +227,11 @@ export class TestCluster {
     }
   }
 
-  #startProcess([command, ...args]: ClusterNode['command'], stderr: 'inherit' | 'ignore'): ChildProcess {
+  #startProcess([command, ...args]: ClusterNode['command'], stderr: 'inherit' | 'pipe'): ChildProcess {
     const child = spawn(command, args, {
       cwd: this.directory,
       env: this.#environment,
-      stdio: ['ignore', 'ignore', stderr],
+      stdio: ['ignore', stderr === 'inherit' ? 'pipe' : 'ignore', stderr],
     });
     this.#children.push(child);
     return child;

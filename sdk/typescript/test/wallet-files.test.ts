@@ -1,0 +1,81 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import {
+  formatKeyFile,
+  formatSeedPhrase,
+  MemoryStore,
+  Nereid,
+  parseKeyFile,
+  parseSeedPhrase,
+  SigningKey,
+} from '../src/index.js';
+import { readJson } from './support/fixtures.js';
+
+/** Written by the first release, after one final payment and one that got no answer. */
+const released = readJson('sdk/typescript/test/fixtures/store-version-1.json') as {
+  client: unknown;
+  seed: string;
+  recipient: string;
+  document: string;
+};
+const nereid = new Nereid(released.client, { fetch: () => Promise.reject(new Error('offline')) });
+
+async function openStoredWallet(document: string) {
+  const store = new MemoryStore();
+  await store.save(document);
+  return {
+    store,
+    wallet: await nereid.openWallet({ key: SigningKey.fromSeed(released.seed), zone: 0, store }),
+  };
+}
+
+test('a store of version 1 opens with its evidence and its unresolved payment', async () => {
+  const { recipient } = released;
+  const first = await openStoredWallet(released.document);
+  await first.wallet.createInvoice({ amount: 1n, reference: 'rewrites the store' });
+  const second = await openStoredWallet((await first.store.load()) ?? '');
+  for (const { wallet } of [first, second]) {
+    assert.equal(wallet.getStoredBalance(), 900n);
+    assert.deepEqual(wallet.listUnresolvedPayments(), [
+      { recipient, amount: 30n, reference: 'in-doubt', status: 'unknown' },
+    ]);
+    assert.equal((await wallet.getPayment({ recipient, reference: 'paid' })).status, 'final');
+  }
+});
+
+test('a store of a later version is refused', async () => {
+  await assert.rejects(
+    openStoredWallet(released.document.replace('"version":1', '"version":3')),
+    /store\.version: expected 1 to 2, got 3/,
+  );
+});
+
+test('a seed phrase detects a mistyped, swapped or missing word', () => {
+  const words = [...Array<string>(23).fill('abandon'), 'art'];
+  const key = SigningKey.fromSeed('00'.repeat(32));
+  assert.equal(formatSeedPhrase(key), words.join(' '));
+  assert.equal(parseSeedPhrase(` ${words.join('\n').toUpperCase()} `).publicKey, key.publicKey);
+  assert.throws(() => parseSeedPhrase(words.with(2, 'abandn').join(' ')), /word 3 is not/);
+  assert.throws(() => parseSeedPhrase(words.with(2, 'ability').join(' ')), /checksum is wrong/);
+  assert.throws(() => parseSeedPhrase(words.slice(1).join(' ')), /expected 24 words, got 23/);
+});
+
+test('a key is read from each of its formats, and no error quotes the seed', async () => {
+  const key = SigningKey.generate();
+  const seed = key.exportSeed();
+  const keyFile = await formatKeyFile({ key, zone: 1, networkId: nereid.networkId });
+  for (const content of [keyFile, `${seed}\n`, formatSeedPhrase(key), JSON.stringify({ version: 1, seed })])
+    assert.equal((await parseKeyFile(content)).key.publicKey, key.publicKey);
+  assert.equal((await parseKeyFile(keyFile)).zone, 1);
+  const otherSeed = SigningKey.generate().exportSeed();
+  for (const content of [
+    keyFile.slice(0, -2),
+    keyFile.replace(seed, otherSeed),
+    keyFile.replace(seed, `${seed}0`),
+  ]) {
+    await assert.rejects(
+      parseKeyFile(content),
+      (error) => !String(error).includes(seed.slice(0, 8)) && !String(error).includes(otherSeed.slice(0, 8)),
+    );
+  }
+});
