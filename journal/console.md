@@ -22,3 +22,13 @@ On a shared 32-core machine with a load average above 100:
 - Two checkouts of one commit built identical bundles. The comparison caught its first stale bundle within minutes, after an SDK change.
 - The first charts showed ten minutes, and the benchmark's funding spike flattened everything after it. They now start at two minutes.
 - The histogram's bounds are coarse, so an interpolated p99 tends to sit just under 50, 100 or 250 ms. Use the benchmark's report for exact figures.
+
+## One assessment, and payments that outlive a page
+
+The page first judged health from gauges by its own rules, and showed a stalled ledger, a full disk and an expired certificate as green. It now
+presents the assessment of `nereid status`, and adds only the warning about a certificate that will expire. An audit's age was measured against
+the ledger's head, which also stops when the ledger does; it is now measured by the console's clock.
+
+A payment's state lived in the component that started it, so a page change hid it, and a blank reference was renewed as soon as the receipt
+came, which is faster than a double click. Ignoring clicks for a fixed time would only move that limit. The form is now emptied by a payment,
+and `PaymentTracker` follows each payment outside the pages, starting from the wallet's stored list.

@@ -1,10 +1,10 @@
 import type { ComponentType } from 'preact';
 import { useEffect, useState } from 'preact/hooks';
+import { assessAudit } from './components/audit-notices.js';
 import { Badge, Notice } from './components/basic.js';
 import { formatCount } from './format.js';
 import { type Polled, usePoll } from './hooks.js';
-import { type Audit, fetchAudit, fetchOverview, type Network, type Overview } from './model/api.js';
-import { findAuditDelay } from './model/audit-delay.js';
+import { fetchAudit, fetchOverview, type Network, type Overview } from './model/api.js';
 import { assessNetwork } from './model/health.js';
 import { CheckoutPage } from './pages/checkout.js';
 import { ExitsPage } from './pages/exits.js';
@@ -69,7 +69,9 @@ export function App({ network }: { network: Network }) {
           </div>
           <div class="row">
             <HealthBadge overview={overview} />
-            <AuditBadge audit={audit} overview={overview.value} />
+            {overview.value && overview.error === undefined && (
+              <AuditBadge network={network} audit={audit} overview={overview.value} />
+            )}
           </div>
         </header>
         {overview.error !== undefined && (
@@ -94,15 +96,9 @@ function HealthBadge({ overview: { value, error } }: { overview: Polled<Overview
   return <Badge tone={tone}>{label}</Badge>;
 }
 
-function AuditBadge({ audit: { value, error }, overview }: { audit: Polled<Audit>; overview?: Overview }) {
-  if (value && !value.isValid) return <Badge tone="critical">Audit failed</Badge>;
-  if (error !== undefined) return <Badge tone="warning">Audit unavailable</Badge>;
-  if (!value || !overview) return null;
-  return findAuditDelay(value.result, value.proof.missing, overview.ledger?.signedHeader.header) ? (
-    <Badge tone="warning">Audit behind</Badge>
-  ) : (
-    <Badge tone="good">Audit verified</Badge>
-  );
+function AuditBadge(props: PageProps) {
+  const status = assessAudit(props);
+  return status ? <Badge tone={status.tone}>{status.label}</Badge> : null;
 }
 
 function useLocationHash(): string {

@@ -4,6 +4,11 @@ const LOCALE = 'en-US';
 const COUNT_FORMAT = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat(LOCALE, { notation: 'compact', maximumFractionDigits: 1 });
 const TIME_FORMAT = new Intl.DateTimeFormat(LOCALE, { timeStyle: 'medium', hourCycle: 'h23' });
+const DATE_TIME_FORMAT = new Intl.DateTimeFormat(LOCALE, {
+  dateStyle: 'medium',
+  timeStyle: 'medium',
+  hourCycle: 'h23',
+});
 
 /** The text of a cell that has no value. */
 export const NO_VALUE = '–';
@@ -12,6 +17,7 @@ export const formatCount = (count: number | bigint | undefined) =>
   count === undefined ? NO_VALUE : COUNT_FORMAT.format(count);
 export const formatCompact = (value: number) => COMPACT_FORMAT.format(value);
 export const formatTime = (time: number | Date) => TIME_FORMAT.format(time);
+export const formatDateTime = (time: number | Date) => DATE_TIME_FORMAT.format(time);
 export const formatPercent = (fraction: number | undefined) =>
   fraction === undefined ? NO_VALUE : `${(100 * fraction).toFixed(1)}%`;
 export const formatMillis = (millis: number | undefined) =>
@@ -22,6 +28,12 @@ export const describeError = (error: unknown) => (error instanceof Error ? error
 /** Groups the digits of the exact decimal, without passing through a floating-point number. */
 export function formatDecimal(amount: bigint, currency: Currency): string {
   return formatAmount(amount, currency).replace(/\d+/, (whole) => COUNT_FORMAT.format(BigInt(whole)));
+}
+
+/** Shortens only an amount of 1,000 units or more, so that a small one is never shown as 0. */
+export function formatShortDecimal(amount: bigint, currency: Currency): string {
+  const units = Number(amount) / 10 ** currency.decimals;
+  return Math.abs(units) < 1000 ? formatDecimal(amount, currency) : formatCompact(units);
 }
 
 export const formatMoney = (amount: bigint, currency: Currency) =>

@@ -1,4 +1,4 @@
-import { useEffect, useState } from 'preact/hooks';
+import { useEffect, useRef, useState } from 'preact/hooks';
 import { describeError } from './format.js';
 
 /** The last value that loaded, and the error of the last attempt if that failed. */
@@ -7,9 +7,16 @@ export interface Polled<T> {
   readonly error?: string;
 }
 
-/** Calls `load` again `periodMillis` after each call ends. A new `key` discards the value. */
-export function usePoll<T>(load: () => Promise<T>, periodMillis: number, key?: string): Polled<T> {
+/** Calls the latest `load` again `periodMillis` after each call ends. A new `key` discards the value. */
+export function usePoll<T>(
+  load: () => Promise<T>,
+  periodMillis: number,
+  key?: string,
+  describeFailure = describeError,
+): Polled<T> {
   const [state, setState] = useState<Polled<T> & { key?: string }>({});
+  const latestLoad = useRef(load);
+  latestLoad.current = load;
   useEffect(() => {
     let isActive = true;
     let value: T | undefined;
@@ -17,9 +24,9 @@ export function usePoll<T>(load: () => Promise<T>, periodMillis: number, key?: s
     const runAttempt = async () => {
       let error: string | undefined;
       try {
-        value = await load();
+        value = await latestLoad.current();
       } catch (cause) {
-        error = describeError(cause);
+        error = describeFailure(cause);
       }
       if (!isActive) return;
       setState({ key, value, error });
@@ -36,19 +43,36 @@ export function usePoll<T>(load: () => Promise<T>, periodMillis: number, key?: s
 
 export interface Action<T> extends Polled<T> {
   readonly isRunning: boolean;
-  readonly start: (event: Event) => void;
+  readonly start: () => void;
 }
 
-/** Runs `run` on a click or a form submission. */
-export function useAction<T>(run: () => Promise<T>): Action<T> {
-  const [state, setState] = useState<Omit<Action<T>, 'start'>>({ isRunning: false });
-  const start = (event: Event) => {
-    event.preventDefault();
-    setState({ isRunning: true });
+/** Runs `run` on a click, unless it is still running. */
+export function useAction<T>(run: () => Promise<T>, describeFailure = describeError): Action<T> {
+  const [state, setState] = useState<Polled<T>>({});
+  // A second click can arrive before the next render.
+  const isRunning = useRef(false);
+  const finish = (result: Polled<T>) => {
+    isRunning.current = false;
+    setState(result);
+  };
+  const start = () => {
+    if (isRunning.current) return;
+    isRunning.current = true;
+    setState({});
     run().then(
-      (value) => setState({ isRunning: false, value }),
-      (error: unknown) => setState({ isRunning: false, error: describeError(error) }),
+      (value) => finish({ value }),
+      (error: unknown) => finish({ error: describeFailure(error) }),
     );
   };
-  return { ...state, start };
+  return { ...state, isRunning: isRunning.current, start };
+}
+
+/** Like `useState`, for a text that outlives the page and a reload. It is empty at first. */
+export function useStoredText(name: string): [string, (text: string) => void] {
+  const [text, setText] = useState(() => localStorage.getItem(name) ?? '');
+  const storeText = (newText: string) => {
+    localStorage.setItem(name, newText);
+    setText(newText);
+  };
+  return [text, storeText];
 }

@@ -179,17 +179,17 @@ export class PaymentQueue {
       try {
         const submissions = entries.map(({ attempt }) => attempt.submission);
         for await (const decisions of submitBatch(submissions, context)) {
- for (const decision of decisions) {
-          const entry = batch[debitedCount] as BatchEntry;
-          if (this.#applyDecision(entry, decision)) remainingCalls.delete(entry.call);
-          if (decision.type !== 'debited') {
-            // Bounds the signatures that a run of refusals wastes.
-            this.#batchSize = Math.max(debitedCount, 1);
-            return;
+          for (const decision of decisions) {
+            const entry = batch[debitedCount] as BatchEntry;
+            if (this.#applyDecision(entry, decision)) remainingCalls.delete(entry.call);
+            if (decision.type !== 'debited') {
+              // Bounds the signatures that a run of refusals wastes.
+              this.#batchSize = Math.max(debitedCount, 1);
+              return;
+            }
+            debitedCount++;
           }
-          debitedCount++;
-          }
- retryIndex = 0;
+          retryIndex = 0;
         }
       } catch (error) {
         if (isConnectFailure(error))

@@ -181,7 +181,7 @@ export class ScenarioRun {
         return this.context.waitForEvent(step.event);
       case 'wait-for-seal':
         await waitUntil('the seal', async () => !(await nereid.ledger.listOpenZones()).includes(LOST_ZONE));
- for (let index = 0; index < 20; index++) assert.notEqual(await nereid.chooseZone(), LOST_ZONE);
+        for (let index = 0; index < 20; index++) assert.notEqual(await nereid.chooseZone(), LOST_ZONE);
     }
   }
 

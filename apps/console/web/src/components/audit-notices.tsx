@@ -1,27 +1,56 @@
-import { findAuditDelay } from '../model/audit-delay.js';
+import { listAuditDelays } from '../model/audit-delay.js';
+import type { Status } from '../model/health.js';
 import type { PageProps } from '../pages/props.js';
 import { Notice } from './basic.js';
 
-/** Says why the audit is absent, invalid or old. A current, valid audit renders nothing. */
-export function AuditNotices({ audit: { value, error }, overview }: Pick<PageProps, 'audit' | 'overview'>) {
+/** Returns the audit's status and its explanation, or undefined until the first one is verified. */
+export function assessAudit({
+  network,
+  overview,
+  audit: { value, error },
+}: PageProps): (Status & { readonly title?: string; readonly message?: string }) | undefined {
   if (value && !value.isValid)
-    return (
-      <Notice tone="critical" title="The audit does not verify.">
-        {value.reason}
-      </Notice>
-    );
+    return {
+      tone: 'critical',
+      label: 'Audit failed',
+      title: 'The audit does not verify.',
+      message: value.reason,
+    };
   if (error !== undefined)
-    return (
-      <Notice tone="warning" title="No watchtower serves a new audit.">
-        {error}
-      </Notice>
-    );
-  if (!value) return <p class="muted">Verifying the audit…</p>;
-  const delay = findAuditDelay(value.result, value.proof.missing, overview.ledger?.signedHeader.header);
-  if (!delay) return null;
-  return (
-    <Notice tone="warning" title={`This audit is ${delay.ageBlocks} ledger blocks old.`}>
-      {delay.reasons.join('; ')}
+    return {
+      tone: 'warning',
+      label: 'Audit unavailable',
+      title: 'No watchtower serves a new audit.',
+      message: error,
+    };
+  if (!value) return undefined;
+  const { result, proof } = value;
+  const delays = listAuditDelays(result, proof.missing, network.client.genesis, Number(overview.time));
+  if (delays.length > 0)
+    return {
+      tone: 'warning',
+      label: 'Audit behind',
+      title: 'This audit is not current:',
+      message: delays.join('; '),
+    };
+  const { unverifiedZones } = result;
+  if (unverifiedZones.length === 0) return { tone: 'good', label: 'Audit verified' };
+  const isSealed = unverifiedZones.every((zone) => result.zones[zone]?.status === 'sealed');
+  return {
+    tone: isSealed ? 'good' : 'warning',
+    label: isSealed ? 'Open zones audited' : 'Audit partial',
+    title: `Nothing proves the titles of zone ${unverifiedZones.join(', ')}.`,
+    message: 'The cut has no checkpoint from there. The other zones are verified.',
+  };
+}
+
+/** Says why the audit is absent, invalid, old or partial. A current, complete audit renders nothing. */
+export function AuditNotices(props: PageProps) {
+  const status = assessAudit(props);
+  if (!status) return <p class="muted">Verifying the audit…</p>;
+  return status.title === undefined ? null : (
+    <Notice tone={status.tone === 'good' ? 'neutral' : status.tone} title={status.title}>
+      {status.message}
     </Notice>
   );
 }

@@ -1,4 +1,5 @@
 import type { ComponentChildren } from 'preact';
+import type { Action } from '../hooks.js';
 
 export type Tone = 'primary' | 'secondary' | 'good' | 'warning' | 'critical' | 'neutral';
 
@@ -22,11 +23,12 @@ export function Card({
   );
 }
 
+/** A long value gets a smaller font, since it must not break inside its digits. */
 export function Stat({ label, value, detail }: { label: string; value: string; detail: string }) {
   return (
     <section class="card stat" aria-label={label}>
       <span class="muted">{label}</span>
-      <strong>{value}</strong>
+      <strong style={{ '--length': value.length }}>{value}</strong>
       <span class="muted">{detail}</span>
     </section>
   );
@@ -74,6 +76,29 @@ export function ErrorNotice({ error }: { error: string | undefined }) {
     <Notice tone="critical" title="Error:">
       {error}
     </Notice>
+  );
+}
+
+/** It is never `disabled`, which would take the keyboard's focus from it. */
+export function ActionButton({
+  action,
+  isPrimary = false,
+  isDisabled = false,
+  children,
+}: {
+  action: Action<unknown>;
+  isPrimary?: boolean;
+  isDisabled?: boolean;
+  children: ComponentChildren;
+}) {
+  return (
+    <button
+      class={isPrimary ? 'primary' : undefined}
+      aria-disabled={isDisabled || action.isRunning}
+      onClick={() => isDisabled || action.start()}
+    >
+      {children}
+    </button>
   );
 }
 

@@ -1,5 +1,5 @@
 import type { Currency } from '@nereid/sdk';
-import { formatCompact, formatMoney } from '../format.js';
+import { formatMoney, formatShortDecimal } from '../format.js';
 import { computeFraction, findMaximum, type Flows } from '../model/netting.js';
 
 const SIZE = 600;
@@ -26,7 +26,7 @@ export function FlowMatrix({ flows, currency }: { flows: Flows; currency: Curren
       <rect width={cellSize - gap} height={cellSize - gap} rx={gap} fill-opacity={getOpacity(amount)} />
       {hasValues && (
         <text class="value" x={center} y={center + 5}>
-          {formatCompact(Number(amount) / 10 ** currency.decimals)}
+          {formatShortDecimal(amount, currency)}
         </text>
       )}
     </g>

@@ -11,14 +11,17 @@ export function Table<Row>({
   columns,
   rows,
   emptyText,
+  isStackable = false,
 }: {
   columns: readonly Column<Row>[];
   rows: readonly Row[];
   emptyText?: string;
+  /** On a phone, each row wraps instead of scrolling sideways. */
+  isStackable?: boolean;
 }) {
   if (rows.length === 0) return <p class="muted">{emptyText}</p>;
   return (
-    <div class="scroll">
+    <div class={isStackable ? 'scroll stackable' : 'scroll'}>
       <table>
         <thead>
           <tr>

@@ -12,7 +12,8 @@ import { describeError } from '../format.js';
 import { extractFlows, type Flows } from './netting.js';
 
 const TIMEOUT_MILLIS = 10_000;
-const FAUCET_TIMEOUT_MILLIS = 35_000;
+/** For a request that waits for ledger blocks. */
+const LEDGER_BLOCK_TIMEOUT_MILLIS = 35_000;
 
 export interface Network {
   /** Only the development wallet makes requests with it. */
@@ -37,7 +38,22 @@ export interface NodeReport {
   readonly gauges: Readonly<Record<string, number>>;
 }
 
+/** One reason why `nereid status` fails. It is a node's, or else a whole zone's. */
+export interface Problem {
+  readonly node?: string;
+  readonly zone?: number;
+  readonly check: string;
+  readonly disqualifying: boolean;
+  readonly message: string;
+}
+
 export interface Overview {
+  /** The console's clock, in Unix milliseconds. */
+  readonly time: string;
+  readonly problems: readonly Problem[];
+  readonly warnings: readonly string[];
+  readonly sealedZones: readonly number[];
+  readonly zoneWatchtowers: Network['zoneWatchtowers'];
   readonly ledger?: LedgerHead;
   readonly nodes: readonly NodeReport[];
   readonly zones: readonly Traffic[];
@@ -55,11 +71,11 @@ export type Audit = ValidAudit | { readonly isValid: false; readonly reason: str
 
 export interface Exit {
   readonly channel: Address;
-  readonly phase: 'queued' | 'awaiting_acknowledgement' | 'challenge_window' | 'due' | 'paid';
-  readonly totals: Readonly<Record<'debit_total' | 'credit_total' | 'deposit_total', string>>;
+  readonly phase:
+    'queued' | 'awaiting_acknowledgement' | 'challenge_window' | 'awaiting_attestation' | 'due' | 'paid';
+  readonly balance: string;
   readonly included_at: string;
   readonly blocks_until_due?: string;
-  readonly held: boolean;
   readonly paid_total: string;
   readonly waiting_total: string;
 }
@@ -85,20 +101,27 @@ export async function loadNetwork(): Promise<Network> {
   };
 }
 
-export async function fetchOverview({ verifier }: Network): Promise<Overview> {
-  const body = await fetchJson<Omit<Overview, 'ledger'> & { ledger?: unknown }>('overview');
+export async function fetchOverview({ verifier, zoneWatchtowers }: Network): Promise<Overview> {
+  const body = await fetchJson<
+    Omit<Overview, 'ledger' | 'sealedZones' | 'zoneWatchtowers'> & {
+      ledger?: unknown;
+      sealed_zones: number[];
+    }
+  >('overview');
   const ledger = body.ledger === undefined ? undefined : LedgerHead.fromJson(body.ledger);
   if (ledger) await verifier.verifyLedgerHead(ledger);
-  return { ...body, ledger };
+  return { ...body, ledger, sealedZones: body.sealed_zones, zoneWatchtowers };
 }
 
 /** Rejects if no proof arrives. An invalid proof is a result, so that it replaces the last valid one. */
-export async function fetchAudit({ verifier }: Network): Promise<Audit> {
-  const body = await fetchJson<unknown>('audit');
+export async function fetchAudit({ verifier }: Network, cut: 'newest' | 'next' = 'newest'): Promise<Audit> {
+  const body = await (cut === 'next'
+    ? fetchJson<unknown>('audit/next', { signal: AbortSignal.timeout(LEDGER_BLOCK_TIMEOUT_MILLIS) })
+    : fetchJson<unknown>('audit'));
   const startTime = performance.now();
   try {
     const proof = AuditProof.fromJson(body);
-    const result = await verifier.verifyAudit(proof);
+    const result = await verifier.verifyPartialAudit(proof);
     return {
       isValid: true,
       proof,
@@ -124,6 +147,6 @@ export function requestDeposit(address: Address): Promise<{ id: Hex; amount: str
     method: 'POST',
     headers: { 'content-type': 'application/json' },
     body: JSON.stringify({ address }),
-    signal: AbortSignal.timeout(FAUCET_TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(LEDGER_BLOCK_TIMEOUT_MILLIS),
   });
 }

@@ -1,29 +1,21 @@
-import type { AuditResult, LedgerHead } from '@nereid/sdk';
+import type { AuditResult, Genesis } from '@nereid/sdk';
+import { formatDuration } from '../format.js';
 
 // A cut is out of date only beyond both limits, since the block interval may be 0.1 s or 10 min.
-const MAX_AGE_BLOCKS = 10n;
+const MAX_AGE_BLOCKS = 10;
 const MAX_AGE_MILLIS = 30_000;
 
-export interface AuditDelay {
-  readonly ageBlocks: bigint;
-  readonly reasons: readonly string[];
-}
-
 /**
- * Returns why a valid audit is not current, or undefined if it is. A watchtower that has lost the
- * ledger reports its last cut as current, so the age is also measured against the ledger's own head.
+ * Returns why a valid audit is not current, if it is not. A watchtower that has lost the ledger, or
+ * whose ledger has stopped, reports its last cut as current, so the age is measured by the console's clock.
  */
-export function findAuditDelay(
-  cut: Pick<AuditResult, 'epoch' | 'time' | 'ageBlocks'>,
+export function listAuditDelays(
+  cut: Pick<AuditResult, 'time'>,
   missing: readonly string[],
-  head: Pick<LedgerHead['signedHeader']['header'], 'height' | 'time'> | undefined,
-): AuditDelay | undefined {
-  const ageBlocks = head && head.height - cut.epoch > cut.ageBlocks ? head.height - cut.epoch : cut.ageBlocks;
-  if (missing.length > 0) return { ageBlocks, reasons: missing };
-  return head && ageBlocks > MAX_AGE_BLOCKS && Number(head.time) - cut.time.getTime() > MAX_AGE_MILLIS
-    ? {
-        ageBlocks,
-        reasons: [`The watchtower serves epoch ${cut.epoch}, but the ledger is at block ${head.height}.`],
-      }
-    : undefined;
+  { blockIntervalMillis }: Pick<Genesis, 'blockIntervalMillis'>,
+  now: number,
+): string[] {
+  const ageMillis = now - cut.time.getTime();
+  const isOld = ageMillis > Math.max(MAX_AGE_MILLIS, MAX_AGE_BLOCKS * blockIntervalMillis);
+  return [...(isOld ? [`its cut is ${formatDuration(ageMillis / 1000)} old`] : []), ...missing];
 }

@@ -19,12 +19,23 @@ export const computeFraction = (part: bigint, whole: bigint) =>
   whole > 0n ? Number(part) / Number(whole) : 0;
 const clampToZero = (amount: bigint) => (amount > 0n ? amount : 0n);
 
-export function extractFlows({ zones }: AuditProof): Flows {
-  return zones.map(({ position }) => {
-    if (position.type === 'no_block') return zones.map(() => 0n);
-    const books = position.type === 'checkpoint' ? position.evidence.checkpoint.books : position.books;
-    return books.peers.map((link) => link.sentAmount);
+/** A payment that the ledger returned to its payer is no flow. */
+export function extractFlows({ zones, ledger }: Pick<AuditProof, 'zones' | 'ledger'>): Flows {
+  const books = zones.map(({ position }) => {
+    if (position.type === 'checkpoint') return position.evidence.checkpoint.books;
+    return position.type === 'latest_block' ? position.books : undefined;
   });
+  return books.map((senderBooks, sender) =>
+    books.map((recipientBooks, recipient) => {
+      const reclaimed = ledger.summary.zones[sender]?.reclaimed.find(
+        ({ recipientZone }) => recipientZone === recipient,
+      );
+      // If the sender's books are lost, the recipient's still show what arrived.
+      return senderBooks
+        ? clampToZero((senderBooks.peers[recipient]?.sentAmount ?? 0n) - (reclaimed?.amount ?? 0n))
+        : (recipientBooks?.peers[sender]?.receivedAmount ?? 0n);
+    }),
+  );
 }
 
 /** Returns what was sent after `baseline`. */

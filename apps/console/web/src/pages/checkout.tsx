@@ -1,25 +1,53 @@
-import { type Credit, type Invoice, type Nereid, parseAddress } from '@nereid/sdk';
+import type { Nereid } from '@nereid/sdk';
 import { useState } from 'preact/hooks';
-import { Badge, Card, Details, ErrorNotice, TextField } from '../components/basic.js';
-import { QrCode } from '../components/qr-code.js';
-import { formatMoney, formatTime, shortenAddress } from '../format.js';
-import { useAction, usePoll } from '../hooks.js';
-import { openShop, openShopper } from '../wallet/accounts.js';
+import { ActionButton, Card, ErrorNotice, TextField } from '../components/basic.js';
+import { useAction, usePoll, useStoredText } from '../hooks.js';
+import { getStorageKey } from '../wallet/accounts.js';
 import { BalanceCard } from '../wallet/balance-card.js';
-import { PaymentNotice } from '../wallet/payment-notice.js';
+import { getInvoicePaymentId, InvoiceCard } from '../wallet/invoice-card.js';
+import { describeWalletError, parsePositiveAmount } from '../wallet/messages.js';
+import { PaymentNotices } from '../wallet/payment-notice.js';
+import { getPaymentId, type PaymentTracker } from '../wallet/payment-tracker.js';
+import { ShopPayments } from '../wallet/shop-payments.js';
+import { useAccount } from '../wallet/use-account.js';
 import type { PageProps } from './props.js';
 
 export function CheckoutPage({ network: { client } }: PageProps) {
+  const shopper = useAccount(client, 'shopper');
+  const shop = useAccount(client, 'shop');
+  return shopper.tracker && shop.tracker ? (
+    <Checkout client={client} shopper={shopper.tracker} shop={shop.tracker} />
+  ) : (
+    <ErrorNotice error={shopper.error ?? shop.error} />
+  );
+}
+
+function Checkout({
+  client,
+  shopper,
+  shop,
+}: {
+  client: Nereid;
+  shopper: PaymentTracker;
+  shop: PaymentTracker;
+}) {
+  const { currency } = client.genesis;
   const [description, setDescription] = useState('Flat white and a croissant');
   const [amount, setAmount] = useState('7.50');
-  const creation = useAction(async () =>
-    (await openShop(client)).createInvoice({
-      amount: client.parseAmount(amount),
-      reference: `order-${crypto.randomUUID().slice(0, 8)}`,
-      description,
-    }),
+  const [uri, setUri] = useStoredText(getStorageKey(client, 'invoice'));
+  const { value: invoice } = usePoll(
+    async () => (uri ? client.parseInvoice(uri) : undefined),
+    3_600_000,
+    uri,
   );
-  const invoice = creation.value;
+  const creation = useAction(async () => {
+    const reference = `order-${crypto.randomUUID().slice(0, 8)}`;
+    const params = { amount: parsePositiveAmount(client, amount), reference, description };
+    setUri((await shop.wallet.createInvoice(params)).uri);
+  }, describeWalletError);
+  const otherPayments = shopper
+    .listPayments()
+    .filter((payment) => !invoice || getPaymentId(payment) !== getInvoicePaymentId(invoice));
   return (
     <>
       <p class="muted">
@@ -27,84 +55,35 @@ export function CheckoutPage({ network: { client } }: PageProps) {
       </p>
       <div class="columns">
         <div class="stack">
-          <BalanceCard client={client} />
-          <Card title="The shop" aside={`Zone ${client.genesis.zones.length - 1}`}>
-            <form onSubmit={creation.start}>
+          <BalanceCard client={client} role="shopper" wallet={shopper.wallet}>
+            <PaymentNotices payments={otherPayments} currency={currency} />
+          </BalanceCard>
+          <BalanceCard client={client} role="shop" wallet={shop.wallet}>
+            <form onSubmit={(event) => event.preventDefault()}>
               <TextField label="Description" value={description} onChange={setDescription} />
-              <TextField
-                label={`Amount, ${client.genesis.currency.code}`}
-                value={amount}
-                onChange={setAmount}
-              />
-              <button class="primary">Create invoice</button>
+              <TextField label={`Amount, ${currency.code}`} value={amount} onChange={setAmount} />
+              <ActionButton action={creation} isPrimary>
+                Create invoice
+              </ActionButton>
             </form>
             <ErrorNotice error={creation.error} />
-          </Card>
+          </BalanceCard>
         </div>
         {invoice ? (
-          <InvoiceCard key={invoice.uri} client={client} invoice={invoice} />
+          <InvoiceCard
+            key={invoice.uri}
+            client={client}
+            invoice={invoice}
+            shop={shop.wallet}
+            shopper={shopper}
+          />
         ) : (
           <Card title="Invoice">
             <p class="muted">The shop's signed invoice and its QR code appear here.</p>
           </Card>
         )}
       </div>
+      <ShopPayments client={client} shop={shop} />
     </>
   );
-}
-
-function InvoiceCard({ client, invoice }: { client: Nereid; invoice: Invoice }) {
-  const { currency } = client.genesis;
-  const payment = useAction(async () => (await openShopper(client)).payInvoice(invoice.uri));
-  const { value: credit, error } = usePoll(() => findPayment(client, invoice), 500);
-  return (
-    <Card
-      title="Invoice"
-      aside={
-        credit ? (
-          <Badge tone="good">Received by the shop</Badge>
-        ) : (
-          <Badge tone="neutral">Awaiting payment</Badge>
-        )
-      }
-    >
-      <div class="row spread">
-        <span>{invoice.description}</span>
-        <span class="amount">{formatMoney(invoice.amount, currency)}</span>
-      </div>
-      <QrCode text={invoice.uri} label="The invoice's QR code" />
-      <Details
-        entries={{
-          Reference: invoice.reference,
-          ...(credit?.sender
-            ? {
-                Payer: (
-                  <>
-                    <code>{shortenAddress(credit.sender)}</code>, zone {parseAddress(credit.sender).zone}
-                  </>
-                ),
-                Received: formatTime(credit.time),
-              }
-            : { Expires: formatTime(Number(invoice.expiresAt)) }),
-        }}
-      />
-      <button class={credit ? undefined : 'primary'} disabled={payment.isRunning} onClick={payment.start}>
-        Pay with your wallet
-      </button>
-      <PaymentNotice payment={payment} currency={currency} />
-      <ErrorNotice error={error} />
-      <details>
-        <summary class="muted">Pay from a terminal</summary>
-        <code>./nereid wallet pay {invoice.uri}</code>
-      </details>
-    </Card>
-  );
-}
-
-/** Anyone can send any amount with the invoice's reference, so the amount is checked too. */
-async function findPayment(client: Nereid, { reference, amount }: Invoice): Promise<Credit | undefined> {
-  for await (const credit of (await openShop(client)).credits.list({ reference })) {
-    if (credit.amount === amount) return credit;
-  }
-  return undefined;
 }

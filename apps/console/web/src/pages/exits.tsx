@@ -1,5 +1,5 @@
 import type { Genesis } from '@nereid/sdk';
-import { useState } from 'preact/hooks';
+import { useRef, useState } from 'preact/hooks';
 import { Badge, Bar, Card, ErrorNotice, Stat, type Tone } from '../components/basic.js';
 import { type Column, Table } from '../components/table.js';
 import { formatCount, formatDecimal, formatDuration, NO_VALUE, shortenAddress } from '../format.js';
@@ -14,6 +14,7 @@ const PHASES: Record<Exit['phase'], [Tone, string]> = {
   queued: ['neutral', 'Queued'],
   awaiting_acknowledgement: ['warning', 'Awaiting the zone'],
   challenge_window: ['primary', 'Challenge window'],
+  awaiting_attestation: ['warning', 'Awaiting the watchtowers'],
   due: ['warning', 'Due'],
   paid: ['good', 'Paid'],
 };
@@ -23,6 +24,7 @@ const formatBlocks = (blockCount: number, genesis: Genesis) =>
 
 export function ExitsPage({ network, overview: { ledger, nodes } }: PageProps) {
   const [selectedZone, setSelectedZone] = useState<number>();
+  const firstZone = useRef<number>(undefined);
   if (!ledger) return <p class="muted">Waiting for the ledger…</p>;
   const { genesis } = network.client;
   const { currency } = genesis;
@@ -38,7 +40,8 @@ export function ExitsPage({ network, overview: { ledger, nodes } }: PageProps) {
         0n,
     )
     .sort((first, second) => Number(second.openExitCount - first.openExitCount));
-  const zone = selectedZone ?? affected[0]?.zone ?? 0;
+  // The list opens at the zone with the most exits, and then changes only when the operator chooses.
+  const zone = selectedZone ?? (firstZone.current ??= affected[0]?.zone ?? 0);
   const getQueueDepth = (lane: string) =>
     formatCount(
       nodes.find(({ name }) => name === 'ledger')?.gauges[`nereid_ledger_queue_depth{lane="${lane}"}`],
@@ -118,19 +121,16 @@ function ExitList({
 }) {
   const [fromIndex, setFromIndex] = useState(0);
   const page = usePoll(() => fetchExits(zone, fromIndex, PAGE_SIZE), 2000, String(fromIndex));
-  const exitCount = Number(page.value?.exit_count ?? 0);
+  // The count outlives a page's loading, so that the buttons keep the keyboard's focus.
+  const knownCount = useRef(0);
+  const exitCount = (knownCount.current = Number(page.value?.exit_count ?? knownCount.current));
   const lastPageIndex = Math.max(0, Math.ceil(exitCount / PAGE_SIZE) - 1) * PAGE_SIZE;
   const { currency } = genesis;
   const columns: Column<Exit>[] = [
     { title: 'Channel', renderCell: ({ channel }) => <code title={channel}>{shortenAddress(channel)}</code> },
     {
       title: 'Phase',
-      renderCell: ({ phase, held }) => (
-        <>
-          <Badge tone={PHASES[phase][0]}>{PHASES[phase][1]}</Badge>{' '}
-          {held && <Badge tone="warning">Held</Badge>}
-        </>
-      ),
+      renderCell: ({ phase }) => <Badge tone={PHASES[phase][0]}>{PHASES[phase][1]}</Badge>,
     },
     {
       title: 'Window',
@@ -146,11 +146,7 @@ function ExitList({
     {
       title: 'Balance in evidence',
       kind: 'numeric',
-      renderCell: ({ totals }) =>
-        formatDecimal(
-          BigInt(totals.deposit_total) + BigInt(totals.credit_total) - BigInt(totals.debit_total),
-          currency,
-        ),
+      renderCell: ({ balance }) => formatDecimal(BigInt(balance), currency),
     },
     {
       title: 'Paid',
@@ -177,15 +173,15 @@ function ExitList({
       )}
       {exitCount > PAGE_SIZE && (
         <div class="row">
-          <button disabled={fromIndex === 0} onClick={() => setFromIndex(fromIndex - PAGE_SIZE)}>
-            Previous
-          </button>
-          <button disabled={fromIndex === lastPageIndex} onClick={() => setFromIndex(fromIndex + PAGE_SIZE)}>
-            Next
-          </button>
-          <button disabled={fromIndex === lastPageIndex} onClick={() => setFromIndex(lastPageIndex)}>
-            Last
-          </button>
+          {Object.entries({
+            Previous: Math.max(fromIndex - PAGE_SIZE, 0),
+            Next: Math.min(fromIndex + PAGE_SIZE, lastPageIndex),
+            Last: lastPageIndex,
+          }).map(([label, index]) => (
+            <button aria-disabled={index === fromIndex} onClick={() => setFromIndex(index)}>
+              {label}
+            </button>
+          ))}
           <span class="muted">
             From {formatCount(fromIndex + 1)} of {formatCount(exitCount)}
           </span>

@@ -1,11 +1,11 @@
-import type { Currency } from '@nereid/sdk';
 import { useState } from 'preact/hooks';
 import { AuditNotices } from '../components/audit-notices.js';
-import { Card, Stat } from '../components/basic.js';
+import { ActionButton, Card, ErrorNotice, Stat } from '../components/basic.js';
 import { FlowMatrix } from '../components/flow-matrix.js';
 import { type Column, Table } from '../components/table.js';
-import { formatDecimal, formatPercent, formatTime } from '../format.js';
-import type { ValidAudit } from '../model/api.js';
+import { formatDateTime, formatDecimal, formatPercent } from '../format.js';
+import { useAction, useStoredText } from '../hooks.js';
+import { fetchAudit, type Network, type ValidAudit } from '../model/api.js';
 import {
   computeFraction,
   netPairs,
@@ -15,21 +15,44 @@ import {
 } from '../model/netting.js';
 import type { PageProps } from './props.js';
 
-export function NettingPage({ network, overview, audit }: PageProps) {
+interface Baseline {
+  readonly time: number;
+  readonly flows: readonly (readonly string[])[];
+}
+
+export function NettingPage(props: PageProps) {
+  const { network, audit } = props;
   return (
     <>
-      <AuditNotices audit={audit} overview={overview} />
-      {audit.value?.isValid && (
-        <NettingReport currency={network.client.genesis.currency} audit={audit.value} />
-      )}
+      <AuditNotices {...props} />
+      {audit.value?.isValid && <NettingReport network={network} audit={audit.value} />}
     </>
   );
 }
 
-function NettingReport({ currency, audit }: { currency: Currency; audit: ValidAudit }) {
-  const [baseline, setBaseline] = useState<ValidAudit>();
+/** The newest audit is a few seconds old, so counting from it would include earlier payments. */
+async function fetchBaseline(network: Network): Promise<Baseline> {
+  const audit = await fetchAudit(network, 'next');
+  if (!audit.isValid) throw new Error(audit.reason);
+  return { time: audit.result.time.getTime(), flows: audit.flows.map((row) => row.map(String)) };
+}
+
+function NettingReport({ network, audit }: { network: Network; audit: ValidAudit }) {
+  const { currency } = network.client.genesis;
+  const [baselineText, setBaselineText] = useStoredText(
+    `nereid:${network.client.networkId}:netting-baseline`,
+  );
+  const baseline = baselineText ? (JSON.parse(baselineText) as Baseline) : undefined;
+  const toggle = useAction(async () =>
+    setBaselineText(baseline ? '' : JSON.stringify(await fetchBaseline(network))),
+  );
   const [isNet, setIsNet] = useState(false);
-  const flows = baseline ? subtractFlows(audit.flows, baseline.flows) : audit.flows;
+  const flows = baseline
+    ? subtractFlows(
+        audit.flows,
+        baseline.flows.map((row) => row.map(BigInt)),
+      )
+    : audit.flows;
   const { gross, bilateral, multilateral, zones } = summarizeNetting(flows);
   const describeShare = (amount: bigint) =>
     `${formatPercent(computeFraction(amount, gross))} of the gross flow`;
@@ -48,12 +71,18 @@ function NettingReport({ currency, audit }: { currency: Currency; audit: ValidAu
       <div class="row spread">
         <p class="muted">
           Cross-zone payments in the verified books, from{' '}
-          {baseline ? formatTime(baseline.result.time) : 'the genesis'} to {formatTime(audit.result.time)}.
+          {baseline ? formatDateTime(baseline.time) : 'the genesis'} to{' '}
+          {formatDateTime(Math.max(audit.result.time.getTime(), baseline?.time ?? 0))}.
         </p>
-        <button onClick={() => setBaseline(baseline ? undefined : audit)}>
-          {baseline ? 'Count from the genesis' : 'Count from now'}
-        </button>
+        <ActionButton action={toggle}>
+          {toggle.isRunning
+            ? 'Waiting for the next audit…'
+            : baseline
+              ? 'Count from the genesis'
+              : 'Count from now'}
+        </ActionButton>
       </div>
+      <ErrorNotice error={toggle.error} />
       <div class="stats">
         <Stat
           label={`Gross flow, ${currency.code}`}

@@ -2,25 +2,23 @@ import { useState } from 'preact/hooks';
 import { Badge, Card } from '../components/basic.js';
 import { type Column, Table } from '../components/table.js';
 import { formatBytes, formatDuration, NO_VALUE } from '../format.js';
-import type { NodeReport } from '../model/api.js';
-import { assessNode, compareSeverity } from '../model/health.js';
+import type { NodeReport, Overview } from '../model/api.js';
+import { assessNode, compareSeverity, findCertificateLifetime, listNodeFindings } from '../model/health.js';
 import type { PageProps } from './props.js';
 
-const formatSince = (unixSeconds?: number) =>
-  unixSeconds === undefined ? NO_VALUE : formatDuration(Date.now() / 1000 - unixSeconds);
-const formatUntil = (unixSeconds?: number) =>
-  unixSeconds === undefined ? NO_VALUE : formatDuration(unixSeconds - Date.now() / 1000);
+const formatSeconds = (seconds?: number) => (seconds === undefined ? NO_VALUE : formatDuration(seconds));
 
-const COLUMNS: Column<NodeReport>[] = [
+const listColumns = (overview: Overview): Column<NodeReport>[] => [
   { title: 'Node', renderCell: ({ name }) => name },
   {
     title: 'Status',
     kind: 'wrap',
     renderCell: (node) => {
-      const { tone, label } = assessNode(node);
+      const { tone, label } = assessNode(node, overview);
+      const messages = listNodeFindings(node, overview).map(({ message }) => message);
       return (
         <>
-          <Badge tone={tone}>{label}</Badge> <span class="muted">{node.error}</span>
+          <Badge tone={tone}>{label}</Badge> <span class="muted">{messages.join('; ')}</span>
         </>
       );
     },
@@ -28,7 +26,8 @@ const COLUMNS: Column<NodeReport>[] = [
   {
     title: 'Uptime',
     kind: 'numeric',
-    renderCell: ({ gauges }) => formatSince(gauges.process_start_time_seconds),
+    renderCell: ({ gauges: { process_start_time_seconds: startTime } }) =>
+      formatSeconds(startTime && Number(overview.time) / 1000 - startTime),
   },
   {
     title: 'Heap used',
@@ -48,7 +47,7 @@ const COLUMNS: Column<NodeReport>[] = [
   {
     title: 'Certificate expires in',
     kind: 'numeric',
-    renderCell: ({ gauges }) => formatUntil(gauges.nereid_certificate_expiry_time_seconds),
+    renderCell: (node) => formatSeconds(findCertificateLifetime(node, overview)),
   },
 ];
 
@@ -56,7 +55,7 @@ export function NodesPage({ overview }: PageProps) {
   const [filter, setFilter] = useState('');
   const nodes = overview.nodes
     .filter(({ name }) => name.includes(filter.trim().toLowerCase()))
-    .sort((first, second) => compareSeverity(assessNode(first), assessNode(second)));
+    .sort((first, second) => compareSeverity(assessNode(first, overview), assessNode(second, overview)));
   const search = (
     <input
       type="search"
@@ -68,7 +67,11 @@ export function NodesPage({ overview }: PageProps) {
   );
   return (
     <Card title="Processes" aside={search}>
-      <Table columns={COLUMNS} rows={nodes} emptyText={`No node's name contains "${filter}".`} />
+      <Table
+        columns={listColumns(overview)}
+        rows={nodes}
+        emptyText={`No node's name contains "${filter}".`}
+      />
     </Card>
   );
 }

@@ -1,11 +1,33 @@
 import { useState } from 'preact/hooks';
-import { Badge, Bar, Card, Dot, Stat, type Tone } from '../components/basic.js';
+import { Badge, Bar, Card, Dot, Notice, Stat, type Tone } from '../components/basic.js';
 import { LineChart } from '../components/line-chart.js';
 import { type Column, Table } from '../components/table.js';
-import { formatCount, formatDecimal, formatMillis, formatPercent, NO_VALUE } from '../format.js';
-import type { Traffic } from '../model/api.js';
-import { assessNode, assessZones, compareSeverity, type ZoneHealth } from '../model/health.js';
+import {
+  formatCount,
+  formatDecimal,
+  formatDuration,
+  formatMillis,
+  formatPercent,
+  NO_VALUE,
+} from '../format.js';
+import type { NodeReport, Traffic } from '../model/api.js';
+import {
+  assessNode,
+  assessZones,
+  compareSeverity,
+  countUnacknowledgedBlocks,
+  type Finding,
+  listFindings,
+  type ZoneHealth,
+} from '../model/health.js';
 import type { PageProps } from './props.js';
+
+const MAX_FINDING_COUNT = 12;
+const FINDING_COLUMNS: Column<Finding>[] = [
+  { title: 'Problem', renderCell: ({ tone, label }) => <Badge tone={tone}>{label}</Badge> },
+  { title: 'Where', renderCell: ({ subject }) => subject },
+  { title: 'Detail', kind: 'wrap', renderCell: ({ message }) => message },
+];
 
 export function OverviewPage({ network, overview }: PageProps) {
   const [rangeMinutes, setRangeMinutes] = useState(2);
@@ -21,35 +43,24 @@ export function OverviewPage({ network, overview }: PageProps) {
     tone,
     values: history.map((sample) => sample.traffic[field]),
   });
-  const channelCount = zones.reduce(
-    (sum, { replicas }) => sum + Math.max(...replicas.map(({ gauges }) => gauges.nereid_zone_channels ?? 0)),
-    0,
-  );
+  const openZones = zones.filter(({ zone }) => !overview.sealedZones.includes(zone));
+  const channelCounts = openZones.map(({ leader }) => leader?.gauges.nereid_zone_channels ?? NaN);
+  /** NaN while an open zone reports no count. */
+  const channelCount = channelCounts.reduce((sum, count) => sum + count, 0);
+  const findings = listFindings(overview);
+  const statuses = nodes.map((node) => assessNode(node, overview)).filter(({ tone }) => tone !== 'neutral');
+  const renderDot = (node: NodeReport) => {
+    const { tone, label } = assessNode(node, overview);
+    return <Dot tone={tone} label={`${node.name}: ${label}`} />;
+  };
   const maximumRate = Math.max(1, ...zones.map((zone) => zone.traffic.final_rate));
 
   const columns: Column<ZoneHealth>[] = [
     { title: 'Zone', renderCell: ({ zone }) => zone },
     { title: 'Status', renderCell: ({ status }) => <Badge tone={status.tone}>{status.label}</Badge> },
     { title: 'Leader', renderCell: ({ leader }) => leader?.name ?? NO_VALUE },
-    {
-      title: 'Replicas',
-      renderCell: ({ replicas }) =>
-        replicas.map((replica) => {
-          const { tone, label } = assessNode(replica);
-          return <Dot tone={tone} label={`${replica.name}: ${label}`} />;
-        }),
-    },
-    {
-      title: 'Watchtowers',
-      renderCell: ({ zone, activeWatchtowers }) =>
-        network.zoneWatchtowers[zone]?.map((name) =>
-          activeWatchtowers.includes(name) ? (
-            <Dot tone="good" label={`${name}: active`} />
-          ) : (
-            <Dot tone="critical" label={`${name}: not active`} />
-          ),
-        ),
-    },
+    { title: 'Replicas', renderCell: ({ replicas }) => replicas.map(renderDot) },
+    { title: 'Watchtowers', renderCell: ({ watchtowers }) => watchtowers.map(renderDot) },
     { title: 'Payments/s', kind: 'numeric', renderCell: (zone) => formatCount(zone.traffic.final_rate) },
     {
       title: '',
@@ -92,10 +103,32 @@ export function OverviewPage({ network, overview }: PageProps) {
 
   return (
     <>
-      {network.hasFaucet && channelCount === 0 && (
+      {network.hasFaucet && channelCount === 0 && openZones.length === zones.length && (
         <p class="notice primary">
           This development cluster has no channels yet. <a href="#checkout">Make the first payment</a>.
         </p>
+      )}
+      {zones.map(({ zone, status, account }) => {
+        const height = ledger?.signedHeader.header.height ?? 0n;
+        const elapsedBlocks = account && countUnacknowledgedBlocks(account, height);
+        if (elapsedBlocks === undefined || status.tone !== 'critical') return null;
+        const { challengeWindow, blockIntervalMillis } = network.client.genesis;
+        const seconds = ((challengeWindow - Number(elapsedBlocks)) * blockIntervalMillis) / 1000;
+        return (
+          <Notice tone="critical" title={`Zone ${zone} is sealed in about ${formatDuration(seconds)}`}>
+            unless it answers the ledger first. A seal is permanent. See <a href="#exits">its exits</a>.
+          </Notice>
+        );
+      })}
+      {findings.length > 0 && (
+        <Card
+          title="Problems"
+          aside={
+            findings.length > MAX_FINDING_COUNT && `The worst ${MAX_FINDING_COUNT} of ${findings.length}`
+          }
+        >
+          <Table columns={FINDING_COLUMNS} rows={findings.slice(0, MAX_FINDING_COUNT)} isStackable />
+        </Card>
       )}
       <div class="stats">
         <Stat
@@ -111,12 +144,16 @@ export function OverviewPage({ network, overview }: PageProps) {
         <Stat
           label={`Pool, ${currency.code}`}
           value={ledger ? formatDecimal(ledger.summary.pool, currency) : NO_VALUE}
-          detail={`${formatCount(channelCount)} channels`}
+          detail={
+            Number.isNaN(channelCount)
+              ? 'The channel count is unknown'
+              : `${formatCount(channelCount)} channels`
+          }
         />
         <Stat
           label="Nodes ready"
-          value={`${nodes.filter((node) => assessNode(node).tone === 'good').length} of ${nodes.length}`}
-          detail={`${zones.filter(({ leader }) => leader).length} of ${zones.length} zones have a leader`}
+          value={`${statuses.filter(({ tone }) => tone !== 'critical').length} of ${statuses.length}`}
+          detail={`${openZones.filter(({ leader }) => leader).length} of ${openZones.length} zones have a leader`}
         />
       </div>
       <div class="row">

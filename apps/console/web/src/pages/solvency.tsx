@@ -2,23 +2,25 @@ import { AuditProof, type ZoneAudit } from '@nereid/sdk';
 import { AuditNotices } from '../components/audit-notices.js';
 import { Badge, Bar, Card, Details, Legend } from '../components/basic.js';
 import { type Column, Table } from '../components/table.js';
+import { downloadJson } from '../download.js';
 import {
   formatCount,
   formatDecimal,
   formatMillis,
   formatMoney,
   formatPercent,
-  formatTime,
+  formatDateTime,
 } from '../format.js';
 import type { Network, ValidAudit } from '../model/api.js';
 import type { ZoneAccount } from '../model/health.js';
 import { computeFraction, findMaximum } from '../model/netting.js';
 import type { PageProps } from './props.js';
 
-export function SolvencyPage({ network, overview, audit }: PageProps) {
+export function SolvencyPage(props: PageProps) {
+  const { network, audit } = props;
   return (
     <>
-      <AuditNotices audit={audit} overview={overview} />
+      <AuditNotices {...props} />
       {audit.value?.isValid && <AuditReport network={network} audit={audit.value} />}
     </>
   );
@@ -41,9 +43,12 @@ function AuditReport({
   const columns: Column<ZoneAudit & { zone: number; account: ZoneAccount }>[] = [
     {
       title: 'Zone',
-      renderCell: ({ zone, hasCheckpoint }) => (
+      renderCell: ({ zone, status }) => (
         <>
-          {zone} {!hasCheckpoint && <Badge tone="warning">No checkpoint</Badge>}
+          {zone}{' '}
+          {status !== 'proved' && (
+            <Badge tone="warning">{status === 'sealed' ? 'Sealed, unverified' : 'Unverified'}</Badge>
+          )}
         </>
       ),
     },
@@ -88,19 +93,26 @@ function AuditReport({
               '+ Deposits not yet credited': formatMoney(result.uncreditedDeposits, currency),
               '+ Transfers in flight': formatMoney(result.inFlight, currency),
               '+ Withdrawals not yet paid': formatMoney(result.unpaidWithdrawals, currency),
+              ...(result.unverifiedRemainder > 0n && {
+                '+ Left for unverified zones': formatMoney(result.unverifiedRemainder, currency),
+              }),
               '= The pool on the ledger': <span class="amount">{formatMoney(result.pool, currency)}</span>,
             }}
           />
         </Card>
         <Card
           title="Verified in this browser"
-          aside={<button onClick={() => downloadProof(proof)}>Download proof</button>}
+          aside={
+            <button onClick={() => downloadJson(`audit-${proof.epoch}.json`, AuditProof.toJson(proof))}>
+              Download proof
+            </button>
+          }
         >
           <Details
             entries={{
-              Cut: `Ledger block ${formatCount(result.epoch)}, at ${formatTime(result.time)}`,
-              Checked: `The signed books of ${result.zones.length} zones, in ${formatMillis(verificationMillis)}`,
-              'Exit payouts': `${formatMoney(result.provedExitPayouts, currency)} proved, ${formatMoney(result.attestedExitPayouts, currency)} attested`,
+              Cut: `Ledger block ${formatCount(result.epoch)}, at ${formatDateTime(result.time)}`,
+              Checked: `The signed books of ${result.zones.length - result.unverifiedZones.length} of ${result.zones.length} zones, in ${formatMillis(verificationMillis)}`,
+              'Exit payouts': `${formatMoney(result.provedExitPayouts, currency)} proved, ${formatMoney(result.attestedExitPayouts, currency)} not proved`,
               'Network id': <code>{network.client.networkId}</code>,
             }}
           />
@@ -121,14 +133,4 @@ function AuditReport({
       </Card>
     </>
   );
-}
-
-function downloadProof(proof: AuditProof): void {
-  const link = document.createElement('a');
-  link.href = URL.createObjectURL(
-    new Blob([JSON.stringify(AuditProof.toJson(proof))], { type: 'application/json' }),
-  );
-  link.download = `audit-${proof.epoch}.json`;
-  link.click();
-  URL.revokeObjectURL(link.href);
 }

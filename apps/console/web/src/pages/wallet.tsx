@@ -1,15 +1,31 @@
-import type { Address, Nereid } from '@nereid/sdk';
-import { useRef, useState } from 'preact/hooks';
-import { Card, Details, ErrorNotice, TextField } from '../components/basic.js';
+import type { Address, Credit, Debit, Nereid, Wallet } from '@nereid/sdk';
+import { useState } from 'preact/hooks';
+import { ActionButton, Card, Details, ErrorNotice, TextField } from '../components/basic.js';
 import { type Column, Table } from '../components/table.js';
-import { formatMoney, formatTime, NO_VALUE, shortenAddress } from '../format.js';
+import { formatDateTime, formatMoney, NO_VALUE, shortenAddress } from '../format.js';
 import { useAction, usePoll } from '../hooks.js';
-import { openShopper } from '../wallet/accounts.js';
 import { BalanceCard } from '../wallet/balance-card.js';
-import { PaymentNotice } from '../wallet/payment-notice.js';
+import { readNewest } from '../wallet/history.js';
+import { describeWalletError, parsePositiveAmount } from '../wallet/messages.js';
+import { payInvoice } from '../wallet/pay-invoice.js';
+import { PaymentNotices } from '../wallet/payment-notice.js';
+import { isUnresolved, type PaymentTracker } from '../wallet/payment-tracker.js';
+import { useAccount } from '../wallet/use-account.js';
 import type { PageProps } from './props.js';
 
-const HISTORY_LENGTH = 15;
+const PAGE_LENGTH = 15;
+const CREDIT_KINDS: Record<Credit['source'], string> = {
+  payment: 'Received',
+  deposit: 'Deposit',
+  reclaim: 'Returned',
+};
+const DEBIT_KINDS: Record<Debit['status'], string> = {
+  final: 'Paid',
+  delivered: 'Paid through the ledger',
+  pending: 'On its way',
+  withdrawal: 'Withdrawal',
+  reclaimed: 'Sent, then returned',
+};
 
 interface HistoryRow {
   readonly time: Date;
@@ -20,75 +36,74 @@ interface HistoryRow {
 }
 
 export function WalletPage({ network: { client } }: PageProps) {
-  const history = usePoll(() => fetchHistory(client), 1000);
-  const columns: Column<HistoryRow>[] = [
-    { title: 'Time', renderCell: ({ time }) => formatTime(time) },
-    { title: 'Entry', renderCell: ({ kind }) => kind },
-    {
-      title: 'Counterparty',
-      renderCell: ({ counterparty }) =>
-        counterparty ? <code title={counterparty}>{shortenAddress(counterparty)}</code> : NO_VALUE,
-    },
-    { title: 'Reference', kind: 'wrap', renderCell: ({ reference }) => reference ?? NO_VALUE },
-    {
-      title: 'Amount',
-      kind: 'numeric',
-      renderCell: ({ amount }) => formatMoney(amount, client.genesis.currency),
-    },
-  ];
+  const { tracker, error } = useAccount(client, 'shopper');
+  if (!tracker) return <ErrorNotice error={error} />;
   return (
     <>
       <div class="columns">
-        <BalanceCard client={client}>
+        <BalanceCard client={client} role="shopper" wallet={tracker.wallet}>
           <p class="muted">
             The key is stored unencrypted in this browser, and signs here. It is for test money only.
           </p>
+          <PaymentNotices payments={tracker.listPayments()} currency={client.genesis.currency} />
         </BalanceCard>
-        <PaymentCard client={client} />
+        <PaymentCard client={client} tracker={tracker} />
       </div>
-      <Card title="Recent activity" aside="Every entry is verified">
-        {history.value && <Table columns={columns} rows={history.value} emptyText="Nothing yet." />}
-      </Card>
+      <HistoryCard client={client} wallet={tracker.wallet} />
     </>
   );
 }
 
-function PaymentCard({ client }: { client: Nereid }) {
+function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTracker }) {
   const { currency } = client.genesis;
   const [recipientText, setRecipientText] = useState('');
-  const [amount, setAmount] = useState('');
-  const [reference, setReference] = useState('');
-  const generatedReference = useRef(crypto.randomUUID());
+  const [amountText, setAmountText] = useState('');
+  const [referenceText, setReferenceText] = useState('');
   const recipient = recipientText.trim();
   const isInvoice = recipient.toLowerCase().startsWith('nereid:');
   const invoice = usePoll(
     async () => (isInvoice ? client.parseInvoice(recipient) : undefined),
     60_000,
     recipient,
+    describeWalletError,
   );
+
+  const payAddress = () => {
+    const amount = parsePositiveAmount(client, amountText);
+    // Entering an unresolved payment again repeats it, and so cannot pay twice.
+    const unresolved = tracker
+      .listPayments()
+      .find(
+        (other) =>
+          isUnresolved(other) &&
+          other.recipient.toLowerCase() === recipient.toLowerCase() &&
+          other.amount === amount,
+      );
+    const reference = referenceText.trim() || (unresolved?.reference ?? crypto.randomUUID().slice(0, 18));
+    const terms = { recipient, amount, reference };
+    return tracker.trackPayment(terms, (options) => tracker.wallet.pay(terms, options));
+  };
   const payment = useAction(async () => {
-    const wallet = await openShopper(client);
-    if (isInvoice) return wallet.payInvoice(recipient);
-    const result = await wallet.pay({
-      recipient,
-      amount: client.parseAmount(amount),
-      reference: reference || generatedReference.current,
-    });
-    // A retry of an unresolved payment keeps its reference, and so cannot pay twice.
-    if (result.status !== 'unknown' && result.status !== 'pending')
-      generatedReference.current = crypto.randomUUID();
-    return result;
-  });
+    const result = await (invoice.value ? payInvoice(client, tracker, invoice.value) : payAddress());
+    if (result?.status === 'abandoned' || result?.status === 'not_sent') return;
+    // An empty form cannot be sent, so a second click pays nothing however late it comes.
+    if (isInvoice) setRecipientText('');
+    setAmountText('');
+    setReferenceText('');
+  }, describeWalletError);
+
   return (
     <Card title="Send a payment">
-      <form onSubmit={payment.start}>
+      <form onSubmit={(event) => event.preventDefault()}>
         <TextField label="Address or invoice" value={recipientText} onChange={setRecipientText} />
-        {!isInvoice && <TextField label={`Amount, ${currency.code}`} value={amount} onChange={setAmount} />}
+        {!isInvoice && (
+          <TextField label={`Amount, ${currency.code}`} value={amountText} onChange={setAmountText} />
+        )}
         {!isInvoice && (
           <TextField
             label="Reference (optional; a recipient is paid once per reference)"
-            value={reference}
-            onChange={setReference}
+            value={referenceText}
+            onChange={setReferenceText}
           />
         )}
         {invoice.value && (
@@ -101,32 +116,77 @@ function PaymentCard({ client }: { client: Nereid }) {
           />
         )}
         <ErrorNotice error={invoice.error} />
-        <button class="primary" disabled={payment.isRunning || (isInvoice && !invoice.value)}>
+        <ActionButton
+          action={payment}
+          isPrimary
+          isDisabled={isInvoice ? !invoice.value : recipient === '' || amountText.trim() === ''}
+        >
           Pay
-        </button>
+        </ActionButton>
       </form>
-      <PaymentNotice payment={payment} currency={currency} />
+      <ErrorNotice error={payment.error} />
     </Card>
   );
 }
 
-async function fetchHistory(client: Nereid): Promise<HistoryRow[]> {
-  const wallet = await openShopper(client);
-  const { sequence, creditSequence } = await wallet.getView();
-  const getTail = (head: bigint) => ({
-    from: head > HISTORY_LENGTH ? head - BigInt(HISTORY_LENGTH - 1) : 1n,
-  });
-  const rows: HistoryRow[] = [];
-  for await (const credit of wallet.credits.list(getTail(creditSequence))) {
-    rows.push({ ...credit, kind: `Received: ${credit.source}`, counterparty: credit.sender });
-  }
-  for await (const debit of wallet.debits.list(getTail(sequence))) {
-    rows.push({
+function HistoryCard({ client, wallet }: { client: Nereid; wallet: Wallet }) {
+  const [rowCount, setRowCount] = useState(PAGE_LENGTH);
+  // One more row than is shown tells whether there are older ones.
+  const { value: rows, error } = usePoll(() => fetchHistory(wallet, rowCount + 1), 1000);
+  const columns: Column<HistoryRow>[] = [
+    {
+      title: 'Amount',
+      kind: 'numeric',
+      renderCell: ({ amount }) => formatMoney(amount, client.genesis.currency),
+    },
+    { title: 'Entry', renderCell: ({ kind }) => kind },
+    { title: 'Time', renderCell: ({ time }) => formatDateTime(time) },
+    {
+      title: 'Counterparty',
+      renderCell: ({ counterparty }) =>
+        counterparty ? <code title={counterparty}>{shortenAddress(counterparty)}</code> : NO_VALUE,
+    },
+    {
+      title: 'Reference',
+      kind: 'wrap',
+      renderCell: ({ reference = NO_VALUE }) => (reference.startsWith('refund:') ? 'Refund' : reference),
+    },
+  ];
+  return (
+    <Card title="Recent activity" aside="Every entry is verified">
+      {rows && (
+        <Table columns={columns} rows={rows.slice(0, rowCount)} emptyText="Nothing yet." isStackable />
+      )}
+      {error !== undefined && <p class="muted">The history cannot be read now, so it may lack entries.</p>}
+      {rows && rows.length > PAGE_LENGTH && (
+        <button
+          aria-disabled={rows.length <= rowCount}
+          onClick={() => rows.length > rowCount && setRowCount(rowCount + PAGE_LENGTH)}
+        >
+          Show older
+        </button>
+      )}
+    </Card>
+  );
+}
+
+async function fetchHistory(wallet: Wallet, count: number): Promise<HistoryRow[]> {
+  const [credits, debits] = await Promise.all([
+    readNewest(wallet.credits, count),
+    readNewest(wallet.debits, count),
+  ]);
+  const rows = [
+    ...credits.map((credit) => ({
+      ...credit,
+      kind: CREDIT_KINDS[credit.source],
+      counterparty: credit.sender,
+    })),
+    ...debits.map((debit) => ({
       ...debit,
-      kind: `Sent: ${debit.status}`,
+      kind: DEBIT_KINDS[debit.status],
       counterparty: debit.recipient,
       amount: -debit.amount,
-    });
-  }
-  return rows.sort((first, second) => second.time.getTime() - first.time.getTime()).slice(0, HISTORY_LENGTH);
+    })),
+  ];
+  return rows.sort((first, second) => second.time.getTime() - first.time.getTime()).slice(0, count);
 }

@@ -1,34 +1,54 @@
-import type { Nereid } from '@nereid/sdk';
+import { type Nereid, type Wallet, ZoneSealedError } from '@nereid/sdk';
 import type { ComponentChildren } from 'preact';
-import { Card, ErrorNotice } from '../components/basic.js';
-import { formatMoney, NO_VALUE } from '../format.js';
+import { ActionButton, Card, ErrorNotice, Notice } from '../components/basic.js';
+import { formatMoney } from '../format.js';
 import { useAction, usePoll } from '../hooks.js';
 import { requestDeposit } from '../model/api.js';
-import { openShopper } from './accounts.js';
+import { replaceAccount, type Role } from './accounts.js';
+import { describeWalletError } from './messages.js';
+import { READ_OPTIONS } from './use-account.js';
 
-/** The shopper's verified balance, and the faucet. */
-export function BalanceCard({ client, children }: { client: Nereid; children?: ComponentChildren }) {
-  const account = usePoll(async () => {
-    const wallet = await openShopper(client);
-    return { address: wallet.address, balance: await wallet.getBalance() };
-  }, 500);
-  const faucet = useAction(async () => requestDeposit((await openShopper(client)).address));
+interface Props {
+  readonly client: Nereid;
+  readonly role: Role;
+  readonly wallet: Wallet;
+  readonly children?: ComponentChildren;
+}
+
+/** An account's verified balance. The shopper's has the faucet. */
+export function BalanceCard({ client, role, wallet, children }: Props) {
+  const { value: reading } = usePoll(
+    () =>
+      wallet.getBalance(READ_OPTIONS).then(
+        (balance) => ({ balance, error: undefined }),
+        (error: unknown) => ({ balance: wallet.getStoredBalance(), error }),
+      ),
+    500,
+  );
+  const faucet = useAction(() => requestDeposit(wallet.address));
+  const isSealed = reading?.error instanceof ZoneSealedError;
   return (
-    <Card title="Your wallet" aside="Zone 0">
+    <Card title={role === 'shop' ? 'The shop' : 'Your wallet'} aside={`Zone ${wallet.zone}`}>
       <div class="row spread">
         <output class="amount" aria-label="Balance">
-          {account.value ? formatMoney(account.value.balance, client.genesis.currency) : NO_VALUE}
+          {formatMoney(reading?.balance ?? wallet.getStoredBalance(), client.genesis.currency)}
         </output>
-        <button
-          class={account.value?.balance === 0n ? 'primary' : undefined}
-          disabled={faucet.isRunning}
-          onClick={faucet.start}
-        >
-          {faucet.isRunning ? 'Waiting for a ledger block…' : 'Get test money'}
-        </button>
+        {role === 'shopper' && !isSealed && (
+          <ActionButton action={faucet} isPrimary={reading?.balance === 0n}>
+            {faucet.isRunning ? 'Waiting for a ledger block…' : 'Get test money'}
+          </ActionButton>
+        )}
       </div>
-      <code>{account.value?.address}</code>
-      <ErrorNotice error={account.error ?? faucet.error} />
+      <code>{wallet.address}</code>
+      {reading?.error !== undefined && (
+        <Notice tone={isSealed ? 'critical' : 'warning'} title={describeWalletError(reading.error)}>
+          This is the last verified balance.{' '}
+          {isSealed && (
+            <button onClick={() => replaceAccount(client, role)}>Start again in an open zone</button>
+          )}
+        </Notice>
+      )}
+      <ErrorNotice error={faucet.error} />
       {children}
     </Card>
   );

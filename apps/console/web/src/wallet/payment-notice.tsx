@@ -1,59 +1,73 @@
-import type { Currency, PaymentResult } from '@nereid/sdk';
-import { ErrorNotice, Notice } from '../components/basic.js';
-import { formatMoney } from '../format.js';
-import type { Polled } from '../hooks.js';
+import type { Currency } from '@nereid/sdk';
+import { Notice, type Tone } from '../components/basic.js';
+import { formatMoney, shortenAddress } from '../format.js';
+import { ABANDON_MESSAGES } from './messages.js';
+import { getPaymentId, type TrackedPayment } from './payment-tracker.js';
 
-export function PaymentNotice({
-  payment: { value: result, error },
+function describeOutcome(
+  { outcome }: TrackedPayment,
+  amount: string,
+): [tone: Tone, title: string, text: string] {
+  switch (outcome.status) {
+    case 'sending':
+      return ['neutral', `Paying ${amount}…`, ''];
+    case 'final':
+    case 'delivered':
+      if (outcome.duplicate) return ['good', `Already paid ${amount}.`, 'No money moved this time.'];
+      return [
+        'good',
+        `Paid ${amount}.`,
+        outcome.status === 'final'
+          ? 'The receipt is verified.'
+          : "The ledger delivers it, because the recipient's zone is sealed.",
+      ];
+    case 'withdrawal':
+      return ['good', `Withdrew ${amount}.`, 'The ledger pays it in a later block.'];
+    case 'pending':
+      return [
+        'warning',
+        `${amount} is on its way.`,
+        'It has left for good, and the recipient will get it. Do not pay again.',
+      ];
+    case 'unknown':
+      return [
+        'warning',
+        `No answer yet about ${amount}.`,
+        'It may still be paid. This wallet keeps checking.',
+      ];
+    case 'not_sent':
+      return ['critical', `${amount} was not sent.`, 'No money moved.'];
+    case 'reclaimed':
+      return ['warning', `${amount} was returned.`, "The recipient's zone was sealed first."];
+    case 'abandoned':
+      return ['critical', `${amount} was not paid.`, ABANDON_MESSAGES[outcome.reason]];
+  }
+}
+
+/** Each notice names its payment, so that none can be taken for the outcome of another. */
+export function PaymentNotices({
+  payments,
   currency,
 }: {
-  payment: Polled<PaymentResult>;
+  payments: readonly TrackedPayment[];
   currency: Currency;
 }) {
-  if (!result) return <ErrorNotice error={error} />;
-  const amount = formatMoney(result.amount, currency);
-  switch (result.status) {
-    case 'delivered':
-    case 'final':
-      return result.duplicate ? (
-        <Notice tone="good" title="Already paid.">
-          No money moved this time.
-        </Notice>
-      ) : (
-        <Notice tone="good" title={`Paid ${amount}.`}>
-          The receipt is final, and verified in this browser.
-        </Notice>
-      );
-    case 'withdrawal':
-      return (
-        <Notice tone="good" title={`Withdrew ${amount}.`}>
-          The ledger pays it in a later block.
-        </Notice>
-      );
-    case 'pending':
-      return (
-        <Notice tone="warning" title="Pending.">
-          {amount} has left, and arrives once the recipient's zone is reachable.
-        </Notice>
-      );
-    case 'reclaimed':
-      return (
-        <Notice tone="warning" title="Returned.">
-          The recipient's zone was sealed first.
-        </Notice>
-      );
-    case 'abandoned':
-      return (
-        <Notice tone="critical" title={`Not paid: ${result.reason.replaceAll('_', ' ')}.`}>
-          No money moved. {result.cause?.message}
-        </Notice>
-      );
-    case 'not_sent':
-    case 'unknown':
-      return (
-        <Notice tone="warning" title="No answer yet.">
-          Pay again to find out. It cannot pay twice.
-        </Notice>
-      );
-  }
+  return (
+    <>
+      {payments.map((payment) => {
+        const [tone, title, text] = describeOutcome(payment, formatMoney(payment.amount, currency));
+        const subject = payment.reference.startsWith('refund:')
+          ? 'A refund'
+          : `Reference ${payment.reference}`;
+        return (
+          <Notice key={getPaymentId(payment)} tone={tone} title={title}>
+            {text} {payment.cancel && <button onClick={payment.cancel}>Cancel</button>}
+            <small class="muted">
+              {subject}, to <code>{shortenAddress(payment.recipient)}</code>
+            </small>
+          </Notice>
+        );
+      })}
+    </>
+  );
 }

@@ -1,66 +1,50 @@
-// Drives Chromium against `nereid dev`. CHROMIUM names the browser if it is not `chromium` on PATH.
-// SCREENSHOT_DIRECTORY, if set, receives a picture of each step.
+// The console of `nereid dev`. The tests share one browser and run in order.
 import assert from 'node:assert/strict';
-import { type ChildProcess, execFile, spawn } from 'node:child_process';
-import { once } from 'node:events';
-import { existsSync } from 'node:fs';
-import { mkdtemp, rm } from 'node:fs/promises';
-import { tmpdir } from 'node:os';
-import { delimiter, join } from 'node:path';
-import { after, afterEach, before, test } from 'node:test';
-import { promisify } from 'node:util';
+import { readFile, writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
+import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { build } from 'esbuild';
 import jsqr from 'jsqr';
-import { type Browser, chromium, type Page } from 'playwright-core';
+import {
+  browserContext,
+  clickButton,
+  DESKTOP,
+  getButton,
+  installPackedSdk,
+  openPage,
+  page,
+  readConsoleUrl,
+  saveScreenshot,
+  TestCluster,
+  waitForText,
+} from './browser.js';
 
-const NEREID = join(import.meta.dirname, '../../../../../../nereid');
 const MARKUP = '<img src=x onerror=alert(1)> & "quotes"';
+const API_PATTERN = '**/v1/**';
 
-interface Server {
-  readonly console_url: string;
-  readonly nodes: readonly { readonly name: string; readonly pid: number; readonly url: string }[];
-}
+const cluster = await TestCluster.startDev('--challenge-window', '80');
+after(() => cluster.stop());
+const consoleUrl = await readConsoleUrl(cluster.devOutput);
+await page.goto(consoleUrl);
 
-const directory = await mkdtemp(join(tmpdir(), 'nereid-console-'));
-const clusterDirectory = join(directory, 'cluster');
-const children: ChildProcess[] = [];
-const pageErrors: string[] = [];
-let cluster: Server;
-let browser: Browser | undefined;
-let page: Page;
-
-async function startServer(...commandArguments: string[]): Promise<Server> {
-  const child = spawn(NEREID, [...commandArguments, '--json'], { stdio: ['ignore', 'pipe', 'inherit'] });
-  children.push(child);
-  let output = '';
-  for await (const chunk of child.stdout.iterator({ destroyOnReturn: false })) {
-    output += String(chunk);
-    if (/console_url.*\n}/.test(output)) return JSON.parse(output) as Server;
-  }
-  throw new Error(`nereid ${commandArguments.join(' ')} exited after printing: ${output}`);
-}
-
-async function runWallet(...commandArguments: string[]): Promise<string> {
-  const env = { ...process.env, NEREID_CLUSTER: clusterDirectory, NEREID_WALLET: join(directory, 'wallet') };
-  return (await promisify(execFile)(NEREID, ['wallet', ...commandArguments], { env })).stdout;
-}
-
-function findChromium(): string {
-  const path =
-    process.env.CHROMIUM ??
-    process.env.PATH?.split(delimiter)
-      .map((entry) => join(entry, 'chromium'))
-      .find(existsSync);
-  assert.ok(path, 'chromium is not on PATH; install it, or set CHROMIUM to the path of Chromium or Chrome');
-  return path;
-}
-
-const openPage = (name: string) => page.getByRole('link', { name, exact: true }).click();
-const clickButton = (name: string) => page.getByRole('button', { name, exact: true }).click();
-const waitForText = (text: string | RegExp, region?: string) =>
-  (region === undefined ? page : page.getByRole('region', { name: region }))
-    .getByText(text)
-    .first()
+const runWallet = async (command: string, ...args: string[]) =>
+  (await cluster.runCli('wallet', command, '-w', 'near', ...args)).trim();
+/** A wallet in the shop's zone, which the last tests lose. */
+const runFarWallet = async (command: string, ...args: string[]) =>
+  (await cluster.runCli('wallet', command, '-w', 'far', ...args)).trim();
+const waitForBalance = (amount: string) =>
+  page
+    .getByRole('region', { name: 'Your wallet' })
+    .getByLabel('Balance')
+    .getByText(`${amount} USD`, { exact: true })
     .waitFor();
+
+async function enterPayment(recipient: string, amount: string, reference = ''): Promise<void> {
+  await page.getByLabel('Address or invoice').fill(recipient);
+  await page.getByLabel('Amount').fill(amount);
+  await page.getByLabel('Reference').fill(reference);
+}
 
 /** Rasterizes the QR code's path, and decodes it with an independent library. */
 async function scanQrCode(): Promise<string | undefined> {
@@ -77,35 +61,10 @@ async function scanQrCode(): Promise<string | undefined> {
   return jsqr.default(Uint8ClampedArray.from(pixels), size, size)?.data;
 }
 
-before(async () => {
-  browser = await chromium.launch({ executablePath: findChromium(), args: ['--disable-quic'] });
-  cluster = await startServer('dev', '--data-dir', clusterDirectory, '--block-interval', '250ms');
-  page = await browser.newPage({ viewport: { width: 1360, height: 860 } });
-  page.setDefaultTimeout(60_000);
-  page.on('pageerror', (error) => pageErrors.push(error.message));
-  page.on('console', (message) => {
-    if (/Content.Security.Policy|Trusted/i.test(message.text())) pageErrors.push(message.text());
-  });
-  await page.goto(cluster.console_url);
-});
-
-afterEach(async ({ name }) => {
-  const outputDirectory = process.env.SCREENSHOT_DIRECTORY;
-  if (outputDirectory)
-    await page.screenshot({ path: join(outputDirectory, `${name.replace(/\W+/g, '-')}.png`) });
-  assert.deepEqual(pageErrors.splice(0), []);
-});
-
-after(async () => {
-  await browser?.close();
-  for (const child of children) if (child.kill()) await once(child, 'exit');
-  await rm(directory, { recursive: true });
-});
-
 test('the overview shows a healthy, audited network', async () => {
   await waitForText('All zones healthy');
   await waitForText('Audit verified');
-  await waitForText('10 of 10', 'Nodes ready');
+  await waitForText('11 of 11', 'Nodes ready');
   await waitForText(/^zone-1-\d$/, 'Zones');
 });
 
@@ -119,53 +78,201 @@ test('a newcomer pays an invoice once', async () => {
   await clickButton('Pay with your wallet');
   await waitForText('Paid 7.50 USD.');
   await waitForText('Received by the shop');
-  await clickButton('Pay with your wallet');
-  await waitForText('Already paid.');
-  await waitForText('92.50 USD', 'Your wallet');
+  assert.equal(await getButton('Pay with your wallet').getAttribute('aria-disabled'), 'true');
+  await waitForBalance('92.50');
   assert.equal(await page.locator('main img').count(), 0);
 });
 
-test('the command line pays the QR code', async () => {
+test('an invoice survives a reload, and is not paid again once the command line has paid its QR code', async () => {
   await page.getByLabel('Amount').fill('1,250');
   await clickButton('Create invoice');
   await waitForText('is ambiguous');
   await page.getByLabel('Amount').fill('12,5');
   await clickButton('Create invoice');
   await waitForText('Awaiting payment');
+  await page.reload();
   const uri = await scanQrCode();
   assert.ok(uri);
   await runWallet('create', '--zone', '0');
   await runWallet('deposit', '50');
   await runWallet('pay', uri, '12.50');
   await waitForText('Received by the shop');
+  await getButton('Pay with your wallet').click({ force: true });
+  await openPage('Wallet');
+  await page.getByLabel('Address or invoice').fill(uri);
+  await clickButton('Pay');
+  await waitForText('Someone else has already paid this invoice.');
+  await waitForBalance('92.50');
 });
 
-test('the wallet survives a reload and reports a refusal', async () => {
+test('the shop finds a payment by its reference, downloads the receipt and refunds it', async () => {
+  await openPage('Checkout');
+  await waitForText('20.00 USD', 'The shop');
+  const payments = page.getByRole('region', { name: 'Payments to the shop' });
+  const reference = await payments.getByRole('row', { name: '12.50' }).getByRole('cell').nth(1).innerText();
+  await page.getByLabel('Find by reference').fill(reference);
+  await payments.getByText('7.50 USD').waitFor({ state: 'detached' });
+  const [download] = await Promise.all([page.waitForEvent('download'), clickButton('Receipt')]);
+  assert.match(await cluster.runCli('receipt', 'verify', await download.path()), /12\.50 USD/);
+  await getButton('Refund').dblclick();
+  await waitForText('7.50 USD', 'The shop');
+  await page.reload();
+  await getButton('Refunded').waitFor();
+  assert.match(await runWallet('balance'), /50\.00/);
+});
+
+test("the wallet survives a reload, and explains each refusal in the shopper's terms", async () => {
   await openPage('Wallet');
   await page.reload();
-  await waitForText('92.50 USD', 'Your wallet');
-  await page.getByLabel('Address or invoice').fill((await runWallet('address')).trim());
-  await page.getByLabel('Amount').fill('500');
-  await clickButton('Pay');
-  await waitForText('Not paid: insufficient funds.');
-  await page.getByLabel('Amount').fill('2.50');
-  await page.getByLabel('Reference').fill(MARKUP);
-  await clickButton('Pay');
-  await waitForText('Paid 2.50 USD.');
+  const recipient = await runWallet('address');
+  for (const [address, amount, expected] of [
+    [recipient, '500', 'The balance is too low.'],
+    [recipient, '0', 'The amount must be above zero.'],
+    [recipient.slice(1), '1', 'The address is not valid.'],
+    [recipient, '2.50', 'Paid 2.50 USD.'],
+    [recipient, '2.51', 'already used for 2.50 USD'],
+  ] as const) {
+    await enterPayment(address, amount, MARKUP);
+    await clickButton('Pay');
+    await waitForText(expected);
+  }
   await waitForText(MARKUP, 'Recent activity');
   assert.equal(await page.locator('main img').count(), 0);
+
+  const secondTab = await browserContext.newPage();
+  await secondTab.goto(`${consoleUrl}#wallet`);
+  await secondTab.getByText('This wallet is open in another tab.').waitFor();
+  await secondTab.close();
 });
 
-test('the netting page shows the cross-zone flow', async () => {
+test('a double click pays once, and keeps the focus', async () => {
+  const recipient = await runWallet('address');
+  for (const [delayMillis, amount] of [
+    [0, '1.00'],
+    [150, '2.00'],
+    [1000, '3.00'],
+  ] as const) {
+    await enterPayment(recipient, amount);
+    await clickButton('Pay');
+    await sleep(delayMillis);
+    await getButton('Pay').click({ force: true });
+    await waitForText(`Paid ${amount} USD.`);
+  }
+  assert.ok(await getButton('Pay').evaluate((button) => button === document.activeElement));
+  assert.match(await runWallet('balance'), /58\.50/);
+  await waitForBalance('84.00');
+});
+
+test('a payment without an answer stays visible across a reload, and entering it again pays once', async () => {
+  const recipient = await runWallet('address');
+  let isOutage = false;
+  let reportSubmission!: () => void;
+  const submission = new Promise<void>((resolve) => (reportSubmission = resolve));
+  await page.route(API_PATTERN, async (route) => {
+    if (!isOutage && !route.request().url().includes('/v1/transfers')) return route.continue();
+    if (!isOutage) {
+      isOutage = true;
+      await route.fetch();
+      reportSubmission();
+    }
+    return route.abort();
+  });
+  await enterPayment(recipient, '4.00');
+  await clickButton('Pay');
+  await submission;
+  await waitForText('Paying 4.00 USD…');
+  await page.reload();
+  await waitForText('No answer yet about 4.00 USD.');
+  await openPage('Checkout');
+  await waitForText('No answer yet about 4.00 USD.');
+  await openPage('Wallet');
+  await waitForText('This is the last verified balance.');
+  await saveScreenshot('a wallet during an outage');
+  await enterPayment(recipient, '4.00');
+  await clickButton('Pay');
+  await waitForText('Paying 4.00 USD…');
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+  await waitForText('Already paid 4.00 USD.');
+  await waitForBalance('80.00');
+});
+
+test('a pending payment becomes final by itself, and blocks no later one', async (context) => {
+  await runFarWallet('create', '--zone', '1');
+  const recipient = await runFarWallet('address');
+  // The first payment opens the recipient's channel, which needs an answer from its zone.
+  await runWallet('pay', recipient, '1');
+  context.after(() => cluster.signalZone(1, 'SIGCONT'));
+  await page.route(
+    '**/v1/transfers/**',
+    (route) => {
+      cluster.signalZone(1, 'SIGSTOP');
+      return route.continue();
+    },
+    { times: 1 },
+  );
+  await enterPayment(recipient, '5.00');
+  await clickButton('Pay');
+  await waitForText('On its way', 'Recent activity');
+  await page.reload();
+  await waitForText('5.00 USD is on its way.');
+  cluster.signalZone(1, 'SIGCONT');
+  await waitForText('Paid 5.00 USD.');
+  await waitForText('All zones healthy');
+  await enterPayment(recipient, '5.00');
+  await clickButton('Pay');
+  await waitForBalance('70.00');
+});
+
+test('the netting page shows the cross-zone flow, also from now', async () => {
   await openPage('Netting');
-  await waitForText('20.00', 'Gross flow');
+  await waitForText('43.50', 'Gross flow');
+  const recipient = await runFarWallet('address');
+  await runWallet('pay', recipient, '1');
+  await clickButton('Count from now');
+  await getButton('Count from the genesis').waitFor();
+  await runWallet('pay', recipient, '0.04');
+  await page.reload();
+  await page.getByRole('img', { name: 'Flows between zones' }).getByText('0.04', { exact: true }).waitFor();
+});
+
+test("at a phone's width no page scrolls sideways, and no amount breaks or is hidden", async (context) => {
+  context.after(() => page.setViewportSize(DESKTOP));
+  for (const width of [1280, 1024, 390]) {
+    await page.setViewportSize({ width, height: 800 });
+    for (const [name, region] of [
+      ['Overview', 'Pool'],
+      ['Solvency', 'The pool equation'],
+      ['Netting', 'Gross flow'],
+      ['Checkout', 'Payments to the shop'],
+      ['Wallet', 'Recent activity'],
+    ] as const) {
+      await openPage(name);
+      await waitForText(/\d\.\d\d/, region);
+      const faults = await page
+        .locator('.amount, .stat strong, .stackable td.numeric')
+        .evaluateAll((elements) =>
+          elements.flatMap((element) => {
+            const range = document.createRange();
+            range.selectNodeContents(element);
+            const lines = [...range.getClientRects()];
+            const limit = element.closest('.card')?.getBoundingClientRect().right ?? 0;
+            return lines.every(({ top, right }) => top === lines[0]?.top && right <= limit)
+              ? []
+              : [element.textContent];
+          }),
+        );
+      assert.deepEqual(faults, [], `${name} at ${width} px`);
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, name);
+      await saveScreenshot(`${name} at ${width} px`);
+    }
+  }
 });
 
 test('the downloaded proof verifies offline', async () => {
   await openPage('Solvency');
   const [download] = await Promise.all([page.waitForEvent('download'), clickButton('Download proof')]);
-  const options = ['--proof', await download.path(), '--genesis', join(clusterDirectory, 'genesis.json')];
-  assert.match((await promisify(execFile)(NEREID, ['audit', ...options])).stdout, /Pool +150\.00 USD/);
+  const options = ['--proof', await download.path(), '--genesis', 'cluster/genesis.json'];
+  assert.match(await cluster.runCli('audit', ...options), /Pool +150\.00 USD/);
 });
 
 test('the audit balances, and fails once it is altered', async () => {
@@ -186,32 +293,62 @@ test('an exit shows its challenge window', async () => {
   await openPage('Exits');
   await waitForText('Challenge window', 'Exits, oldest first');
   await waitForText(/\d+ blocks left/, 'Exits, oldest first');
-  await waitForText('40.00', 'Exits, oldest first');
+  await waitForText('60.46', 'Exits, oldest first');
 });
 
-test('another origin cannot use the faucet', async () => {
-  const address = (await runWallet('address')).trim();
-  const otherPage = await (browser as Browser).newPage();
+test('another origin cannot use the faucet, but can pay with the packed SDK', async () => {
+  const address = await runFarWallet('address');
+  await installPackedSdk(cluster.directory);
+  const { seed } = JSON.parse(await readFile(cluster.treasuryKeyFile, 'utf8')) as { seed: string };
+  await writeFile(
+    join(cluster.directory, 'page.js'),
+    `import { IndexedDbStore, Nereid, SigningKey } from '@nereid/sdk';
+    const nereid = new Nereid(${JSON.stringify(cluster.clientJson)});
+    const store = await IndexedDbStore.open('page');
+    const wallet = await nereid.openWallet({ key: SigningKey.generate(), zone: 0, store });
+    await wallet.deposit({ amount: 9n, reference: 'first', from: SigningKey.fromSeed('${seed}') });
+    document.body.textContent = 'Status: ' + (await wallet.pay({ recipient: '${address}', amount: 9n })).status;`,
+  );
+  await build({
+    absWorkingDir: cluster.directory,
+    entryPoints: ['page.js'],
+    bundle: true,
+    format: 'esm',
+    outfile: 'bundle.js',
+  });
+  const otherPage = await browserContext.newPage();
   await otherPage.goto(`${cluster.nodes[0]?.url ?? ''}/v1/health`);
   const status = await otherPage.evaluate(
     async (request) => (await fetch(request.url, { method: 'POST', body: request.body })).status,
-    { url: `${cluster.console_url}api/faucet`, body: JSON.stringify({ address }) },
+    { url: `${consoleUrl}api/faucet`, body: JSON.stringify({ address }) },
   );
   assert.equal(status, 401);
+  await otherPage.addScriptTag({ path: join(cluster.directory, 'bundle.js'), type: 'module' });
+  await otherPage.getByText('Status: final').waitFor();
   await otherPage.close();
 });
 
-test('the read-only console has no wallet, and reports a killed leader', async () => {
-  const { console_url } = await startServer('console', '--cluster', clusterDirectory, '--port', '0');
-  await page.goto(`${console_url}#checkout`);
-  await waitForText('Audit verified');
-  assert.equal(await page.getByText(/Wallet|Checkout|test money/).count(), 0);
-  const leader = await page.getByRole('cell', { name: /^zone-1-\d$/ }).innerText();
-  const node = cluster.nodes.find(({ name }) => name === leader);
-  assert.ok(node);
-  process.kill(node.pid, 'SIGKILL');
-  await waitForText('Replica down', 'Zones');
-  await waitForText('1 of 2 zones degraded');
-  await openPage('Nodes');
-  assert.match(await page.getByRole('row').nth(1).innerText(), new RegExp(`${leader}\\s+Unreachable`));
+test('the overview counts down to the seal of a lost zone, and then stops its alarm', async () => {
+  await openPage('Overview');
+  cluster.signalZone(1, 'SIGKILL');
+  const exit = runFarWallet('exit');
+  await waitForText(/Zone 1 is sealed in about \d+ s/);
+  await saveScreenshot('the seal countdown');
+  await exit;
+  await waitForText('Open zones healthy, 1 sealed');
+  await waitForText('Open zones audited');
+  process.kill((await cluster.waitForLeader(0)).pid, 'SIGKILL');
+  await waitForText('1 of 1 zones degraded');
+});
+
+test('a sealed zone is named to the shopper and to the shop, which can start again', async () => {
+  await openPage('Wallet');
+  await enterPayment(await runFarWallet('address'), '1.00');
+  await clickButton('Pay');
+  await waitForText("The recipient's zone is sealed.");
+  await openPage('Checkout');
+  await waitForText('Zone 1 is sealed', 'The shop');
+  await saveScreenshot('a shop in a sealed zone');
+  await clickButton('Start again in an open zone');
+  await waitForText('Zone 0', 'The shop');
 });

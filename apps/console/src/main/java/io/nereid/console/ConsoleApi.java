@@ -59,6 +59,13 @@ final class ConsoleApi {
         "GET",
         "/api/audit",
         (_, _) -> watchtowers.getJson("/v1/audit", Map.of(), JsonNode.class, TIMEOUT));
+    Duration nextCutTimeout = TIMEOUT.plusMillis(3L * config.genesis().blockIntervalMillis());
+    api.addCall(
+        "GET",
+        "/api/audit/next",
+        (_, _) ->
+            watchtowers.getJson(
+                "/v1/audit", Map.of("after", "now"), JsonNode.class, nextCutTimeout));
     api.addCall(
         "GET",
         "/api/zones/{zone}/exits",

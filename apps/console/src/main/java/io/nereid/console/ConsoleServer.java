@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,17 +76,22 @@ public final class ConsoleServer implements AutoCloseable {
     SameOriginRouter routes = new SameOriginRouter();
     // Only the development wallet talks to the nodes directly.
     StaticFiles.addRoutes(
-        routes,
-        faucetKey == null
-            ? List.of()
-            : config.topology().nodes().stream().map(Topology.Node::url).toList());
+        routes, faucetKey == null ? List.of() : listWalletUrls(config.topology()));
     ConsoleApi.addRoutes(
         routes,
         config,
         network,
-        Monitor.start(loop, http, config.topology()),
+        Monitor.start(loop, http, config.genesis(), config.topology()),
         faucetKey == null ? null : new Faucet(network, faucetKey));
     return routes.getRouter();
+  }
+
+  private static List<String> listWalletUrls(Topology topology) {
+    return Stream.concat(
+            topology.nodes().stream().map(Topology.Node::url),
+            topology.listGateways().stream().flatMap(it -> Stream.of(it.url(), it.streamUrl())))
+        .distinct()
+        .toList();
   }
 
   private void recordFailure(Throwable cause) {

@@ -1,10 +1,13 @@
 package io.nereid.console;
 
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.health.HealthProbe;
+import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
@@ -14,13 +17,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Scrapes every node, so that the cost does not grow with the viewers. Owned by the event loop. */
 final class Monitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofMillis(1_800);
 
@@ -30,8 +37,8 @@ final class Monitor {
   /** The series that the page shows. */
   private static final Pattern GAUGES =
       Pattern.compile(
-          "process_start_time_seconds|nereid_(heap_.*|disk_.*|certificate_.*|ledger_queue_depth.*|watchtower_active.*"
-              + "|zone_(serving|caught_up|height|released_height|channels|pending_transfers|links_down|unsettled_outflow))");
+          "process_start_time_seconds|nereid_(heap_.*|disk_.*|(gateway_)?certificate_.*|ledger_queue_depth.*"
+              + "|zone_(serving|height|released_height|channels|pending_transfers|unsettled_outflow))");
 
   /** The last two scrapes of one node. */
   private static final class Target {
@@ -63,7 +70,9 @@ final class Monitor {
   private final List<Target> targets;
   private final Deque<Overview.Sample> history = new ArrayDeque<>();
   private @Nullable LedgerHead head;
-  private Overview overview = new Overview(null, List.of(), List.of(), List.of());
+  private @Nullable NetworkHealth health;
+  private List<Overview.Node> nodes = List.of();
+  private List<Traffic.Summary> zoneTraffic = List.of();
   private int openRequestCount;
 
   private Monitor(EventLoop loop, HttpClient http, Topology topology) {
@@ -73,16 +82,43 @@ final class Monitor {
     this.targets = topology.nodes().stream().map(Target::new).toList();
   }
 
-  static Monitor start(EventLoop loop, HttpClient http, Topology topology) {
+  static Monitor start(EventLoop loop, HttpClient http, Genesis genesis, Topology topology) {
     Monitor monitor = new Monitor(loop, http, topology);
+    monitor.assessHealth(new HealthProbe(loop, http, genesis, topology, TIMEOUT));
     monitor.startRound();
     loop.scheduleRepeating(PERIOD, monitor::startRound);
     return monitor;
   }
 
-  /** Returns the last complete round, which has no nodes until the first one ends. */
+  /** Returns the last complete round. It has no nodes until they are both scraped and assessed. */
   Overview getOverview() {
-    return overview;
+    NetworkHealth known =
+        Objects.requireNonNullElse(
+            health, new NetworkHealth(List.of(), List.of(), List.of(), List.of()));
+    return new Overview(
+        loop.currentTimeMillis(),
+        known.problems(),
+        known.warnings(),
+        known.sealedZones(),
+        head,
+        health == null ? List.of() : nodes,
+        zoneTraffic,
+        List.copyOf(history));
+  }
+
+  /** Runs beside the scrapes, since an assessment gives a lagging node seconds to catch up. */
+  private void assessHealth(HealthProbe probe) {
+    var _ =
+        probe
+            .assessNetwork()
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure != null) {
+                    LOG.warn("The health assessment failed", failure);
+                  }
+                  health = result;
+                  loop.schedule(PERIOD, () -> assessHealth(probe));
+                });
   }
 
   private void startRound() {
@@ -145,11 +181,7 @@ final class Monitor {
     if (history.size() > MAX_SAMPLES) {
       history.removeFirst();
     }
-    overview =
-        new Overview(
-            head,
-            targets.stream().map(Target::describeNode).toList(),
-            zones.stream().map(Traffic::summarize).toList(),
-            List.copyOf(history));
+    nodes = targets.stream().map(Target::describeNode).toList();
+    zoneTraffic = zones.stream().map(Traffic::summarize).toList();
   }
 }

@@ -1,0 +1,89 @@
+import type { PaymentKey, PaymentResult, PaymentStatus, Wallet } from '@nereid/sdk';
+
+const POLL_INTERVAL_MILLIS = 1000;
+const POLL_TIMEOUT_MILLIS = 10_000;
+
+export interface Terms extends PaymentKey {
+  readonly amount: bigint;
+}
+
+export interface TrackedPayment extends Terms {
+  readonly outcome: { readonly status: 'sending' | 'unknown' | 'pending' } | PaymentResult | PaymentStatus;
+  /** Present while a call to pay is in progress. */
+  readonly cancel?: () => void;
+}
+
+export const isUnresolved = ({ outcome }: TrackedPayment) =>
+  ['sending', 'unknown', 'pending'].includes(outcome.status);
+
+export const getPaymentId = ({ recipient, reference }: PaymentKey) =>
+  recipient.toLowerCase() + reference.normalize('NFC').trim();
+
+/** Follows a wallet's payments until each has an outcome, whichever page is open, and after a reload. */
+export class PaymentTracker {
+  readonly #payments = new Map<string, TrackedPayment>();
+  readonly #listeners = new Set<() => void>();
+
+  constructor(readonly wallet: Wallet) {
+    for (const { status, ...terms } of wallet.listUnresolvedPayments())
+      this.#update({ ...terms, outcome: { status } });
+    void this.#pollForever();
+  }
+
+  /** Returns the unresolved payments and the outcomes since the last payment began, newest first. */
+  listPayments(): TrackedPayment[] {
+    return [...this.#payments.values()].reverse();
+  }
+
+  /** Returns the function that ends the subscription. */
+  subscribe(listener: () => void): () => void {
+    this.#listeners.add(listener);
+    return () => this.#listeners.delete(listener);
+  }
+
+  /** Runs `pay`, a call of the wallet for `terms`, unless one is in progress. */
+  async trackPayment(
+    terms: Terms,
+    pay: (options: { signal: AbortSignal }) => Promise<PaymentResult>,
+  ): Promise<PaymentResult | undefined> {
+    const id = getPaymentId(terms);
+    const previous = this.#payments.get(id);
+    if (previous?.cancel) return undefined;
+    for (const [otherId, payment] of this.#payments)
+      if (!isUnresolved(payment)) this.#payments.delete(otherId);
+    const controller = new AbortController();
+    this.#update({ ...terms, outcome: { status: 'sending' }, cancel: () => controller.abort() });
+    try {
+      const outcome = await pay({ signal: controller.signal });
+      this.#update({ ...terms, outcome });
+      return outcome;
+    } catch (error) {
+      this.#payments.delete(id);
+      this.#update(previous && isUnresolved(previous) ? previous : undefined);
+      throw error;
+    }
+  }
+
+  #update(payment: TrackedPayment | undefined): void {
+    if (payment) this.#payments.set(getPaymentId(payment), payment);
+    for (const listener of this.#listeners) listener();
+  }
+
+  async #pollForever(): Promise<never> {
+    for (;;) {
+      const payments = this.listPayments().filter((payment) => isUnresolved(payment) && !payment.cancel);
+      await Promise.allSettled(payments.map((payment) => this.#pollPayment(payment)));
+      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
+    }
+  }
+
+  async #pollPayment(payment: TrackedPayment): Promise<void> {
+    const outcome = await this.wallet.getPayment(payment, { timeoutMillis: POLL_TIMEOUT_MILLIS });
+    if (this.#payments.get(getPaymentId(payment)) !== payment || outcome.status === 'unknown') return;
+    // It is this user's own payment that has resolved, not a repeat of it.
+    this.#update({
+      ...payment,
+      outcome: 'duplicate' in outcome ? { ...outcome, duplicate: false } : outcome,
+    });
+  }
+}

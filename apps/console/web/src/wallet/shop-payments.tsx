@@ -1,0 +1,116 @@
+import { type Credit, type Nereid, Receipt, type Wallet } from '@nereid/sdk';
+import { useState } from 'preact/hooks';
+import { ActionButton, Badge, Card, ErrorNotice } from '../components/basic.js';
+import { type Column, Table } from '../components/table.js';
+import { downloadJson } from '../download.js';
+import { formatDateTime, formatMoney, NO_VALUE, shortenAddress } from '../format.js';
+import { useAction, usePoll } from '../hooks.js';
+import { readNewest } from './history.js';
+import { describeWalletError } from './messages.js';
+import { PaymentNotices } from './payment-notice.js';
+import type { PaymentTracker } from './payment-tracker.js';
+import { READ_OPTIONS } from './use-account.js';
+
+const ROW_COUNT = 10;
+
+interface Row {
+  readonly credit: Credit;
+  readonly receipt: Receipt;
+  readonly refundedTotal: bigint;
+}
+
+/** The payments that the shop has received, each with its receipt and a refund. */
+export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTracker }) {
+  const { currency } = client.genesis;
+  const [search, setSearch] = useState('');
+  const reference = search.normalize('NFC').trim() || undefined;
+  const rows = usePoll(() => fetchRows(shop.wallet, reference), 1000, reference, describeWalletError);
+  const columns: Column<Row>[] = [
+    { title: 'Amount', kind: 'numeric', renderCell: ({ credit }) => formatMoney(credit.amount, currency) },
+    {
+      title: 'Reference',
+      kind: 'wrap',
+      renderCell: ({ credit }) => (
+        <>
+          {credit.reference} {credit.isLate && <Badge tone="warning">Late</Badge>}
+        </>
+      ),
+    },
+    { title: 'Time', renderCell: ({ credit }) => formatDateTime(credit.time) },
+    {
+      title: 'Payer',
+      renderCell: ({ credit: { sender } }) =>
+        sender ? <code title={sender}>{shortenAddress(sender)}</code> : NO_VALUE,
+    },
+    {
+      title: '',
+      renderCell: (row) => (
+        <div class="row actions">
+          <button
+            onClick={() =>
+              downloadJson(`receipt-${row.credit.id.slice(0, 12)}.json`, Receipt.toJson(row.receipt))
+            }
+          >
+            Receipt
+          </button>
+          <RefundButton key={row.credit.id} shop={shop} row={row} />
+        </div>
+      ),
+    },
+  ];
+  const searchField = (
+    <input
+      type="search"
+      aria-label="Find by reference"
+      placeholder="Find by reference"
+      value={search}
+      onInput={(event) => setSearch(event.currentTarget.value)}
+    />
+  );
+  return (
+    <Card title="Payments to the shop" aside={searchField}>
+      <PaymentNotices payments={shop.listPayments()} currency={currency} />
+      <ErrorNotice error={rows.error} />
+      {rows.value && (
+        <Table
+          columns={columns}
+          rows={rows.value}
+          emptyText={reference === undefined ? 'None yet.' : 'No payment has this reference.'}
+          isStackable
+        />
+      )}
+    </Card>
+  );
+}
+
+function RefundButton({ shop, row: { credit, receipt, refundedTotal } }: { shop: PaymentTracker; row: Row }) {
+  const terms = {
+    recipient: receipt.debit.transfer.terms.sender,
+    amount: credit.amount,
+    reference: `refund:${credit.id}:full`,
+  };
+  const refund = useAction(
+    () => shop.trackPayment(terms, (options) => shop.wallet.refund({ receipt }, options)),
+    describeWalletError,
+  );
+  const isRefunded = refundedTotal > 0n || refund.value?.status === 'final';
+  return (
+    <>
+      <ActionButton action={refund} isDisabled={isRefunded}>
+        {isRefunded ? 'Refunded' : 'Refund'}
+      </ActionButton>
+      <ErrorNotice error={refund.error} />
+    </>
+  );
+}
+
+async function fetchRows(wallet: Wallet, reference: string | undefined): Promise<Row[]> {
+  const credits = await readNewest(wallet.credits, ROW_COUNT, reference);
+  const rows = credits.flatMap((credit) => (credit.receipt ? [{ credit, receipt: credit.receipt }] : []));
+  return Promise.all(
+    rows.map(async (row) => {
+      const { entries } = await wallet.debits.getPage({ ...READ_OPTIONS, refundsOf: row.credit.id });
+      return { ...row, refundedTotal: entries.reduce((total, { amount }) => total + amount, 0n) };
+    }),
+  );
+}
