@@ -1,5 +1,6 @@
 package io.nereid.runtime.netty;
 
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
@@ -86,6 +87,8 @@ public final class ServerTls {
         SslContextBuilder.forServer(key, chain)
             .trustManager(chain.getLast())
             .option(OpenSslContextOption.USE_TASKS, false)
+            // Netty would compress the certificate again at each handshake.
+            .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, OpenSslCertificateCompressionConfig.newBuilder().build())
             .applicationProtocolConfig(
                 new ApplicationProtocolConfig(
                     ApplicationProtocolConfig.Protocol.ALPN,
