@@ -27,7 +27,6 @@ import io.nereid.runtime.InlineLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
-import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import java.time.Duration;
 import java.util.Arrays;
@@ -60,6 +59,7 @@ final class GatewayApi {
   private final EventLoop loop;
   private final Front front;
   private final Backends backends;
+  private final LedgerHeadReads ledgerHead;
   private final Hash networkId;
   private final ChainStream.Context streams;
 
@@ -67,6 +67,7 @@ final class GatewayApi {
     this.loop = loop;
     this.front = new Front(loop, coreLoop);
     this.backends = backends;
+    this.ledgerHead = new LedgerHeadReads(front, backends);
     this.networkId = networkId;
     this.streams = new ChainStream.Context(new InlineLoop(loop), KEEP_ALIVE_INTERVAL);
   }
@@ -89,7 +90,7 @@ final class GatewayApi {
           "/v1/channels/{address}/" + suffix,
           (exchange, path) -> read(exchange, path, path.get(1)));
     }
-    router.addRoute("GET", "/v1/ledger/head", (exchange, _) -> readLedgerHead(exchange));
+    router.addRoute("GET", "/v1/ledger/head", (exchange, _) -> ledgerHead.serve(exchange));
     router.addRoute(
         "GET", "/v1/audit", (exchange, _) -> forward(exchange, backends::getWatchtowers));
     router.addRoute(
@@ -189,18 +190,6 @@ final class GatewayApi {
     return () -> acceptsStale || !zone.session().isCurrent() ? zone.watchtowers() : zone.replicas();
   }
 
-  private void readLedgerHead(HttpExchange exchange) {
-    front.send(
-        backends::getLedgerHead,
-        HttpRequest.ofGet("/v1/ledger/head"),
-        new Relay(exchange) {
-          @Override
-          public void onFailure(ApiError error) {
-            forward(exchange, backends::getWatchtowers);
-          }
-        });
-  }
-
   private void openStream(HttpExchange exchange, Address channel, ChainName chain) {
     HttpRequest request = exchange.getRequest();
     long from = PageQuery.parsePositive(request, "from", 1, Long.MAX_VALUE / 2);
@@ -232,42 +221,5 @@ final class GatewayApi {
       }
     }
     return headers;
-  }
-
-  /** Passes a response on unchanged. */
-  private static class Relay implements ResponseListener {
-    private final HttpExchange exchange;
-    private boolean isStreaming;
-
-    Relay(HttpExchange exchange) {
-      this.exchange = exchange;
-    }
-
-    @Override
-    public void onPart(TunnelTopics.ResponsePart part) {
-      if (!isStreaming && part.isLast()) {
-        exchange.respond(
-            part.status(), TunnelTopics.Field.toMap(part.headers()), part.body().array());
-        return;
-      }
-      if (!isStreaming) {
-        isStreaming = true;
-        exchange.startStream(part.status(), TunnelTopics.Field.toMap(part.headers()));
-      }
-      exchange.write(part.body().array());
-      if (part.isLast()) {
-        exchange.end();
-      }
-    }
-
-    /** A client resubmits the transfers that a batch's response left out. */
-    @Override
-    public void onFailure(ApiError error) {
-      if (isStreaming) {
-        exchange.end();
-      } else {
-        Responses.sendError(exchange, error);
-      }
-    }
   }
 }

@@ -10,6 +10,7 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
@@ -25,7 +26,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,6 +170,29 @@ class GatewayTest {
 
     assertThat(stream.listAmounts()).isEqualTo(LongStream.rangeClosed(1, 40).boxed().toList());
     assertThat(stream.hasEnded).isFalse();
+  }
+
+  @Test
+  void sharesRequestsForTheLedgersHeadAndServesItWithoutTheLedger() {
+    startCluster(1);
+    List<NodeId> destinations = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addMessageObserver(
+            message ->
+                message
+                    .decode(TunnelTopics.REQUESTS)
+                    .ifPresent(_ -> destinations.add(message.destination())));
+    simulation.getHost(NodeId.LEDGER).crash();
+
+    List<CompletableFuture<HttpResponse>> responses =
+        Stream.generate(() -> cluster.send(GATEWAY, HttpRequest.ofGet("/v1/ledger/head"), TIMEOUT))
+            .limit(50)
+            .toList();
+
+    responses.forEach(
+        it -> cluster.await(it).decodeJson(LedgerHead.class).verify(cluster.getGenesis()));
+    assertThat(destinations).filteredOn(NodeId.LEDGER::equals).hasSize(2);
   }
 
   @Test

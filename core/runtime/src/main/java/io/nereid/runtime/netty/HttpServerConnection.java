@@ -96,6 +96,11 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
 
           // Netty would log each client that disconnects early.
           @Override
+          protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
+            abort();
+          }
+
+          @Override
           public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             context.fireExceptionCaught(cause);
           }

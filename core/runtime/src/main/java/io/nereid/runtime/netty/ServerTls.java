@@ -1,11 +1,11 @@
 package io.nereid.runtime.netty;
 
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.OpenSslSessionTicketKey;
@@ -88,7 +88,9 @@ public final class ServerTls {
             .trustManager(chain.getLast())
             .option(OpenSslContextOption.USE_TASKS, false)
             // Netty would compress the certificate again at each handshake.
-            .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, OpenSslCertificateCompressionConfig.newBuilder().build())
+            .option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build())
             .applicationProtocolConfig(
                 new ApplicationProtocolConfig(
                     ApplicationProtocolConfig.Protocol.ALPN,

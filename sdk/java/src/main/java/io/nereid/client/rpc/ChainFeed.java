@@ -33,7 +33,7 @@ public final class ChainFeed<R> implements AutoCloseable {
   private final List<R> unverified = new ArrayList<>();
   private final Deque<CompletableFuture<List<R>>> prefetchedPages = new ArrayDeque<>();
   private long nextSequence;
-  private long headSequence = Long.MAX_VALUE;
+  private long headSequence;
   private @Nullable Hash priorHash;
   private @Nullable Cancellable stream;
   private @Nullable CompletableFuture<List<R>> waiter;
@@ -51,6 +51,8 @@ public final class ChainFeed<R> implements AutoCloseable {
     this.reader = reader;
     this.chain = chain;
     this.nextSequence = fromSequence;
+    // A gateway's stream catches up by itself, and a page would take a second connection.
+    this.headSequence = reader.usesGateways() ? 0 : Long.MAX_VALUE;
   }
 
   /** Returns the cursor: a feed opened at this sequence continues where this one is. */
@@ -196,6 +198,12 @@ public final class ChainFeed<R> implements AutoCloseable {
   }
 
   private void reconnectLater() {
+    if (stream instanceof StreamCall ended && ended.isRenewable() && reader.usesGateways()) {
+      stream = null;
+      emptyStreamCount = 0;
+      fillBuffer();
+      return;
+    }
     headSequence = Long.MAX_VALUE;
     stream =
         loop.schedule(

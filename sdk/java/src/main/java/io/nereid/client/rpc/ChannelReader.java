@@ -217,6 +217,10 @@ public final class ChannelReader {
         channel.zone(), records, (keys, record) -> chain.verify(keys, channel, record), deadline);
   }
 
+  boolean usesGateways() {
+    return servers.selector() instanceof GatewaySelector;
+  }
+
   /** Streams unverified elements to {@code consumer}, and runs {@code onClose} when that ends. */
   <R> Cancellable openStream(
       Chain<R> chain, long fromSequence, Consumer<List<R>> consumer, Runnable onClose) {

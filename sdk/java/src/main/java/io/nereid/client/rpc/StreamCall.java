@@ -26,7 +26,9 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private final Runnable onClose;
   private final Cancellable exchange;
   private final Cancellable timer;
+  private final long startTime;
   private long lastActivityTime;
+  private boolean isRenewable;
   private boolean isClosed;
 
   /** {@code onClose} runs once, unless the call is cancelled. */
@@ -37,7 +39,8 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     this.url = servers.getUrl();
     this.lines = new FrameReader(FrameReader.Framing.LINES, consumer);
     this.onClose = onClose;
-    this.lastActivityTime = loop.nanoTime();
+    this.startTime = loop.nanoTime();
+    this.lastActivityTime = startTime;
     this.exchange = group.http().send(servers.getStreamUrl(), request, MAX_DURATION, this);
     this.timer = loop.scheduleRepeating(CHECK_INTERVAL, this::checkSilence);
   }
@@ -45,7 +48,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   @Override
   public void onHeaders(int status, Map<String, String> headers) {
     if (status != 200) {
-      onEnd();
+      close();
     }
   }
 
@@ -55,21 +58,19 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     try {
       lines.accept(data);
     } catch (MalformedException _) {
-      onEnd();
+      close();
     }
   }
 
   @Override
   public void onEnd() {
-    if (!isClosed) {
-      cancel();
-      onClose.run();
-    }
+    isRenewable = loop.nanoTime() - startTime > CHECK_INTERVAL.toNanos();
+    close();
   }
 
   @Override
   public void onFailure(IOException cause) {
-    onEnd();
+    close();
   }
 
   @Override
@@ -79,6 +80,18 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     timer.cancel();
   }
 
+  /** Returns true if the server ended a working stream, as it does when the token expires. */
+  boolean isRenewable() {
+    return isRenewable;
+  }
+
+  private void close() {
+    if (!isClosed) {
+      cancel();
+      onClose.run();
+    }
+  }
+
   private void checkSilence() {
     long silence = loop.nanoTime() - lastActivityTime;
     if (silence < CHECK_INTERVAL.toNanos()) {
@@ -86,7 +99,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     }
     if (!url.equals(servers.getUrl())
         || silence > servers.getKeepAliveInterval().multipliedBy(9).dividedBy(4).toNanos()) {
-      onEnd();
+      close();
     } else {
       servers.reportSlow(url);
     }
