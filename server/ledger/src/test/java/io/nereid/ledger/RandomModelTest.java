@@ -14,7 +14,10 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerSummary;
@@ -23,11 +26,13 @@ import io.nereid.protocol.ledger.ZoneAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,8 +40,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random payments, withdrawals, stale exits, replayed claims, rebuilds and lost zones, with
- * watchtowers that act every few blocks. In the end everyone exits, and must hold exactly what they
- * were paid minus what they paid.
+ * watchtowers that act every few blocks, or are lost with their zone. In the end everyone exits,
+ * and must hold exactly what they were paid minus what they paid.
  */
 class RandomModelTest {
   private static final List<SigningKey> USERS =
@@ -49,6 +54,8 @@ class RandomModelTest {
   private final List<DebitEvidence> withdrawals = new ArrayList<>();
   private final List<DebitEvidence> inFlight = new ArrayList<>();
   private final Set<ModelZone> lostZones = new HashSet<>();
+  private final Set<ModelZone> zonesWithoutWatchtowers = new LinkedHashSet<>();
+  private final List<Receipt> receipts = new ArrayList<>();
   private RandomGenerator random = new SplittableRandom(0);
 
   static IntStream listSeeds() {
@@ -64,9 +71,10 @@ class RandomModelTest {
       IntStream.range(0, 6).forEach(_ -> takeRandomStep());
       runBlock();
     }
-    for (int block = 0; block < 9 * WINDOW; block++) {
+    for (int block = 0; block < 10 * WINDOW; block++) {
       if (block % 10 == 0) {
         ledger.zones.forEach(zone -> USERS.forEach(user -> fileExit(zone, user, true)));
+        zonesWithoutWatchtowers.forEach(this::fileOwnersEvidence);
       }
       deliverTransfers();
       submit(pick(history));
@@ -83,7 +91,10 @@ class RandomModelTest {
       assertThat(ledger.getBalance(user))
           .isEqualTo(expectedBalances.getOrDefault(user.getPublicKey(), 0L));
     }
-    assertThat(ledger.contract.summarize().zones()).allMatch(zone -> zone.slice().signum() == 0);
+    assertThat(ledger.contract.summarize().pool()).isEqualTo(Int128.ZERO);
+    assertThat(ledger.zones)
+        .allMatch(
+            zone -> ledger.getSlice(zone.index) == 0 || ledger.getDisputes(zone).isInFallback());
   }
 
   private void takeRandomStep() {
@@ -104,7 +115,9 @@ class RandomModelTest {
     } else if (choice < 994) {
       fileExit(zone, user, false);
     } else if (choice < 996) {
-      lostZones.add(zone);
+      if (lostZones.add(zone) && random.nextBoolean()) {
+        zonesWithoutWatchtowers.add(zone);
+      }
     } else if (isRunning(zone)) {
       ledger.retireKey(zone);
       ledger.registerKey(zone);
@@ -126,7 +139,7 @@ class RandomModelTest {
     if (recipient.isLedgerAccount()) {
       withdrawals.add(debit);
     } else if (recipient.zone() == zone.index) {
-      zone.signCredit(debit);
+      receipts.add(zone.signReceipt(debit));
     } else {
       inFlight.add(debit);
     }
@@ -141,7 +154,7 @@ class RandomModelTest {
               .filter(debit -> !zone.closedLinks.contains(debit.terms().sender().zone()))
               .toList();
       inFlight.removeAll(arrived);
-      arrived.forEach(zone::signCredit);
+      arrived.forEach(debit -> receipts.add(zone.signReceipt(debit)));
     }
   }
 
@@ -167,12 +180,15 @@ class RandomModelTest {
       if (isRunning(zone) && random.nextBoolean()) {
         zone.consume(ledger.blocks);
       }
-      if ((ledger.contract.getHeight() + zone.index) % 7 == 0) {
+      if ((ledger.contract.getHeight() + zone.index) % 7 == 0
+          && !zonesWithoutWatchtowers.contains(zone)) {
         runWatchtower(zone);
       }
     }
     ledger.runBlocks(1);
-    checkAuditEquation();
+    if (zonesWithoutWatchtowers.isEmpty()) {
+      checkAuditEquation();
+    }
   }
 
   private void runWatchtower(ModelZone zone) {
@@ -197,6 +213,39 @@ class RandomModelTest {
         submit(new Claim.Challenge(exit.channel(), null, null, receipt.debit()));
       }
     }
+  }
+
+  /**
+   * Files what the wallets of a zone without watchtowers keep, and those of their counterparties.
+   */
+  private void fileOwnersEvidence(ModelZone zone) {
+    long booksHeight = ledger.getAccount(zone.index).booksHeight();
+    for (SigningKey user : USERS) {
+      Address address = zone.getAddress(user);
+      ModelZone.Channel channel = zone.getChannel(address);
+      List<CreditEvidence> covered =
+          channel.credits.stream()
+              .filter(it -> it.inclusion().header().height() <= booksHeight)
+              .toList();
+      submit(ledger.signExit(zone, user, findLast(channel.states), findLast(channel.credits)));
+      submit(new Claim.Challenge(address, null, findLast(covered), null));
+    }
+    withdrawals.removeIf(debit -> submit(new Claim.Withdrawal(debit)).equals(ClaimResult.DONE));
+    inFlight.stream()
+        .filter(debit -> debit.terms().sender().zone() == zone.index)
+        .forEach(this::requestDelivery);
+    receipts.stream()
+        .filter(
+            it ->
+                isAboveBooks(it.debit().inclusion(), zone)
+                    || isAboveBooks(it.credit().inclusion(), zone))
+        .gather(Gatherers.windowFixed(Claim.Payments.MAX_PAYMENTS))
+        .forEach(batch -> submit(new Claim.Payments(List.of(), batch)));
+  }
+
+  private boolean isAboveBooks(Inclusion inclusion, ModelZone zone) {
+    return inclusion.header().zone() == zone.index
+        && inclusion.header().height() > ledger.getAccount(zone.index).booksHeight();
   }
 
   private void requestDelivery(DebitEvidence debit) {

@@ -57,6 +57,28 @@ class ReleaseTest {
     assertThat(fixture.read(0, 0, history -> history.readHead(9))).isEmpty();
   }
 
+  /** The peers never meet the successor, so only the leader knows that the key was replaced. */
+  @Test
+  void replacedWatchtowerCompletesNoQuorum() {
+    Host replaced = watchtowers.getFirst();
+    network.partition(List.of(replaced), watchtowers.subList(1, 3));
+    fixture.keyGenerations.put(replaced.getNodeId(), 2);
+    replaced.restart();
+    simulation.runFor(SECOND);
+    fixture.keyGenerations.clear();
+    replaced.restart();
+    network.heal();
+    simulation.runFor(SECOND);
+
+    watchtowers.get(2).crash();
+    long releasedHeight = leader.releasedHeight;
+    leader.appendBlocks(1);
+    simulation.runFor(SECOND);
+
+    assertThat(fixture.getStatus(0).stored().height()).isEqualTo(releasedHeight + 1);
+    assertThat(leader.releasedHeight).isEqualTo(releasedHeight);
+  }
+
   @Test
   void releasedBlockSurvivesPowerLossOfAllWatchtowers() {
     watchtowers.forEach(host -> host.getDrive().setLatency(Duration.ofMillis(30)));

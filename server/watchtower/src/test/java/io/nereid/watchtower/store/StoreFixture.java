@@ -88,6 +88,9 @@ final class StoreFixture {
     }
   }
 
+  /** The generation of the key with which each watchtower starts; 1 if absent. */
+  final Map<NodeId, Integer> keyGenerations = new HashMap<>();
+
   final Simulation simulation;
   final Genesis genesis;
   final List<SigningKey> zoneKeys;
@@ -146,7 +149,14 @@ final class StoreFixture {
       case WATCHTOWER -> {
         LedgerClient ledger = new LedgerClient(environment, genesis);
         List<ZoneArchive> opened =
-            new WatchtowerStore(environment, genesis, topology, ledger, OPTIONS, 1).listArchives();
+            new WatchtowerStore(
+                    environment,
+                    genesis,
+                    topology,
+                    ledger,
+                    OPTIONS,
+                    keyGenerations.getOrDefault(node, 1))
+                .listArchives();
         opened
             .getFirst()
             .addEquivocationListener((first, second) -> equivocations.add(List.of(first, second)));
