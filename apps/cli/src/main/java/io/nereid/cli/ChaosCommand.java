@@ -4,6 +4,7 @@ import io.nereid.cli.bench.ReportOptions;
 import io.nereid.cli.bench.ScratchDirectory;
 import io.nereid.cli.bench.TargetOptions;
 import io.nereid.cli.bench.WorkloadOptions;
+import io.nereid.cluster.ClusterOptions;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,14 @@ final class ChaosCommand implements Callable<Integer> {
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private ChaosExitOptions exitOptions;
   @Mixin private TargetOptions targetOptions;
+
+  @Mixin private ServerOptions serverOptions;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Send the load and the reads through N gateways. Default: 0.")
+  private @Nullable Integer gatewayCount;
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report as JSON.")
   private @Nullable Path reportFile;
@@ -108,7 +118,10 @@ final class ChaosCommand implements Callable<Integer> {
       throw new CommandException(
           "--scenario external needs --cluster or --client, and no other scenario takes them");
     }
-    if (target != null) {
+    if (target != null && (serverOptions.isGiven() || gatewayCount != null)) {
+      throw new CommandException(
+          "--servers, --hot-zone and --gateways apply only to a new cluster");
+    } else if (target != null) {
       return ExternalFaults.execute(
           target, createOptions(target.getZoneCount()), output::printProgress);
     }
@@ -132,7 +145,9 @@ final class ChaosCommand implements Callable<Integer> {
   private ChaosOptions createOptions(int zoneCount) throws IOException {
     Ranges.require("--zones", zoneCount, 2, Genesis.MAX_ZONES);
     return new ChaosOptions(
-        zoneCount,
+        serverOptions
+            .applyTo(ClusterOptions.ofZones(zoneCount), 0)
+            .withGateways(Objects.requireNonNullElse(gatewayCount, 0)),
         workloadOptions.createWorkload(zoneCount),
         workloadOptions.getSeed(),
         !noTimingChecks);

@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.cluster.ClusterManifest;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.Deployment;
@@ -38,6 +39,7 @@ public final class DevCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
   @Mixin Output output;
+  @Mixin ServerOptions serverOptions;
 
   @Option(
       names = "--zones",
@@ -110,7 +112,8 @@ public final class DevCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ClusterOptions options =
-        ClusterOptions.ofZones(zoneCount)
+        serverOptions
+            .applyTo(ClusterOptions.ofZones(zoneCount), 0)
             .withWatchtowers(watchtowerCount)
             .withGateways(gatewayCount)
             .withBasePort(basePort)
@@ -182,6 +185,7 @@ public final class DevCommand implements Callable<Integer> {
     checkOption("--zones", genesis.zones().size());
     checkOption("--watchtowers", network.topology().listNames(NodeId.Role.WATCHTOWER).size());
     checkOption("--gateways", network.topology().listNames(NodeId.Role.GATEWAY).size());
+    checkOption("--servers", network.topology().listServers().size());
     URI ledgerUrl = URI.create(network.topology().getNode(NodeId.LEDGER).url());
     checkOption("--base-port", ledgerUrl.getPort());
     checkOption("--tls", ledgerUrl.getScheme().equals("https"));
@@ -202,9 +206,10 @@ public final class DevCommand implements Callable<Integer> {
     Set<NodeId> reported = new HashSet<>();
     while (true) {
       Thread.sleep(WATCH_PERIOD);
-      for (NodeId node : cluster.listNodes()) {
+      for (NodeId node : cluster.listProcesses()) {
         if (!cluster.isRunning(node) && !isStopping && reported.add(node)) {
-          output.printProgress(node + " has exited; its log is " + cluster.getNode(node).log());
+          ClusterManifest.Node entry = cluster.getNode(node);
+          output.printProgress(entry.getProcessName() + " has exited; its log is " + entry.log());
         }
       }
     }

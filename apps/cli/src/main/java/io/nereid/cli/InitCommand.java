@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -29,7 +30,11 @@ import picocli.CommandLine.Parameters;
     subcommands = {InitCommand.Renew.class, InitCommand.Upgrade.class})
 @SuppressWarnings("NullAway.Init")
 final class InitCommand implements Callable<Integer> {
-  private record Result(Hash networkId, String genesis, String client, Topology topology) {}
+  private record Result(
+      Hash networkId, String genesis, String client, Topology topology, List<Copy> processes) {}
+
+  /** The directory of one process, and the host to which it is copied. */
+  private record Copy(String name, String host, String directory) {}
 
   @Mixin Output output;
 
@@ -63,10 +68,18 @@ final class InitCommand implements Callable<Integer> {
     Hash networkId = network.genesis().computeNetworkId();
     StringBuilder text =
         new StringBuilder("Created network " + networkId + ". Copy to each host:\n");
-    for (Topology.Node node : network.topology().nodes()) {
-      text.append(
-          "  %s -> %s%n".formatted(deployment.getNodeDirectory(node.name()).path(), node.host()));
-    }
+    List<Copy> copies = new ArrayList<>();
+    network
+        .topology()
+        .getProcesses()
+        .forEach(
+            (name, nodes) ->
+                copies.add(
+                    new Copy(
+                        name,
+                        nodes.getFirst().host(),
+                        deployment.getProcessDirectory(name).toString())));
+    copies.forEach(copy -> text.append("  %s -> %s%n".formatted(copy.directory, copy.host)));
     text.append(
         "Give %s to clients. Keep %s off every node."
             .formatted(deployment.getClientFile(), outputDirectory.resolve("operator")));
@@ -75,7 +88,8 @@ final class InitCommand implements Callable<Integer> {
             networkId,
             deployment.getGenesisFile().toString(),
             deployment.getClientFile().toString(),
-            network.topology()),
+            network.topology(),
+            copies),
         text.toString());
     return 0;
   }
@@ -136,19 +150,23 @@ final class InitCommand implements Callable<Integer> {
     @Option(names = "--validity", defaultValue = "365d", description = "Default: ${DEFAULT-VALUE}.")
     Duration validity;
 
-    @Parameters(paramLabel = "NODE", description = "Default: every node.")
+    @Parameters(paramLabel = "NODE", description = "Nodes or servers. Default: all.")
     List<String> names = List.of();
 
     @Override
     public Integer call() {
       Ranges.require("--validity in hours", validity.toHours(), 1, 24 * 3650);
       Deployment deployment = new Deployment(target.directory);
+      Topology topology = deployment.readNetwork().topology();
       List<NodeId> nodes =
           names.isEmpty()
-              ? deployment.readNetwork().topology().listNames()
-              : names.stream().map(NodeId::parse).distinct().toList();
+              ? topology.listPeerNames()
+              : names.stream()
+                  .distinct()
+                  .flatMap(name -> topology.getProcess(name).stream())
+                  .map(Topology.Node::name)
+                  .toList();
       if (target.isDryRun) {
-        nodes.forEach(deployment.readNetwork().topology()::getNode);
         output.printResult(
             Map.of("dry_run", true, "nodes", nodes), "Would renew the certificates of " + nodes);
         return 0;

@@ -1,6 +1,5 @@
 package io.nereid.cli;
 
-import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.cluster.node.NodeMain;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code nereid node}. */
-@Command(name = "node", description = "Runs one ledger, replica or watchtower until SIGTERM.")
+@Command(name = "node", description = "Runs one node or zone server until SIGTERM.")
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand implements Callable<Integer> {
   @Mixin Output output;
@@ -32,8 +31,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeMain.runNode(
-        new NodeDirectory(configDirectory),
+    NodeMain.runProcess(
+        configDirectory,
         Objects.requireNonNullElse(dataDirectory, configDirectory.resolve("data")));
     return 0;
   }

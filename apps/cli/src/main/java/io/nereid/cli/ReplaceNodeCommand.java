@@ -61,7 +61,7 @@ final class ReplaceNodeCommand implements Callable<Integer> {
           "issue a new %s on %s, and revoke the old one".formatted(node, target.machine().host()));
     }
     output.printResult(
-        deployment.reissueNode(node, target.machine(), target.isolation()),
+        deployment.reissueProcess(name, target.machine(), target.isolation()).getFirst(),
         "Issued %s. Copy revoked.json and client.json to every other node, then start the new %s from it."
             .formatted(deployment.getNodeDirectory(node).path(), node));
     return 0;

@@ -68,6 +68,9 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
             zones,
             List.of(new NetworkSpec.Machine("127.0.0.20", port, port + 1, port + 2, null)),
             null,
+            null,
+            null,
+            null,
             null));
     startProcess("./nereid init").waitForOutput(0);
     assertThat(startProcess("./nereid init").waitForOutput(1)).contains("is not empty");

@@ -16,20 +16,28 @@ public record ClusterManifest(
     return Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
   }
 
-  /** One process; {@code command} is the argument list that starts it again. */
+  /**
+   * One node; {@code command} starts its process again. The replicas of a {@code server} share the
+   * process and its log, and those of a group share {@code dataDir} too.
+   */
   public record Node(
       NodeId name,
       NodeId.Role role,
       @Nullable Integer zone,
+      @Nullable String server,
       int pid,
       String url,
       @Nullable String streamUrl,
       String dataDir,
       String log,
       List<String> command) {
+    public String getProcessName() {
+      return server == null ? name.toString() : server;
+    }
+
     Node withPid(long newPid) {
       return new Node(
-          name, role, zone, Math.toIntExact(newPid), url, streamUrl, dataDir, log, command);
+          name, role, zone, server, Math.toIntExact(newPid), url, streamUrl, dataDir, log, command);
     }
   }
 }

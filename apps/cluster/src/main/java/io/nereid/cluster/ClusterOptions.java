@@ -1,24 +1,26 @@
 package io.nereid.cluster;
 
+import io.nereid.cluster.deploy.GroupLayout;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a {@link LocalCluster}. A resumed cluster keeps its genesis and ports, and uses
  * only {@code fallbackWindow}, {@code jvmOptions} and {@code peerRouter}.
  *
+ * @param serverCount the zone servers; with 0 each replica is a process
+ * @param hotZones the zones that get a group of their own on the servers
  * @param fallbackWindow in ledger blocks; null keeps the stored one, or the default of 7 days
  * @param basePort the first of two consecutive ports per node, and three per gateway; 0 picks free
  *     ones
@@ -29,6 +31,8 @@ public record ClusterOptions(
     int zoneCount,
     int watchtowerCount,
     int gatewayCount,
+    int serverCount,
+    List<Integer> hotZones,
     Duration blockInterval,
     int challengeWindow,
     @Nullable Long fallbackWindow,
@@ -43,6 +47,7 @@ public record ClusterOptions(
   /** Covers the funding of a whole benchmark from one zone, between two books claims. */
   private static final long DEFAULT_BOND = 1_000_000_000_000_000L;
 
+  private static final int PORTS_PER_NODE = 2;
   private static final int PORTS_PER_GATEWAY = 3;
   private static final String HOST = "127.0.0.1";
 
@@ -92,7 +97,9 @@ public record ClusterOptions(
         "base port",
         basePort,
         0,
-        65_536 - countPorts(zoneCount, watchtowerCount) - PORTS_PER_GATEWAY * gatewayCount);
+        65_536
+            - countPorts(
+                watchtowerCount, countGroups(zoneCount, serverCount, hotZones), gatewayCount));
   }
 
   /** Returns the production defaults, with three watchtowers and the JIT mode for this machine. */
@@ -105,6 +112,8 @@ public record ClusterOptions(
         zoneCount,
         3,
         0,
+        0,
+        List.of(),
         Duration.ofMillis(Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS),
         Genesis.DEFAULT_CHALLENGE_WINDOW,
         null,
@@ -121,6 +130,14 @@ public record ClusterOptions(
 
   public ClusterOptions withGateways(int count) {
     return modify(copy -> copy.gatewayCount = count);
+  }
+
+  public ClusterOptions withServers(int count, List<Integer> zonesWithOwnGroup) {
+    return modify(
+        copy -> {
+          copy.serverCount = count;
+          copy.hotZones = zonesWithOwnGroup;
+        });
   }
 
   public ClusterOptions withBlockInterval(Duration interval) {
@@ -157,8 +174,9 @@ public record ClusterOptions(
    * whose traffic is too light to reach the usual thresholds.
    */
   public ClusterOptions withEagerCompilation(int coreCount) {
+    int replicaProcessCount = serverCount > 0 ? serverCount : NodeId.REPLICAS_PER_ZONE * zoneCount;
     return coreCount
-            < MIN_CORES_PER_NODE_FOR_EAGER_COMPILER * countNodes(zoneCount, watchtowerCount)
+            < MIN_CORES_PER_NODE_FOR_EAGER_COMPILER * (1 + watchtowerCount + replicaProcessCount)
         ? this
         : withJvmOptions(_ -> EAGER_COMPILER_OPTIONS);
   }
@@ -169,17 +187,38 @@ public record ClusterOptions(
 
   /** Returns the network on loopback ports, which this call reserves if {@code basePort} is 0. */
   public NetworkSpec createSpec() {
-    int firstPort =
-        basePort != 0
-            ? basePort
-            : FreePorts.findRange(
-                countPorts(zoneCount, watchtowerCount) + PORTS_PER_GATEWAY * gatewayCount);
-    Iterator<NetworkSpec.Machine> machines =
-        Stream.iterate(firstPort, port -> port + 2)
-            .map(port -> new NetworkSpec.Machine(HOST, port + 1, port, null))
-            .iterator();
+    int portCount =
+        countPorts(watchtowerCount, countGroups(zoneCount, serverCount, hotZones), gatewayCount);
+    AtomicInteger nextPort =
+        new AtomicInteger(basePort != 0 ? basePort : FreePorts.findRange(portCount));
+    IntFunction<NetworkSpec.Machine> takePorts =
+        count -> {
+          int port = nextPort.getAndAdd(count);
+          Integer streamPort = count == PORTS_PER_GATEWAY ? port + 2 : null;
+          return new NetworkSpec.Machine(HOST, port + 1, port, streamPort, null);
+        };
     IntFunction<List<NetworkSpec.Machine>> takeMachines =
-        count -> IntStream.range(0, count).mapToObj(_ -> machines.next()).toList();
+        count -> IntStream.range(0, count).mapToObj(_ -> takePorts.apply(PORTS_PER_NODE)).toList();
+    NetworkSpec.Machine ledger = takePorts.apply(PORTS_PER_NODE);
+    List<NetworkSpec.Machine> watchtowers = takeMachines.apply(watchtowerCount);
+    List<NetworkSpec.Zone> zones =
+        IntStream.range(0, zoneCount)
+            .mapToObj(
+                _ ->
+                    new NetworkSpec.Zone(
+                        serverCount > 0 ? null : takeMachines.apply(NodeId.REPLICAS_PER_ZONE),
+                        null,
+                        null))
+            .toList();
+    List<NetworkSpec.Machine> servers = null;
+    if (serverCount > 0) {
+      GroupLayout layout = GroupLayout.create(zoneCount, serverCount, hotZones);
+      servers =
+          IntStream.range(0, serverCount)
+              .mapToObj(
+                  server -> takePorts.apply(PORTS_PER_NODE * layout.listReplicas(server).size()))
+              .toList();
+    }
     return new NetworkSpec(
         "local",
         new Genesis.Currency("USD", 2),
@@ -190,20 +229,15 @@ public record ClusterOptions(
         fallbackWindow,
         null,
         tls,
-        machines.next(),
-        takeMachines.apply(watchtowerCount),
-        IntStream.range(0, zoneCount)
-            .mapToObj(
-                _ -> new NetworkSpec.Zone(takeMachines.apply(NodeId.REPLICAS_PER_ZONE), null, null))
-            .toList(),
-        IntStream.range(0, gatewayCount)
-            .map(
-                index ->
-                    firstPort + countPorts(zoneCount, watchtowerCount) + PORTS_PER_GATEWAY * index)
-            .mapToObj(port -> new NetworkSpec.Machine(HOST, port + 1, port, port + 2, null))
-            .toList(),
+        ledger,
+        watchtowers,
+        zones,
+        IntStream.range(0, gatewayCount).mapToObj(_ -> takePorts.apply(PORTS_PER_GATEWAY)).toList(),
         null,
-        null);
+        null,
+        servers,
+        null,
+        servers == null ? null : hotZones);
   }
 
   private ClusterOptions modify(Consumer<MutableCopy> change) {
@@ -213,6 +247,8 @@ public record ClusterOptions(
         zoneCount,
         copy.watchtowerCount,
         copy.gatewayCount,
+        copy.serverCount,
+        copy.hotZones,
         copy.blockInterval,
         copy.challengeWindow,
         copy.fallbackWindow,
@@ -226,6 +262,8 @@ public record ClusterOptions(
   private final class MutableCopy {
     int watchtowerCount = watchtowerCount();
     int gatewayCount = gatewayCount();
+    int serverCount = serverCount();
+    List<Integer> hotZones = hotZones();
     Duration blockInterval = blockInterval();
     int challengeWindow = challengeWindow();
     @Nullable Long fallbackWindow = fallbackWindow();
@@ -236,11 +274,14 @@ public record ClusterOptions(
     PeerRouter peerRouter = peerRouter();
   }
 
-  private static int countPorts(int zoneCount, int watchtowerCount) {
-    return 2 * countNodes(zoneCount, watchtowerCount);
+  private static int countPorts(int watchtowerCount, int groupCount, int gatewayCount) {
+    return PORTS_PER_NODE * (1 + watchtowerCount + NodeId.REPLICAS_PER_ZONE * groupCount)
+        + PORTS_PER_GATEWAY * gatewayCount;
   }
 
-  private static int countNodes(int zoneCount, int watchtowerCount) {
-    return 1 + watchtowerCount + NodeId.REPLICAS_PER_ZONE * zoneCount;
+  private static int countGroups(int zoneCount, int serverCount, List<Integer> hotZones) {
+    return serverCount == 0
+        ? zoneCount
+        : GroupLayout.create(zoneCount, serverCount, hotZones).groups().size();
   }
 }

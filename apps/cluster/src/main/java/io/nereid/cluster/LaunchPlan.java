@@ -1,7 +1,9 @@
 package io.nereid.cluster;
 
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.deploy.JvmOptions;
 import io.nereid.cluster.deploy.NodeDirectory;
+import io.nereid.cluster.deploy.ServerDirectory;
 import io.nereid.cluster.node.NodeMain;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
@@ -41,44 +43,56 @@ final class LaunchPlan {
     Path logDirectory = Files.createDirectories(root.resolve("logs"));
     ClientConfig network = deployment.readNetwork();
     List<ClusterManifest.Node> entries = new ArrayList<>();
-    for (Topology.Node node : network.topology().nodes()) {
+    Topology topology = network.topology();
+    for (NodeId peer : topology.listPeerNames()) {
+      deployment
+          .getNodeDirectory(topology, peer)
+          .writeNetwork(network.withTopology(createView(topology, peer, options.peerRouter())));
+    }
+    for (Topology.Node node : topology.nodes()) {
       NodeId name = node.name();
-      NodeDirectory config = deployment.getNodeDirectory(name);
-      config.writeNetwork(
-          network.withTopology(createView(network.topology(), name, options.peerRouter())));
-      String dataDirectory = root.resolve("data").resolve(name.toString()).toString();
+      String processName = node.getProcessName();
+      Path configDirectory = deployment.getProcessDirectory(processName);
+      Path dataDirectory = root.resolve("data").resolve(processName);
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       if (System.getProperty("os.name").equals("Linux")) {
         // Saves 14% of the CPU per payment (journal/payment-cost.md). Other JVMs reject it.
         command.add("-XX:+UseTransparentHugePages");
       }
-      command.add("@" + config.getJvmOptionsFile());
+      command.add("@" + configDirectory.resolve(JvmOptions.FILE_NAME));
       String classArchive = System.getenv(CLASS_ARCHIVE_VARIABLE);
       if (classArchive != null) {
         command.addAll(List.of("-XX:SharedArchiveFile=" + classArchive, "-Xlog:cds=off"));
       }
-      if (name.role() == NodeId.Role.ZONE && options.zoneCount() >= MIN_ZONES_FOR_LOW_PRIORITY) {
+      if (name.role() == NodeId.Role.ZONE
+          && topology.listGroups().size() >= MIN_ZONES_FOR_LOW_PRIORITY) {
         command.addAll(LOW_PRIORITY_OPTIONS);
       }
-      command.addAll(options.jvmOptions().apply(name));
+      command.addAll(
+          options.jvmOptions().apply(topology.getProcess(processName).getFirst().name()));
       command.addAll(
           List.of(
               "@" + classPathFile,
               NodeMain.class.getName(),
-              config.path().toString(),
-              dataDirectory));
+              configDirectory.toString(),
+              dataDirectory.toString()));
       Integer zone = name.role() == NodeId.Role.ZONE ? name.zone() : null;
-      String log = logDirectory.resolve(name + ".log").toString();
+      String log = logDirectory.resolve(processName + ".log").toString();
+      Path nodeData =
+          node.server() == null
+              ? dataDirectory
+              : ServerDirectory.resolveDataDirectory(dataDirectory, topology.getGroupReplica(name));
       entries.add(
           new ClusterManifest.Node(
               name,
               name.role(),
               zone,
+              node.server(),
               0,
               node.url(),
               node.streamUrl(),
-              dataDirectory,
+              nodeData.toString(),
               log,
               command));
     }
@@ -95,6 +109,7 @@ final class LaunchPlan {
         original.name(),
         original.role(),
         original.zone(),
+        null,
         0,
         config.readNetwork().topology().getNode(original.name()).url(),
         null,
@@ -108,10 +123,12 @@ final class LaunchPlan {
     return topology.withNodes(
         topology.nodes().stream()
             .map(
-                node ->
-                    node.name().equals(source)
-                        ? node
-                        : node.withPeerPort(router.getPeerPort(source, node)))
+                node -> {
+                  Topology.Node peer = topology.getNode(topology.getGroupReplica(node.name()));
+                  return peer.name().equals(source)
+                      ? node
+                      : node.withPeerPort(router.getPeerPort(source, peer));
+                })
             .toList());
   }
 

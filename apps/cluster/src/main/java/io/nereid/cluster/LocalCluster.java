@@ -8,6 +8,7 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.DirectoryLock;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Deployment deployment;
   private final ClientConfig network;
   private final StatusClient statusClient;
-  private final Map<NodeId, NodeHandle> nodes = new LinkedHashMap<>();
+  private final Map<NodeId, ClusterManifest.Node> entries = new LinkedHashMap<>();
+  private final Map<String, NodeHandle> processes = new LinkedHashMap<>();
   private final @Nullable Ownership ownership;
   private boolean isClosed;
 
@@ -48,7 +51,10 @@ public final class LocalCluster implements AutoCloseable {
     this.network = deployment.readNetwork();
     this.statusClient = new StatusClient(network, STATUS_TIMEOUT);
     this.ownership = ownership;
-    entries.forEach(entry -> nodes.put(entry.name(), new NodeHandle(entry)));
+    for (ClusterManifest.Node entry : entries) {
+      this.entries.put(entry.name(), entry);
+      processes.computeIfAbsent(entry.getProcessName(), _ -> new NodeHandle(entry));
+    }
   }
 
   /**
@@ -60,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
       LocalCluster cluster =
           prepare(new Deployment(directory.toAbsolutePath().normalize()), options);
       try {
-        cluster.nodes.values().forEach(cluster::launch);
+        cluster.processes.values().forEach(cluster::launch);
         cluster.waitUntilReady();
         cluster.writeManifest();
         return cluster;
@@ -123,11 +129,23 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the key of generation 0. */
   public SigningKey getZoneKey(int zone) {
     return KeyFiles.read(
-        deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).getSigningKeyFile(0));
+        deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).getZoneKeyFile(zone, 0));
   }
 
   public List<NodeId> listNodes() {
-    return List.copyOf(nodes.keySet());
+    return List.copyOf(entries.keySet());
+  }
+
+  /** Returns one node of each process. A call that acts on a node's process acts on all in it. */
+  public List<NodeId> listProcesses() {
+    return processes.values().stream().map(process -> process.getEntry().name()).toList();
+  }
+
+  /** Returns the group replicas, or the one node, that the process of {@code node} runs. */
+  public List<NodeId> listPeersInProcess(NodeId node) {
+    return network.topology().getProcess(getEntry(node).getProcessName()).stream()
+        .map(Topology.Node::name)
+        .toList();
   }
 
   public ClusterManifest getManifest() {
@@ -136,12 +154,12 @@ public final class LocalCluster implements AutoCloseable {
         deployment.getClientFile().toString(),
         deployment.getTreasuryKeyFile().toString(),
         deployment.getOperatorKeyFile().toString(),
-        nodes.values().stream().map(NodeHandle::getEntry).toList());
+        listNodes().stream().map(this::getNode).toList());
   }
 
   /** Returns the pid, URL, log file and command of {@code node}. */
   public ClusterManifest.Node getNode(NodeId node) {
-    return getHandle(node).getEntry();
+    return getEntry(node).withPid(getHandle(node).getEntry().pid());
   }
 
   public Path getDataDirectory(NodeId node) {
@@ -170,7 +188,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL to every node at once. */
   public void killAll() {
-    terminate(nodes.values(), Duration.ZERO);
+    terminate(processes.values(), Duration.ZERO);
   }
 
   /** Sends SIGTERM, so that a leader hands over, and waits until the process has ended. */
@@ -242,7 +260,7 @@ public final class LocalCluster implements AutoCloseable {
     if (ownership != null) {
       try (DirectoryLock _ = ownership.lock;
           OrphanReaper _ = ownership.reaper) {
-        terminate(nodes.values(), CLOSE_TIMEOUT);
+        terminate(processes.values(), CLOSE_TIMEOUT);
         Files.deleteIfExists(getManifestFile());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -270,7 +288,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void requireAllRunning() {
-    nodes.forEach(
+    processes.forEach(
         (name, node) -> {
           if (!node.isRunning()) {
             throw new ClusterException(
@@ -292,10 +310,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private NodeHandle getHandle(NodeId node) {
-    NodeHandle handle = nodes.get(node);
-    if (handle == null) {
+    return Objects.requireNonNull(processes.get(getEntry(node).getProcessName()));
+  }
+
+  private ClusterManifest.Node getEntry(NodeId node) {
+    ClusterManifest.Node entry = entries.get(node);
+    if (entry == null) {
       throw new IllegalArgumentException("the cluster has no node " + node);
     }
-    return handle;
+    return entry;
   }
 }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The process of one node of a local cluster, across its restarts. Thread-safe. */
+/** One process of a local cluster, across its restarts. Thread-safe. */
 final class NodeHandle {
   private static final Duration POLL_PERIOD = Duration.ofMillis(5);
   private static final int LOG_TAIL_LINES = 25;
@@ -26,7 +26,9 @@ final class NodeHandle {
     this.entry = entry;
     this.process =
         ProcessHandle.of(entry.pid())
-            .filter(handle -> handle.info().commandLine().orElse("").endsWith(entry.dataDir()))
+            .filter(
+                handle ->
+                    handle.info().commandLine().orElse("").endsWith(entry.command().getLast()))
             .orElse(null);
   }
 
@@ -40,7 +42,8 @@ final class NodeHandle {
 
   synchronized Process start() {
     if (isRunning()) {
-      throw new ClusterException(entry.name() + " is already running as process " + entry.pid());
+      throw new ClusterException(
+          entry.getProcessName() + " is already running as process " + entry.pid());
     }
     try {
       Process started =
@@ -85,7 +88,7 @@ final class NodeHandle {
                   .exitValue()
               != 0) {
         throw new ClusterException(
-            "cannot send SIG" + signal + " to " + entry.name() + ": it is not running");
+            "cannot send SIG" + signal + " to " + entry.getProcessName() + ": it is not running");
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

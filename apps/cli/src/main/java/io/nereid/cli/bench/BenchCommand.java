@@ -2,10 +2,12 @@ package io.nereid.cli.bench;
 
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.cli.ServerOptions;
 import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.client.submit.WireFormat;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.cluster.deploy.GroupLayout;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.netty.Descriptors;
 import io.nereid.testkit.bench.BenchOptions;
@@ -54,6 +56,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   @Mixin private WorkloadOptions workloadOptions;
+  @Mixin private ServerOptions serverOptions;
   @Mixin private TargetOptions targetOptions;
   @Mixin private ReportOptions reportOptions;
   @Mixin private Output output;
@@ -148,8 +151,11 @@ public final class BenchCommand implements Callable<Integer> {
 
   private BenchReport runOnNewCluster(BenchOptions options, ProgressPrinter progress)
       throws IOException, InterruptedException {
+    int zoneCount = workloadOptions.getZoneCount();
     ClusterOptions clusterOptions =
-        ClusterOptions.ofZones(workloadOptions.getZoneCount())
+        serverOptions
+            .applyTo(
+                ClusterOptions.ofZones(zoneCount), GroupLayout.getDefaultServerCount(zoneCount))
             .withJvmOptions(_ -> nodeJvmOptions)
             .withTls(clients == Clients.WALLETS);
     clusterOptions =
@@ -181,9 +187,12 @@ public final class BenchCommand implements Callable<Integer> {
       throw new CommandException("--fault needs a cluster on this machine, not --client");
     }
     if (target != null
-        && (watchtowerCount != null || gatewayCount != null || dataDirectory != null)) {
+        && (watchtowerCount != null
+            || gatewayCount != null
+            || dataDirectory != null
+            || serverOptions.isGiven())) {
       throw new CommandException(
-          "--watchtowers, --gateways and --data-dir apply only to a new cluster");
+          "--servers, --hot-zone, --watchtowers, --gateways and --data-dir apply only to a new cluster");
     }
     Shard shard = Shard.parse(shardText);
     if (shard.count() > 1) {

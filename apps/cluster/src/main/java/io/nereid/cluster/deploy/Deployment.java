@@ -14,6 +14,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.tls.CertificateAuthority;
 import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
+import io.nereid.zone.replica.ReplicaKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ public record Deployment(Path path) {
     SigningKey operatorKey = SigningKey.generate(random);
     SigningKey treasuryKey = SigningKey.generate(random);
     List<SigningKey> zoneKeys =
-        spec.zones().stream().map(_ -> SigningKey.generate(random)).toList();
+        spec.listZones().stream().map(_ -> SigningKey.generate(random)).toList();
     Genesis genesis =
         spec.createGenesis(
             ledgerKey.getPublicKey(),
@@ -74,14 +75,15 @@ public record Deployment(Path path) {
     SecretFiles.write(
         deployment.getAuthorityKeyFile(),
         Pem.encode(authority.getKey()).getBytes(StandardCharsets.UTF_8));
-    List<NodeId> names = topology.listNames();
-    names.forEach(name -> deployment.getNodeDirectory(name).create(name));
-    KeyFiles.write(deployment.getNodeDirectory(NodeId.LEDGER).getSigningKeyFile(0), ledgerKey);
+    topology.getProcesses().keySet().forEach(name -> deployment.createProcess(topology, name));
+    KeyFiles.write(
+        deployment.getNodeDirectory(topology, NodeId.LEDGER).getSigningKeyFile(0), ledgerKey);
     for (int zone = 0; zone < zoneKeys.size(); zone++) {
-      deployment.writeZoneKey(zone, 0, zoneKeys.get(zone));
+      deployment.writeZoneKey(topology, zone, 0, new ReplicaKey(zoneKeys.get(zone), 0));
     }
     deployment.listMissingFiles(network, spec.fallbackWindow()).values().forEach(Runnable::run);
-    deployment.issueCertificates(network, names, DEFAULT_CERTIFICATE_VALIDITY, List.of());
+    deployment.issueCertificates(
+        network, topology.listPeerNames(), DEFAULT_CERTIFICATE_VALIDITY, List.of());
     JsonFiles.write(deployment.getGenesisFile(), genesis);
     SecretFiles.writePublic(
         path.resolve("ca.crt"), network.caCertificate().getBytes(StandardCharsets.UTF_8));
@@ -113,7 +115,7 @@ public record Deployment(Path path) {
   public void renewExpiringCertificates() {
     Instant now = Instant.now();
     List<NodeId> expiring =
-        readNetwork().topology().listNames().stream()
+        readNetwork().topology().listPeerNames().stream()
             .filter(
                 node -> {
                   X509Certificate certificate = getNodeDirectory(node).readCertificate();
@@ -126,25 +128,26 @@ public record Deployment(Path path) {
     }
   }
 
-  /** Moves {@code node} to {@code machine} with a new TLS key, and revokes its old certificates. */
-  public IssuedCertificate reissueNode(
-      NodeId node, NetworkSpec.Machine machine, Placement.Isolation isolation) {
+  /** Moves a process to {@code machine} with new TLS keys, and revokes its old certificates. */
+  public List<IssuedCertificate> reissueProcess(
+      String name, NetworkSpec.Machine machine, Placement.Isolation isolation) {
     ClientConfig previous = readNetwork();
     ClientConfig network =
-        previous.withTopology(Placement.moveNode(previous.topology(), node, machine, isolation));
+        previous.withTopology(Placement.moveProcess(previous.topology(), name, machine, isolation));
+    List<NodeId> nodes =
+        network.topology().getProcess(name).stream().map(Topology.Node::name).toList();
     List<IssuedCertificate> registry =
         readRegistry().stream()
             .map(
                 old ->
-                    old.node.equals(node)
-                        ? new IssuedCertificate(node, old.serial, old.expiresAt, true)
+                    nodes.contains(old.node)
+                        ? new IssuedCertificate(old.node, old.serial, old.expiresAt, true)
                         : old)
             .toList();
-    IssuedCertificate issued =
-        issueCertificates(network, List.of(node), DEFAULT_CERTIFICATE_VALIDITY, registry)
-            .getFirst();
-    if (node.role() == NodeId.Role.WATCHTOWER) {
-      writeNextWatchtowerKey(network, node);
+    List<IssuedCertificate> issued =
+        issueCertificates(network, nodes, DEFAULT_CERTIFICATE_VALIDITY, registry);
+    if (nodes.getFirst().role() == NodeId.Role.WATCHTOWER) {
+      writeNextWatchtowerKey(network, nodes.getFirst());
     }
     publish(network);
     return issued;
@@ -156,7 +159,7 @@ public record Deployment(Path path) {
     ClientConfig network =
         previous.withTopology(Placement.addGateway(previous.topology(), machine));
     Topology.Node gateway = network.topology().nodes().getLast();
-    getNodeDirectory(gateway.name()).create(gateway.name());
+    createProcess(network.topology(), gateway.getProcessName());
     issueCertificates(
         network, List.of(gateway.name()), DEFAULT_CERTIFICATE_VALIDITY, readRegistry());
     publish(network);
@@ -166,19 +169,30 @@ public record Deployment(Path path) {
   /**
    * Writes {@code key} to the directories of the replicas of {@code zone}, which need no restart.
    */
-  public void writeZoneKey(int zone, int generation, SigningKey key) {
-    NodeId.listReplicas(zone)
-        .forEach(
-            replica ->
-                KeyFiles.write(getNodeDirectory(replica).getSigningKeyFile(generation), key));
+  public void writeZoneKey(int zone, int generation, ReplicaKey key) {
+    writeZoneKey(readNetwork().topology(), zone, generation, key);
   }
 
   public ClientConfig readNetwork() {
     return JsonFiles.read(getClientFile(), ClientConfig.class);
   }
 
+  /** For a replica, returns the directory of its group's replica. */
   public NodeDirectory getNodeDirectory(NodeId node) {
-    return new NodeDirectory(path.resolve("nodes").resolve(node.toString()));
+    return getNodeDirectory(readNetwork().topology(), node);
+  }
+
+  public NodeDirectory getNodeDirectory(Topology topology, NodeId node) {
+    Topology.Node peer = topology.getNode(topology.getGroupReplica(node));
+    Path directory = getProcessDirectory(peer.getProcessName());
+    return peer.server() == null
+        ? new NodeDirectory(directory)
+        : new ServerDirectory(directory).getReplicaDirectory(peer.name());
+  }
+
+  /** Returns the directory that is copied to a host, for {@code nereid node --config}. */
+  public Path getProcessDirectory(String name) {
+    return path.resolve("nodes").resolve(name);
   }
 
   public Path getClientFile() {
@@ -197,13 +211,31 @@ public record Deployment(Path path) {
     return path.resolve("operator/treasury.key");
   }
 
+  private void createProcess(Topology topology, String name) {
+    List<Topology.Node> nodes = topology.getProcess(name);
+    List<NodeId> names = nodes.stream().map(Topology.Node::name).toList();
+    if (nodes.getFirst().server() != null) {
+      new ServerDirectory(getProcessDirectory(name)).create(name, names);
+    }
+    names.forEach(node -> getNodeDirectory(topology, node).create(node));
+    int zoneCount = names.stream().mapToInt(node -> topology.getGroup(node.zone()).size()).sum();
+    JvmOptions.write(getProcessDirectory(name), names.getFirst().role(), zoneCount);
+  }
+
+  private void writeZoneKey(Topology topology, int zone, int generation, ReplicaKey key) {
+    for (NodeId replica : NodeId.listReplicas(zone)) {
+      Path file = getNodeDirectory(topology, replica).getZoneKeyFile(zone, generation);
+      KeyFiles.write(file, key.signingKey(), key.logGeneration());
+    }
+  }
+
   /** Returns each file to write, with the step that writes it. */
   private Map<Path, Runnable> listMissingFiles(
       ClientConfig network, @Nullable Long fallbackWindow) {
     checkFallbackWindow(network.genesis(), fallbackWindow);
     Map<Path, Runnable> steps = new LinkedHashMap<>();
-    for (NodeId node : network.topology().listNames()) {
-      NodeDirectory directory = getNodeDirectory(node);
+    for (NodeId node : network.topology().listPeerNames()) {
+      NodeDirectory directory = getNodeDirectory(network.topology(), node);
       if (node.role() == NodeId.Role.WATCHTOWER && directory.findWatchtowerCredentials() == null) {
         steps.put(directory.getWatchtowerKeyFile(), () -> writeNextWatchtowerKey(network, node));
       } else if (node.equals(NodeId.LEDGER)
@@ -223,7 +255,7 @@ public record Deployment(Path path) {
 
   /** The new key's registration revokes the earlier one, so the two never count as two. */
   private void writeNextWatchtowerKey(ClientConfig network, NodeId watchtower) {
-    NodeDirectory directory = getNodeDirectory(watchtower);
+    NodeDirectory directory = getNodeDirectory(network.topology(), watchtower);
     WatchtowerCredentials previous = directory.findWatchtowerCredentials();
     JsonFiles.writeSecret(
         directory.getWatchtowerKeyFile(),
@@ -277,7 +309,8 @@ public record Deployment(Path path) {
     JsonFiles.write(
         getRegistryFile(),
         new CertificateRegistry(Stream.concat(registry.stream(), issued.stream()).toList()));
-    credentials.forEach((node, next) -> getNodeDirectory(node).writeCredentials(next));
+    credentials.forEach(
+        (node, next) -> getNodeDirectory(network.topology(), node).writeCredentials(next));
     return issued;
   }
 
@@ -288,9 +321,10 @@ public record Deployment(Path path) {
             .filter(IssuedCertificate::revoked)
             .map(IssuedCertificate::serial)
             .toList();
-    for (Topology.Node node : network.topology().nodes()) {
-      getNodeDirectory(node.name()).writeRevokedSerials(revokedSerials);
-      getNodeDirectory(node.name()).writeNetwork(network);
+    for (NodeId node : network.topology().listPeerNames()) {
+      NodeDirectory directory = getNodeDirectory(network.topology(), node);
+      directory.writeRevokedSerials(revokedSerials);
+      directory.writeNetwork(network);
     }
     PrometheusTargets.write(path, network.topology());
     JsonFiles.write(getClientFile(), network);

@@ -1,14 +1,27 @@
 package io.nereid.cluster.deploy;
 
+import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The JVM options of each role. They are written to each node's {@code jvm.options}, which may go
  * to another operating system, so each must be valid on all of them.
  */
-final class JvmOptions {
+public final class JvmOptions {
+  public static final String FILE_NAME = "jvm.options";
+
+  /** A zone of 260,000 channels, and the garbage that is promoted between two marking cycles. */
+  private static final int INITIAL_MIB_PER_ZONE = 104;
+
+  /** Holds a zone at its default channel limit. */
+  private static final int MAX_MIB_PER_ZONE = 1_536;
+
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--add-modules=jdk.incubator.vector",
@@ -48,14 +61,18 @@ final class JvmOptions {
 
   private JvmOptions() {}
 
-  static List<String> listOptions(NodeId.Role role) {
-    return Stream.concat(COMMON_OPTIONS.stream(), listHeapOptions(role).stream()).toList();
+  /** Writes the options of a process that runs {@code zoneCount} zones' replicas. */
+  static void write(Path directory, NodeId.Role role, int zoneCount) {
+    String text =
+        Stream.concat(COMMON_OPTIONS.stream(), listHeapOptions(role, zoneCount).stream())
+            .collect(Collectors.joining("\n", "", "\n"));
+    SecretFiles.writePublic(directory.resolve(FILE_NAME), text.getBytes(StandardCharsets.UTF_8));
   }
 
-  private static List<String> listHeapOptions(NodeId.Role role) {
+  private static List<String> listHeapOptions(NodeId.Role role, int zoneCount) {
     return switch (role) {
-      // Holds 260,000 channels, and keeps the process below 512 MiB (journal/overload.md).
-      case ZONE -> listStableHeapOptions("320m", "2g");
+      // One zone's process stays below 512 MiB (journal/overload.md).
+      case ZONE -> listZoneHeapOptions(zoneCount);
       // Holds the full block cache.
       case WATCHTOWER -> listStableHeapOptions("512m", "4g");
       // Holds 17,000 streams and the visits in progress.
@@ -72,6 +89,19 @@ final class JvmOptions {
     };
   }
 
+  private static List<String> listZoneHeapOptions(int zoneCount) {
+    List<String> options =
+        new ArrayList<>(
+            listStableHeapOptions(
+                (216 + INITIAL_MIB_PER_ZONE * zoneCount) + "m",
+                (512 + MAX_MIB_PER_ZONE * zoneCount) + "m"));
+    if (zoneCount > 1) {
+      // The default grows with the heap limit, until the young generation has too few regions.
+      options.add("-XX:G1HeapRegionSize=2m");
+    }
+    return options;
+  }
+
   /**
    * Returns the options of a heap that exceeds {@code initialSize} only for live data. By default
    * it would grow with the garbage that overload promotes (journal/overload.md).
@@ -83,6 +113,7 @@ final class JvmOptions {
         // Without spare CPU every pause is long. G1 would respond by shrinking the young
         // generation, which promotes more, and by expanding the heap, which postpones marking.
         "-XX:NewSize=96m",
+
         // Payments in flight must fit the survivor space, or they are promoted and then marked.
         "-XX:SurvivorRatio=5",
         "-XX:TargetSurvivorRatio=90",

@@ -9,6 +9,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.netty.util.NetUtil;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param httpsOnLoopback whether nodes on loopback serve HTTPS, as all other nodes do
  * @param publicUrl the one name at which wallets reach all gateways, if there is one
  * @param publicStreamUrl the same for their stream listeners; by default {@code publicUrl}
+ * @param zones may be omitted for {@code zoneCount}
+ * @param servers the zone servers, in triples; without them each zone lists its replicas
+ * @param hotZones the zones that get a group of their own
  */
 public record NetworkSpec(
     String name,
@@ -36,21 +40,36 @@ public record NetworkSpec(
     @Nullable Boolean httpsOnLoopback,
     Machine ledger,
     List<Machine> watchtowers,
-    List<Zone> zones,
+    @Nullable List<Zone> zones,
     @Nullable List<Machine> gateways,
     @Nullable String publicUrl,
-    @Nullable String publicStreamUrl) {
+    @Nullable String publicStreamUrl,
+    @Nullable List<Machine> servers,
+    @Nullable Integer zoneCount,
+    @Nullable List<Integer> hotZones) {
   private static final long DEFAULT_MINIMUM_WITHDRAWAL = 100;
 
   public NetworkSpec {
     if (name.isBlank()) {
       throw new MalformedException("name is '" + name + "', expected the network's name");
+    } else if ((zones == null) == (zoneCount == null)) {
+      throw new MalformedException("expected either zones or zone_count");
+    } else if (servers == null && (zoneCount != null || hotZones != null)) {
+      throw new MalformedException("zone_count and hot_zones need servers");
+    }
+    Ranges.require("zone_count", Objects.requireNonNullElse(zoneCount, 1), 1, Genesis.MAX_ZONES);
+    for (int zone = 0; zones != null && zone < zones.size(); zone++) {
+      if ((zones.get(zone).replicas == null) == (servers == null)) {
+        throw new MalformedException(
+            "zones[" + zone + "] needs replicas if there are no servers, and only then");
+      }
     }
   }
 
   /**
    * Where one node runs. Omitted ports are assigned; {@code region} applies to watchtowers, and
-   * {@code streamPort} to gateways.
+   * {@code streamPort} to gateways. The ports of a server are those of its first replica, and each
+   * further one takes the next two.
    */
   public record Machine(
       String host,
@@ -77,21 +96,46 @@ public record NetworkSpec(
       Ranges.require("stream_port", Objects.requireNonNullElse(streamPort, 1), 1, 65_535);
     }
 
+    Machine shiftPorts(int offset) {
+      return new Machine(
+          host,
+          peerPort == null ? null : peerPort + offset,
+          httpPort == null ? null : httpPort + offset,
+          streamPort,
+          region);
+    }
+
     private static boolean isIpv6Address(String host) {
       return host.matches("[0-9a-f:]+") && NetUtil.isValidIpV6Address(host);
     }
   }
 
   /** A zone's replicas. With a {@code region}, it gets only watchtowers of that region. */
-  public record Zone(List<Machine> replicas, @Nullable String region, @Nullable Long bond) {
+  public record Zone(
+      @Nullable List<Machine> replicas, @Nullable String region, @Nullable Long bond) {
     public Zone {
-      Ranges.require(
-          "replica count", replicas.size(), NodeId.REPLICAS_PER_ZONE, NodeId.REPLICAS_PER_ZONE);
+      if (replicas != null) {
+        Ranges.require(
+            "replica count", replicas.size(), NodeId.REPLICAS_PER_ZONE, NodeId.REPLICAS_PER_ZONE);
+      }
     }
   }
 
   public static NetworkSpec read(Path file) {
     return JsonFiles.readStrictly(file, NetworkSpec.class);
+  }
+
+  List<Zone> listZones() {
+    return zones != null
+        ? zones
+        : Collections.nCopies(Objects.requireNonNull(zoneCount), new Zone(null, null, null));
+  }
+
+  @Nullable GroupLayout findGroupLayout() {
+    return servers == null
+        ? null
+        : GroupLayout.create(
+            listZones().size(), servers.size(), Objects.requireNonNullElse(hotZones, List.of()));
   }
 
   List<Machine> listGateways() {
@@ -128,11 +172,12 @@ public record NetworkSpec(
         Objects.requireNonNullElse(blockIntervalMillis, Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS),
         Objects.requireNonNullElse(challengeWindow, Genesis.DEFAULT_CHALLENGE_WINDOW),
         Objects.requireNonNullElse(minimumWithdrawal, DEFAULT_MINIMUM_WITHDRAWAL),
-        IntStream.range(0, zones.size())
+        IntStream.range(0, zoneKeys.size())
             .mapToObj(
                 zone ->
                     new Genesis.Zone(
-                        zoneKeys.get(zone), Objects.requireNonNullElse(zones.get(zone).bond, bond)))
+                        zoneKeys.get(zone),
+                        Objects.requireNonNullElse(listZones().get(zone).bond, bond)))
             .toList(),
         List.of(new Genesis.Account(treasuryKey, treasuryBalance)));
   }

@@ -3,7 +3,6 @@ package io.nereid.cluster.deploy;
 import io.nereid.cluster.ClusterException;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.protocol.core.Ranges;
-import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
@@ -14,6 +13,7 @@ import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.zone.replica.ReplicaKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -88,10 +88,14 @@ public record NodeDirectory(Path path) {
   }
 
   /** Returns the modification times of the two files that a running node reloads. */
-  public List<FileTime> readModificationTimes() throws IOException {
-    return List.of(
-        Files.getLastModifiedTime(getNetworkFile()),
-        Files.getLastModifiedTime(getRevocationFile()));
+  public List<FileTime> readModificationTimes() {
+    try {
+      return List.of(
+          Files.getLastModifiedTime(getNetworkFile()),
+          Files.getLastModifiedTime(getRevocationFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Reads the node's TLS files, and refuses a set with which no handshake could succeed. */
@@ -122,14 +126,26 @@ public record NodeDirectory(Path path) {
     }
   }
 
-  /** Returns the key file of the ledger or of a replica. A watchtower has none. */
+  /** Returns the key file of the ledger, or of the first zone of a replica's group. */
   public Path getSigningKeyFile(int generation) {
     return path.resolve("signing-" + generation + ".key");
   }
 
-  public @Nullable SigningKey findSigningKey(int generation) {
-    Path file = getSigningKeyFile(generation);
-    return Files.exists(file) ? KeyFiles.read(file) : null;
+  /** Returns a replica's key for one zone of its group, or null if it has not been copied here. */
+  public @Nullable ReplicaKey findZoneKey(int zone, int generation) {
+    Path file = getZoneKeyFile(zone, generation);
+    // A key of the first release names no log, since each key had its own.
+    return Files.exists(file)
+        ? new ReplicaKey(
+            KeyFiles.read(file),
+            Objects.requireNonNullElse(KeyFiles.findLogGeneration(file), generation))
+        : null;
+  }
+
+  public Path getZoneKeyFile(int zone, int generation) {
+    return readSettings().name.zone() == zone
+        ? getSigningKeyFile(generation)
+        : path.resolve("signing-" + generation + "-zone-" + zone + ".key");
   }
 
   /** Returns null for a watchtower of the first release, which had no key. */
@@ -156,10 +172,6 @@ public record NodeDirectory(Path path) {
     return path.resolve("node.json");
   }
 
-  public Path getJvmOptionsFile() {
-    return path.resolve("jvm.options");
-  }
-
   public void writeNetwork(ClientConfig network) {
     JsonFiles.write(getNetworkFile(), network);
   }
@@ -168,7 +180,6 @@ public record NodeDirectory(Path path) {
     SecretFiles.createDirectories(path);
     JsonFiles.write(
         getSettingsFile(), new Settings(VERSION, name, null, null, null, null, null, null));
-    writeText(getJvmOptionsFile(), String.join("\n", JvmOptions.listOptions(name.role())) + "\n");
   }
 
   void writeFallbackWindow(long blocks) {

@@ -1,5 +1,7 @@
 package io.nereid.cluster.deploy;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.Topology;
@@ -12,12 +14,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,66 +35,98 @@ public final class Placement {
   private Placement() {}
 
   public static Topology createTopology(NetworkSpec spec, Isolation isolation) {
-    Map<NodeId, NetworkSpec.Machine> machines = new LinkedHashMap<>();
-    machines.put(NodeId.LEDGER, spec.ledger());
+    boolean usesHttps = Boolean.TRUE.equals(spec.httpsOnLoopback());
+    List<Topology.Node> nodes = new ArrayList<>();
+    BiConsumer<NodeId, NetworkSpec.Machine> addNode =
+        (name, machine) -> nodes.add(createNode(name, machine, null, nodes, usesHttps));
+    addNode.accept(NodeId.LEDGER, spec.ledger());
     for (int index = 0; index < spec.watchtowers().size(); index++) {
-      machines.put(NodeId.ofWatchtower(index), spec.watchtowers().get(index));
+      addNode.accept(NodeId.ofWatchtower(index), spec.watchtowers().get(index));
     }
-    for (int zone = 0; zone < spec.zones().size(); zone++) {
-      for (NodeId replica : NodeId.listReplicas(zone)) {
-        machines.put(replica, spec.zones().get(zone).replicas().get(replica.index()));
-      }
+    GroupLayout layout = spec.findGroupLayout();
+    for (int zone = 0; layout == null && zone < spec.listZones().size(); zone++) {
+      List<NetworkSpec.Machine> replicas = requireNonNull(spec.listZones().get(zone).replicas());
+      NodeId.listReplicas(zone).forEach(name -> addNode.accept(name, replicas.get(name.index())));
+    }
+    for (int server = 0; layout != null && server < layout.serverCount(); server++) {
+      NetworkSpec.Machine machine = requireNonNull(spec.servers()).get(server);
+      addProcess(layout.listReplicas(server), machine, "server-" + server, nodes, usesHttps);
     }
     for (int index = 0; index < spec.listGateways().size(); index++) {
-      machines.put(NodeId.ofGateway(index), spec.listGateways().get(index));
+      addNode.accept(NodeId.ofGateway(index), spec.listGateways().get(index));
     }
-    List<Topology.Node> nodes = new ArrayList<>();
-    boolean httpsOnLoopback = Boolean.TRUE.equals(spec.httpsOnLoopback());
-    machines.forEach(
-        (name, machine) -> nodes.add(createNode(name, machine, nodes, httpsOnLoopback)));
-    Topology topology =
-        createTopology(nodes, assignWatchtowers(spec, isolation), spec.findPublicEndpoint());
-    if (isolation == Isolation.SEPARATE_HOSTS) {
-      checkIsolation(topology);
-    }
-    return topology;
+    List<List<Integer>> groups = layout == null ? null : layout.groups();
+    List<List<NodeId>> watchtowers = assignWatchtowers(spec, groups, nodes, isolation);
+    return assembleTopology(nodes, watchtowers, groups, spec.findPublicEndpoint(), isolation);
   }
 
-  /** Returns {@code topology} with the node {@code name} on {@code machine}. */
-  public static Topology moveNode(
-      Topology topology, NodeId name, NetworkSpec.Machine machine, Isolation isolation) {
-    Topology.Node previous = topology.getNode(name);
-    List<Topology.Node> nodes = new ArrayList<>(topology.nodes());
-    int index = nodes.indexOf(previous);
-    nodes.remove(index);
-    nodes.add(index, createNode(name, machine, nodes, previous.url().startsWith("https:")));
-    Topology moved =
-        createTopology(nodes, topology.zoneWatchtowers(), topology.findPublicEndpoint());
-    if (isolation == Isolation.SEPARATE_HOSTS) {
-      checkIsolation(moved);
-    }
-    return moved;
+  /** Returns {@code topology} with the process {@code name} on {@code machine}. */
+  public static Topology moveProcess(
+      Topology topology, String name, NetworkSpec.Machine machine, Isolation isolation) {
+    List<Topology.Node> moved = topology.getProcess(name);
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.removeAll(moved);
+    addProcess(
+        moved.stream().map(Topology.Node::name).toList(),
+        machine,
+        moved.getFirst().server(),
+        nodes,
+        moved.getFirst().url().startsWith("https:"));
+    List<NodeId> order = topology.listNames();
+    nodes.sort(Comparator.comparingInt(node -> order.indexOf(node.name())));
+    return assembleTopology(
+        nodes,
+        topology.zoneWatchtowers(),
+        topology.groups(),
+        topology.findPublicEndpoint(),
+        isolation);
   }
 
   /** Returns {@code topology} with one more gateway, which is its last node. */
   public static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
     NodeId name = NodeId.ofGateway(topology.listNames(NodeId.Role.GATEWAY).size());
     boolean usesHttps = topology.getNode(NodeId.LEDGER).url().startsWith("https:");
-    List<Topology.Node> nodes = new ArrayList<>(topology.nodes());
-    nodes.add(createNode(name, machine, nodes, usesHttps));
-    return createTopology(nodes, topology.zoneWatchtowers(), topology.findPublicEndpoint());
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.add(createNode(name, machine, null, nodes, usesHttps));
+    return assembleTopology(
+        nodes,
+        topology.zoneWatchtowers(),
+        topology.groups(),
+        topology.findPublicEndpoint(),
+        Isolation.SHARED_HOST);
   }
 
-  private static Topology createTopology(
-      List<Topology.Node> nodes,
+  private static Topology assembleTopology(
+      List<Topology.Node> peers,
       List<List<NodeId>> zoneWatchtowers,
-      Topology.@Nullable Endpoint publicEndpoint) {
-    Topology topology = new Topology(List.copyOf(nodes), zoneWatchtowers);
+      @Nullable List<List<Integer>> groups,
+      Topology.@Nullable Endpoint publicEndpoint,
+      Isolation isolation) {
     List<Topology.Endpoint> gateways =
-        publicEndpoint == null ? topology.listNodeEndpoints() : List.of(publicEndpoint);
-    return gateways.isEmpty()
-        ? topology
-        : new Topology(topology.nodes(), zoneWatchtowers, gateways);
+        publicEndpoint == null
+            ? new Topology(peers, zoneWatchtowers).listNodeEndpoints()
+            : List.of(publicEndpoint);
+    Topology ungrouped =
+        new Topology(List.copyOf(peers), zoneWatchtowers, gateways.isEmpty() ? null : gateways);
+    Topology topology = groups == null ? ungrouped : ungrouped.withGroups(groups);
+    if (isolation == Isolation.SEPARATE_HOSTS) {
+      checkIsolation(topology);
+    }
+    return topology;
+  }
+
+  /** Adds the nodes of one process to {@code nodes}. */
+  private static void addProcess(
+      List<NodeId> names,
+      NetworkSpec.Machine machine,
+      @Nullable String server,
+      List<Topology.Node> nodes,
+      boolean httpsOnLoopback) {
+    for (int index = 0; index < names.size(); index++) {
+      nodes.add(
+          createNode(
+              names.get(index), machine.shiftPorts(2 * index), server, nodes, httpsOnLoopback));
+    }
   }
 
   /** Returns true for {@code localhost} and loopback literals, without a DNS lookup. */
@@ -105,6 +138,7 @@ public final class Placement {
   private static Topology.Node createNode(
       NodeId name,
       NetworkSpec.Machine machine,
+      @Nullable String server,
       List<Topology.Node> others,
       boolean httpsOnLoopback) {
     Map<Integer, NodeId> portOwners = new HashMap<>();
@@ -130,7 +164,8 @@ public final class Placement {
         machine.host(),
         peerPort,
         formatUrl(name, scheme, machine.host(), httpPort),
-        streamUrl);
+        streamUrl,
+        server);
   }
 
   private static String formatUrl(NodeId name, String scheme, String host, int port) {
@@ -155,36 +190,55 @@ public final class Placement {
     return port;
   }
 
-  /** Gives each zone its least loaded eligible watchtowers; zones with a region choose first. */
-  private static List<List<NodeId>> assignWatchtowers(NetworkSpec spec, Isolation isolation) {
+  /**
+   * Gives each zone its least loaded eligible watchtowers; zones with a region choose first. A
+   * group's zones of one region get the same ones, so that their blocks share each write.
+   */
+  private static List<List<NodeId>> assignWatchtowers(
+      NetworkSpec spec,
+      @Nullable List<List<Integer>> groups,
+      List<Topology.Node> nodes,
+      Isolation isolation) {
     Ranges.require(
         "watchtower count", spec.watchtowers().size(), Topology.WATCHTOWERS_PER_ZONE, 10_000);
-    int[] zoneCounts = new int[spec.watchtowers().size()];
-    Map<Integer, List<NodeId>> assignments = new TreeMap<>();
-    IntStream.range(0, spec.zones().size())
-        .boxed()
-        .sorted(Comparator.comparing(zone -> spec.zones().get(zone).region() == null))
-        .forEachOrdered(
-            zone -> assignments.put(zone, chooseWatchtowers(spec, zone, zoneCounts, isolation)));
-    return List.copyOf(assignments.values());
+    record Unit(int firstZone, @Nullable String region) {}
+    List<NetworkSpec.Zone> zones = spec.listZones();
+    Map<Integer, Integer> firstZones = new HashMap<>();
+    Objects.requireNonNullElse(groups, List.<List<Integer>>of())
+        .forEach(group -> group.forEach(zone -> firstZones.put(zone, group.getFirst())));
+    List<Unit> units =
+        IntStream.range(0, zones.size())
+            .mapToObj(
+                zone -> new Unit(firstZones.getOrDefault(zone, zone), zones.get(zone).region()))
+            .toList();
+    int[] unitCounts = new int[spec.watchtowers().size()];
+    Map<Unit, List<NodeId>> assignments = new HashMap<>();
+    for (Unit unit :
+        units.stream().distinct().sorted(Comparator.comparing(it -> it.region == null)).toList()) {
+      Set<String> replicaHosts = new HashSet<>();
+      nodes.stream()
+          .filter(node -> node.name().isReplicaOf(unit.firstZone))
+          .forEach(node -> replicaHosts.add(node.host()));
+      assignments.put(
+          unit, chooseWatchtowers(spec, units.indexOf(unit), replicaHosts, unitCounts, isolation));
+    }
+    return units.stream().map(unit -> requireNonNull(assignments.get(unit))).toList();
   }
 
   private static List<NodeId> chooseWatchtowers(
-      NetworkSpec spec, int zone, int[] zoneCounts, Isolation isolation) {
-    String region = spec.zones().get(zone).region();
-    Set<String> usedHosts = new HashSet<>();
-    spec.zones().get(zone).replicas().forEach(replica -> usedHosts.add(replica.host()));
+      NetworkSpec spec, int zone, Set<String> usedHosts, int[] unitCounts, Isolation isolation) {
+    String region = spec.listZones().get(zone).region();
     List<Integer> candidates =
-        IntStream.range(0, zoneCounts.length)
+        IntStream.range(0, unitCounts.length)
             .boxed()
-            .sorted(Comparator.comparingInt(index -> zoneCounts[index]))
+            .sorted(Comparator.comparingInt(index -> unitCounts[index]))
             .toList();
     List<NodeId> chosen = new ArrayList<>();
     for (int index : candidates) {
       NetworkSpec.Machine machine = spec.watchtowers().get(index);
       if ((region == null || region.equals(machine.region()))
           && (usedHosts.add(machine.host()) || isolation == Isolation.SHARED_HOST)) {
-        zoneCounts[index]++;
+        unitCounts[index]++;
         chosen.add(NodeId.ofWatchtower(index));
         if (chosen.size() == Topology.WATCHTOWERS_PER_ZONE) {
           return List.copyOf(chosen);

@@ -21,16 +21,21 @@ final class PrometheusTargets {
   static void write(Path directory, Topology topology) {
     JsonFiles.write(
         directory.resolve(FILE_NAME),
-        topology.nodes().stream().map(PrometheusTargets::createGroup).toList());
+        topology.listPeers().stream().map(node -> createGroup(node, topology)).toList());
   }
 
-  private static Group createGroup(Topology.Node node) {
+  private static Group createGroup(Topology.Node node, Topology topology) {
     URI url = URI.create(node.url());
     Map<String, String> labels = new TreeMap<>();
     labels.put("__scheme__", url.getScheme());
     labels.put("instance", node.name().toString());
     labels.put("role", node.name().role().name().toLowerCase(Locale.ROOT));
-    if (node.name().role() == NodeId.Role.ZONE) {
+    if (node.server() != null) {
+      labels.put("server", node.server());
+    }
+    // A group of several zones labels each zone's metrics itself.
+    if (node.name().role() == NodeId.Role.ZONE
+        && topology.getGroup(node.name().zone()).size() == 1) {
       labels.put("zone", Integer.toString(node.name().zone()));
     }
     return new Group(List.of(url.getAuthority()), labels);

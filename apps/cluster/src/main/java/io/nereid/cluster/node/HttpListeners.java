@@ -18,16 +18,22 @@ interface HttpListeners {
   /** Applies changed configuration files. Is called every second. */
   default void reload() throws IOException {}
 
-  /** Returns the one listener of a node that is no gateway. */
+  /**
+   * Returns the one listener of a node that is no gateway, one of {@code nodeCount} in the process.
+   */
   static HttpListeners ofNode(
-      NettyEventLoop loop, Environment env, Topology.Node self, TlsCredentials credentials) {
+      NettyEventLoop loop,
+      Environment env,
+      Topology.Node self,
+      TlsCredentials credentials,
+      int nodeCount) {
     URI url = URI.create(self.url());
     NettyHttpServer server =
         new NettyHttpServer(
             loop,
             env.router(),
             url.getScheme().equals("https") ? credentials : null,
-            HttpLimits.DEFAULT.fitTo(Descriptors.ofProcess()));
+            HttpLimits.DEFAULT.fitTo(new Descriptors(Descriptors.ofProcess().limit() / nodeCount)));
     server.registerMetrics(env.metrics());
     return bindAddress -> server.listen(new InetSocketAddress(bindAddress, url.getPort()));
   }

@@ -20,10 +20,20 @@ final class ProcessMetrics {
 
   private ProcessMetrics() {}
 
-  static void register(
-      Metrics metrics, EventLoop loop, X509Certificate certificate, Path dataDirectory) {
+  static void registerNode(Metrics metrics, EventLoop loop, X509Certificate certificate) {
+    metrics.registerGauge(
+        "nereid_certificate_expiry_time_seconds",
+        "Unix time at which the node's certificate expires.",
+        () -> certificate.getNotAfter().toInstant().getEpochSecond());
+    LongConsumer lag =
+        metrics.registerTimer("nereid_event_loop_lag_seconds", "How late a timer runs.");
+    loop.execute(() -> probeLag(loop, lag));
+  }
+
+  /** Registers the metrics that the replicas of a zone server have in common. */
+  static void registerProcess(Metrics metrics, Path dataDirectory) {
     Runtime runtime = Runtime.getRuntime();
-    long startSeconds = loop.currentTimeMillis() / 1000;
+    long startSeconds = System.currentTimeMillis() / 1000;
     metrics.registerGauge(
         "process_start_time_seconds", "Unix time of the node's start.", () -> startSeconds);
     metrics.registerCounter(
@@ -56,13 +66,6 @@ final class ProcessMetrics {
           "Resident memory, in and outside the heap.",
           ProcessMetrics::readResidentBytes);
     }
-    metrics.registerGauge(
-        "nereid_certificate_expiry_time_seconds",
-        "Unix time at which the node's certificate expires.",
-        () -> certificate.getNotAfter().toInstant().getEpochSecond());
-    LongConsumer lag =
-        metrics.registerTimer("nereid_event_loop_lag_seconds", "How late a timer runs.");
-    loop.execute(() -> probeLag(loop, lag));
   }
 
   /** Returns 0 if the file cannot be read, since a scrape must not stop the node. */

@@ -54,7 +54,7 @@ public final class NodeReplacement {
         topology.nodes().stream().allMatch(it -> it.host().equals(machine.host()));
     Placement.Isolation isolation =
         sharesOneHost ? Placement.Isolation.SHARED_HOST : Placement.Isolation.SEPARATE_HOSTS;
-    Placement.moveNode(topology, node, machine, isolation);
+    Placement.moveProcess(topology, node.toString(), machine, isolation);
     return new Target(machine, isolation);
   }
 }

@@ -56,7 +56,8 @@ class DeploymentTest {
 
   @Test
   void eachSecretIsOnlyWhereItIsNeeded() throws IOException {
-    SigningKey zoneKey = deployment.getNodeDirectory(REPLICA).findSigningKey(0);
+    SigningKey zoneKey =
+        deployment.getNodeDirectory(REPLICA).findZoneKey(REPLICA.zone(), 0).signingKey();
     assertThat(zoneKey.getPublicKey())
         .isEqualTo(deployment.readNetwork().genesis().zones().get(1).key());
     assertThat(findFilesContaining(zoneKey.getSeed()))
@@ -81,7 +82,7 @@ class DeploymentTest {
     BigInteger renewed = readCertificate(REPLICA).getSerialNumber();
     assertThat(ledger.readRevokedSerials()).isEmpty();
 
-    deployment.reissueNode(REPLICA, Specs.parseMachine("d"), SEPARATE_HOSTS);
+    deployment.reissueProcess(REPLICA.toString(), Specs.parseMachine("d"), SEPARATE_HOSTS);
     assertThat(ledger.readRevokedSerials())
         .containsExactlyInAnyOrder(original, renewed)
         .doesNotContain(readCertificate(REPLICA).getSerialNumber());
@@ -92,7 +93,9 @@ class DeploymentTest {
   void reissueOntoAWatchtowersHostChangesNothing() throws IOException {
     X509Certificate original = readCertificate(REPLICA);
     assertThatThrownBy(
-            () -> deployment.reissueNode(REPLICA, Specs.parseMachine("x"), SEPARATE_HOSTS))
+            () ->
+                deployment.reissueProcess(
+                    REPLICA.toString(), Specs.parseMachine("x"), SEPARATE_HOSTS))
         .hasMessageContaining("cannot share host 'x'");
     assertThat(readCertificate(REPLICA)).isEqualTo(original);
   }
@@ -154,13 +157,13 @@ class DeploymentTest {
     assertThat(deployment.listOutdatedFiles(9_000L)).isEmpty();
     assertThat(old.findWatchtowerCredentials().registrations()).hasSize(2);
     assertThat(kept.findWatchtowerCredentials()).isEqualTo(original);
-    deployment.reissueNode(NodeId.ofWatchtower(0), Specs.parseMachine("w"), SEPARATE_HOSTS);
+    deployment.reissueProcess("watchtower-0", Specs.parseMachine("w"), SEPARATE_HOSTS);
     assertThat(kept.findWatchtowerCredentials().generation()).isEqualTo(2);
   }
 
   @Test
   void jvmOptionsFileHasNoLinuxOnlyOption() {
-    assertThat(deployment.getNodeDirectory(REPLICA).getJvmOptionsFile())
+    assertThat(deployment.getNodeDirectory(REPLICA).path().resolve(JvmOptions.FILE_NAME))
         .content()
         .contains("-Xmx")
         .doesNotContain("UseTransparentHugePages");

@@ -28,6 +28,9 @@ final class Specs {
             .toList(),
         null,
         null,
+        null,
+        null,
+        null,
         null);
   }
 

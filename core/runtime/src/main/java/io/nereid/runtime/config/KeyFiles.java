@@ -6,17 +6,29 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Files that hold one unencrypted {@link SigningKey}, readable by their owner only. */
 public final class KeyFiles {
   private static final int VERSION = 1;
 
-  private record Content(int version, PublicKey publicKey, Hash seed) {}
+  private record Content(
+      int version, PublicKey publicKey, Hash seed, @Nullable Integer logGeneration) {}
 
   private KeyFiles() {}
 
   public static void write(Path file, SigningKey key) {
-    JsonFiles.writeSecret(file, new Content(VERSION, key.getPublicKey(), key.getSeed()));
+    JsonFiles.writeSecret(file, new Content(VERSION, key.getPublicKey(), key.getSeed(), null));
+  }
+
+  /** Writes a zone's key with the generation of the group's log for which it signs. */
+  public static void write(Path file, SigningKey key, int logGeneration) {
+    JsonFiles.writeSecret(
+        file, new Content(VERSION, key.getPublicKey(), key.getSeed(), logGeneration));
+  }
+
+  public static @Nullable Integer findLogGeneration(Path file) {
+    return JsonFiles.readSecret(file, Content.class).logGeneration;
   }
 
   public static SigningKey read(Path file) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,15 +38,30 @@ public record Topology(
    * A node's address for other nodes, and the base URL of its HTTP API.
    *
    * @param streamUrl a gateway's listener for streams
+   * @param server the name of the zone server that runs a replica, unless it is a process
    */
   public record Node(
-      NodeId name, String host, int peerPort, String url, @Nullable String streamUrl) {
+      NodeId name,
+      String host,
+      int peerPort,
+      String url,
+      @Nullable String streamUrl,
+      @Nullable String server) {
+    public Node(NodeId name, String host, int peerPort, String url, @Nullable String streamUrl) {
+      this(name, host, peerPort, url, streamUrl, null);
+    }
+
     public Node(NodeId name, String host, int peerPort, String url) {
       this(name, host, peerPort, url, null);
     }
 
     public Node withPeerPort(int port) {
-      return new Node(name, host, port, url, streamUrl);
+      return new Node(name, host, port, url, streamUrl, server);
+    }
+
+    /** Returns the name of the process, and of its configuration directory. */
+    public String getProcessName() {
+      return server == null ? name.toString() : server;
     }
   }
 
@@ -90,7 +106,14 @@ public record Topology(
         for (int zone : grouped.getGroup(node.name.zone())) {
           if (zone != node.name.zone()) {
             NodeId name = NodeId.ofReplica(zone, node.name.index());
-            derived.add(new Node(name, node.host, node.peerPort, node.url + getPathPrefix(zone)));
+            derived.add(
+                new Node(
+                    name,
+                    node.host,
+                    node.peerPort,
+                    node.url + getPathPrefix(zone),
+                    null,
+                    node.server));
           }
         }
       }
@@ -121,6 +144,35 @@ public record Topology(
   /** Returns the nodes that have a certificate, a port and a data directory of their own. */
   public List<Node> listPeers() {
     return nodes.stream().filter(node -> getGroupReplica(node.name).equals(node.name)).toList();
+  }
+
+  public List<NodeId> listPeerNames() {
+    return listPeers().stream().map(Node::name).toList();
+  }
+
+  public List<String> listServers() {
+    return nodes.stream().map(Node::server).filter(Objects::nonNull).distinct().toList();
+  }
+
+  /** Returns the peers that each process runs, by the process's name. */
+  public Map<String, List<Node>> getProcesses() {
+    return listPeers().stream()
+        .collect(
+            Collectors.groupingBy(Node::getProcessName, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  /** Returns the peers of the process {@code name}, which is a zone server or a node. */
+  public List<Node> getProcess(String name) {
+    List<Node> peers = getProcesses().get(name);
+    if (peers != null) {
+      return peers;
+    }
+    throw new IllegalArgumentException(
+        nodes.stream()
+            .filter(node -> node.name.toString().equals(name))
+            .map(node -> name + " runs in " + node.server + "; name that server instead")
+            .findFirst()
+            .orElse("the topology has no node or server " + name));
   }
 
   public Topology withNodes(List<Node> replacements) {

@@ -20,12 +20,16 @@ import org.slf4j.spi.SLF4JServiceProvider;
 public final class JsonLogProvider implements SLF4JServiceProvider {
   public static final String LEVEL_PROPERTY = "nereid.log.level";
 
-  /** The system property whose value is added to every line as {@code node}. */
-  public static final String NODE_PROPERTY = "nereid.node";
+  static final ThreadLocal<String> NODE_NAME = new InheritableThreadLocal<>();
 
   private final Map<String, Logger> loggers = new ConcurrentHashMap<>();
   private final IMarkerFactory markers = new BasicMarkerFactory();
   private final Level level = readLevel();
+
+  /** Adds {@code name} as {@code node} to the lines of this thread and of those that it starts. */
+  public static void setNodeName(String name) {
+    NODE_NAME.set(name);
+  }
 
   private static Level readLevel() {
     String name =

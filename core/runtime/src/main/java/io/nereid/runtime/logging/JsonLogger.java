@@ -37,7 +37,7 @@ final class JsonLogger extends LegacyAbstractLogger {
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("time", Instant.now().toString());
     fields.put("level", level.name().toLowerCase(Locale.ROOT));
-    String node = System.getProperty(JsonLogProvider.NODE_PROPERTY);
+    String node = JsonLogProvider.NODE_NAME.get();
     if (node != null) {
       fields.put("node", node);
     }

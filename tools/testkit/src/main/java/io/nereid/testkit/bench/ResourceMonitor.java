@@ -32,7 +32,7 @@ final class ResourceMonitor {
 
   ResourceMonitor(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
-    for (NodeId node : cluster.listNodes()) {
+    for (NodeId node : cluster.listProcesses()) {
       NodeUsage usage = new NodeUsage();
       usage.initialCpuTime = cluster.getCpuTime(node);
       usage.initialWrittenBytes = readWrittenBytes(cluster.getNode(node).pid()).orElse(0L);
@@ -116,8 +116,7 @@ final class ResourceMonitor {
 
   private long measureDirectory(NodeId node) throws IOException {
     long[] total = {0};
-    Files.walkFileTree(
-        cluster.getDataDirectory(node),
+    SimpleFileVisitor<Path> visitor =
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
@@ -130,7 +129,10 @@ final class ResourceMonitor {
           public FileVisitResult visitFileFailed(Path file, IOException cause) {
             return FileVisitResult.CONTINUE;
           }
-        });
+        };
+    for (NodeId peer : cluster.listPeersInProcess(node)) {
+      Files.walkFileTree(cluster.getDataDirectory(peer), visitor);
+    }
     return total[0];
   }
 }

@@ -75,7 +75,8 @@ public final class ChaosRun {
       Consumer<String> log) {
     try (PeerProxies proxies = new PeerProxies()) {
       ClusterOptions clusterOptions =
-          ClusterOptions.ofZones(options.zoneCount())
+          options
+              .cluster()
               .withPeerRouter(
                   (source, destination) ->
                       scenario.needsProxy(source, destination.name())

@@ -45,7 +45,7 @@ public final class NodeProcesses {
   /** Returns the CPU time of the live JIT compiler threads of all nodes. */
   public static Duration readCompilerTime(LocalCluster cluster) {
     long tickCount = 0;
-    for (NodeId node : cluster.listNodes()) {
+    for (NodeId node : cluster.listProcesses()) {
       for (File task :
           Objects.requireNonNull(
               Path.of("/proc", getPid(cluster, node), "task").toFile().listFiles())) {

@@ -19,6 +19,7 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Waits;
+import io.nereid.zone.replica.ReplicaKey;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,7 +104,9 @@ final class Equivocation implements Scenario {
           run,
           ZONE,
           generation -> {
-            run.getCluster().getDeployment().writeZoneKey(ZONE, generation, nextKey);
+            run.getCluster()
+                .getDeployment()
+                .writeZoneKey(ZONE, generation, new ReplicaKey(nextKey, generation));
             return nextKey.getPublicKey();
           });
       requireRejected(run, forgedWithdrawal);
