@@ -2,6 +2,11 @@ package io.nereid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +45,52 @@ class NearDuplicatesTest {
     if (expected) {
       assertThat(NearDuplicates.listKeys(first))
           .containsAnyElementsOf(NearDuplicates.listKeys(second));
+    }
+  }
+
+  /** The wallet's store indexes every reference by these keys, so no text may make them throw. */
+  @Test
+  void nearDuplicatesOfRandomTextShareAKey() {
+    List<String> parts =
+        List.of(
+            "0",
+            "1",
+            "12",
+            "2027",
+            "1234567890123456",
+            ".",
+            ",",
+            "-",
+            "/",
+            "+",
+            "e",
+            "E9",
+            " ",
+            "'",
+            "jan",
+            "?",
+            "\u00c3",
+            "\u00a4",
+            "\uff11",
+            "\u0661",
+            "\ud83d\ude00");
+    Random random = new Random(1);
+    List<String> texts =
+        Stream.generate(
+                () ->
+                    random
+                        .ints(random.nextInt(1, 6), 0, parts.size())
+                        .mapToObj(parts::get)
+                        .collect(Collectors.joining()))
+            .limit(500)
+            .toList();
+    for (String first : texts) {
+      for (String second : texts) {
+        if (NearDuplicates.isNearDuplicate(first, second)) {
+          assertThat(NearDuplicates.listKeys(first))
+              .containsAnyElementsOf(NearDuplicates.listKeys(second));
+        }
+      }
     }
   }
 }

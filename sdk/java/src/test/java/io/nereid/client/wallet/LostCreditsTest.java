@@ -4,9 +4,11 @@ import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.TestWallet;
+import io.nereid.client.store.StoredCredits;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
@@ -14,6 +16,7 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,33 @@ class LostCreditsTest {
     exitShop();
     runUntilAfterDeliveries();
     assertBalances(1_000 - 300 - 40, 1_000 - 5 - 77, 422, 0);
+  }
+
+  @Test
+  void backupHoldsTheCoveredCreditAndLaterReceipts() {
+    shop.fund(1).fund(2);
+    long depositHeight =
+        StoredCredits.getHeight(shop.getCore().exportEvidence().evidence().credit());
+    shop.pay(alice, 1, "makes the zone file books");
+    cluster.pollUntil(
+        "books that cover the deposits",
+        TIMEOUT,
+        () ->
+            Optional.of(shop.join(shop.getNetwork().getLedger().getHead(TIMEOUT)))
+                .filter(head -> head.getZone(0).booksHeight() >= depositHeight));
+    payAndLoseCountersignatures(shop::getBalance);
+    shop.join(shop.getCore().refreshEvidence(Duration.ofSeconds(1)));
+    EvidenceBackup backup =
+        Json.decode(Json.encode(shop.getCore().exportEvidence()), EvidenceBackup.class);
+    assertThat(backup.listAllCredits())
+        .extracting(credit -> credit.credit().state().amount())
+        .containsExactly(2L, 40L, 5L);
+
+    TestWallet restored = shop.restoreFromKey();
+    restored.join(restored.getCore().importEvidence(backup, TIMEOUT));
+    restored.join(restored.getCore().exit(TIMEOUT));
+    runUntilAfterDeliveries();
+    assertBalances(1_001 - 300 - 40, 1_000 - 5 - 77, 424, 0);
   }
 
   @Test
