@@ -113,14 +113,15 @@ final class Leadership {
   }
 
   /** Returns whether {@code follower} has kept up for long enough to be trusted with leading. */
-  boolean isStable(NodeId follower) {
-    return getReplicator(follower).getStableTickCount() >= MIN_STABLE_TICKS;
+  boolean isStable(NodeId follower, int minReadiness) {
+    Replicator replicator = getReplicator(follower);
+    return replicator.isReady(minReadiness) && replicator.getStableTickCount() >= MIN_STABLE_TICKS;
   }
 
   /** Returns the followers that could serve now, and for longer than a report can be delayed. */
-  List<NodeId> listReadyFollowers() {
+  List<NodeId> listReadyFollowers(int minReadiness) {
     return replicators.values().stream()
-        .filter(it -> it.hasFreshReadyReport() && it.getStableTickCount() >= MIN_READY_TICKS)
+        .filter(it -> it.isReady(minReadiness) && it.getStableTickCount() >= MIN_READY_TICKS)
         .map(Replicator::getFollower)
         .toList();
   }
@@ -143,7 +144,7 @@ final class Leadership {
         replicator.onReject(reject);
       }
       case Message.ChunkRequest request -> replicator.onChunkRequest(request);
-      case Message.ReadyToLead _ -> replicator.onReadyToLead();
+      case Message.ReadyToLead(int readiness) -> replicator.onReadyToLead(readiness);
       default -> {} // A response from an earlier term.
     }
   }

@@ -64,9 +64,9 @@ sealed interface Message {
   @Variant(12)
   record ChunkReply(ChunkRequest request, List<Bytes> chunks) implements Message {}
 
-  /** The sender reaches everything that a leader needs besides this group. */
+  /** See {@link ReplicatedLog#reportReadiness}. */
   @Variant(13)
-  record ReadyToLead() implements Message {}
+  record ReadyToLead(int readiness) implements Message {}
 
   /**
    * Sent to both peers every second.

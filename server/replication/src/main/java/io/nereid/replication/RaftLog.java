@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
-  private static final int MAX_COMMAND_BYTES = 4 << 20;
   private static final int PROBE_INTERVAL_TICKS = 4;
   private static final int TRANSFER_TIMEOUT_TICKS = 20;
   private static final int STATUS_INTERVAL_TICKS = 20;
@@ -53,6 +52,7 @@ public final class RaftLog implements ReplicatedLog {
 
   private @Nullable Leadership leadership;
   private @Nullable NodeId preferredLeader;
+  private int readiness;
   private long leaderCommitIndex;
   private long tickCount;
   private long lastTickNanos;
@@ -189,19 +189,17 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void reportReadyToLead() {
+  public void reportReadiness(int newReadiness) {
+    readiness = newReadiness;
     NodeId leader = getLeader();
-    if (leader != null && !leader.equals(localNode)) {
-      sessions.send(leader, new Message.ReadyToLead());
-    }
-  }
-
-  @Override
-  public void reportUnableToLead() {
-    List<NodeId> candidates = leadership == null ? List.of() : leadership.listReadyFollowers();
-    if (!candidates.isEmpty() && transferCallbacks.isEmpty()) {
-      LOG.warn("{} cannot serve, and hands over to one of {}", localNode, candidates);
-      transferLeadership(candidates, () -> {});
+    if (leadership != null) {
+      List<NodeId> candidates = leadership.listReadyFollowers(readiness + 1);
+      if (!candidates.isEmpty() && transferCallbacks.isEmpty()) {
+        LOG.warn("{} cannot serve, and hands over to one of {}", localNode, candidates);
+        transferLeadership(candidates, () -> {});
+      }
+    } else if (readiness > 0 && leader != null && !leader.equals(localNode)) {
+      sessions.send(leader, new Message.ReadyToLead(readiness));
     }
   }
 
@@ -276,7 +274,7 @@ public final class RaftLog implements ReplicatedLog {
         transferLeadership(() -> {});
       } else if (preferredLeader != null
           && transferCallbacks.isEmpty()
-          && leadership.isStable(preferredLeader)) {
+          && leadership.isStable(preferredLeader, readiness)) {
         transferLeadership(List.of(preferredLeader), () -> {});
       }
     }

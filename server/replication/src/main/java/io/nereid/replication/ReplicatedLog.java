@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A log that three replicas agree on. Owned by the event loop. */
 public interface ReplicatedLog {
+  int MAX_COMMAND_BYTES = 4 << 20;
+
   /** The deterministic consumer of the log. */
   interface StateMachine {
     /** Returns the newest version of the commands and their rules that this process can apply. */
@@ -79,15 +81,15 @@ public interface ReplicatedLog {
 
   /**
    * From now on, this replica hands over to {@code peer} once that has kept up for a while, and has
-   * called {@link #reportReadyToLead} about every second meanwhile.
+   * reported a readiness no lower than this replica's.
    */
   void setPreferredLeader(NodeId peer);
 
-  /** Tells the leader that this replica's state machine could serve if it led. */
-  void reportReadyToLead();
-
-  /** If this replica leads, hands over to a peer that has lately been ready to, if there is one. */
-  void reportUnableToLead();
+  /**
+   * Reports, about every second, how much the state machine could serve if it led; 0 means nothing.
+   * A leader hands over to a follower whose {@code readiness} has lately been higher.
+   */
+  void reportReadiness(int readiness);
 
   /** Leaves the group. The state machine receives no further call, not even a leadership loss. */
   void stop();

@@ -40,6 +40,7 @@ final class Replicator {
   private boolean stopped;
   private int silentTickCount;
   private int stableTickCount;
+  private int readiness;
   private int remainingReadyTicks;
   private long indexAtLastCheck;
   private @Nullable SnapshotFile offeredSnapshot;
@@ -79,12 +80,16 @@ final class Replicator {
     return stableTickCount;
   }
 
-  void onReadyToLead() {
+  void onReadyToLead(int newReadiness) {
+    if (newReadiness > readiness) {
+      resetStableTicks();
+    }
+    readiness = newReadiness;
     remainingReadyTicks = READY_TIMEOUT_TICKS;
   }
 
-  boolean hasFreshReadyReport() {
-    return remainingReadyTicks > READY_TIMEOUT_TICKS / 2;
+  boolean isReady(int minReadiness) {
+    return readiness >= minReadiness && remainingReadyTicks > READY_TIMEOUT_TICKS / 2;
   }
 
   void resetStableTicks() {

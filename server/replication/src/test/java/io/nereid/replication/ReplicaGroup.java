@@ -143,7 +143,7 @@ final class ReplicaGroup {
               Duration.ofSeconds(1),
               () -> {
                 if (readyToLead) {
-                  log.reportReadyToLead();
+                  log.reportReadiness(1);
                 }
               });
     }

@@ -55,33 +55,59 @@ public final class SimulatedCluster {
       int blockIntervalMillis,
       int challengeWindow,
       long bond,
-      int gatewayCount) {
+      int gatewayCount,
+      int groupSize) {
     public static Options ofZones(int zoneCount) {
-      return new Options(zoneCount, 3, 500, 120, 1_000_000_000_000L, 0);
+      return new Options(zoneCount, 3, 500, 120, 1_000_000_000_000L, 0, 1);
     }
 
     public Options withWatchtowers(int count) {
       return new Options(
-          zoneCount, count, blockIntervalMillis, challengeWindow, bond, gatewayCount);
+          zoneCount, count, blockIntervalMillis, challengeWindow, bond, gatewayCount, groupSize);
     }
 
     public Options withBlockIntervalMillis(int millis) {
-      return new Options(zoneCount, watchtowerCount, millis, challengeWindow, bond, gatewayCount);
+      return new Options(
+          zoneCount, watchtowerCount, millis, challengeWindow, bond, gatewayCount, groupSize);
     }
 
     public Options withChallengeWindow(int blockCount) {
       return new Options(
-          zoneCount, watchtowerCount, blockIntervalMillis, blockCount, bond, gatewayCount);
+          zoneCount,
+          watchtowerCount,
+          blockIntervalMillis,
+          blockCount,
+          bond,
+          gatewayCount,
+          groupSize);
     }
 
     public Options withGateways(int count) {
       return new Options(
-          zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, bond, count);
+          zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, bond, count, groupSize);
     }
 
     public Options withBond(long amount) {
       return new Options(
-          zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, amount, gatewayCount);
+          zoneCount,
+          watchtowerCount,
+          blockIntervalMillis,
+          challengeWindow,
+          amount,
+          gatewayCount,
+          groupSize);
+    }
+
+    /** Puts every {@code size} consecutive zones in one group. */
+    public Options withGroupSize(int size) {
+      return new Options(
+          zoneCount,
+          watchtowerCount,
+          blockIntervalMillis,
+          challengeWindow,
+          bond,
+          gatewayCount,
+          size);
     }
   }
 
@@ -131,8 +157,10 @@ public final class SimulatedCluster {
                 new Genesis.Account(operatorKey.getPublicKey(), TREASURY_BALANCE)));
     topology =
         Topologies.addGateways(
-            Topologies.create(options.zoneCount, options.watchtowerCount), options.gatewayCount);
-    for (Topology.Node node : topology.nodes()) {
+            Topologies.formGroups(
+                Topologies.create(options.zoneCount, options.watchtowerCount), options.groupSize),
+            options.gatewayCount);
+    for (Topology.Node node : topology.listPeers()) {
       if (node.name().role() == NodeId.Role.WATCHTOWER) {
         replaceWatchtowerKey(node.name());
       }
@@ -163,6 +191,9 @@ public final class SimulatedCluster {
             }
           });
     }
+    for (Topology.Node node : topology.nodes()) {
+      simulation.addZoneNode(node, simulation.getHost(topology.getGroupReplica(node.name())));
+    }
     client = simulation.addClient("harness", _ -> {});
   }
 
@@ -191,9 +222,24 @@ public final class SimulatedCluster {
     return Objects.requireNonNull(zoneKeys.get(zone).get(generation)).signingKey();
   }
 
-  /** Gives the zone's replicas the key of {@code generation}. */
+  /** Gives the zone's replicas a key. In a group of one zone it starts a new log. */
   public void installZoneKey(int zone, int generation, SigningKey key) {
-    zoneKeys.get(zone).put(generation, new ReplicaKey(key, generation));
+    boolean isAlone = topology.getGroup(zone).size() == 1;
+    installZoneKey(
+        zone, generation, new ReplicaKey(key, isAlone ? generation : getLogGeneration(zone)));
+  }
+
+  public void installZoneKey(int zone, int generation, ReplicaKey key) {
+    zoneKeys.get(zone).put(generation, key);
+  }
+
+  /** Returns the newest log of the group of {@code zone} that an installed key names. */
+  public int getLogGeneration(int zone) {
+    return topology.getGroup(zone).stream()
+        .flatMap(member -> zoneKeys.get(member).values().stream())
+        .mapToInt(ReplicaKey::logGeneration)
+        .max()
+        .orElseThrow();
   }
 
   /** Gives the next process of {@code watchtower} a key of the next generation. */

@@ -4,7 +4,6 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.http.HttpClient;
-import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -61,8 +60,8 @@ public final class Host {
   /** Returns the environment of a server's current process. */
   public Environment getEnvironment() {
     SimulatedProcess current = getProcess();
-    Network network = simulation.getNetwork().createEndpoint(current, getNodeId());
-    return new Environment(current, network, getDisk(), current.getRouter(), current.getMetrics());
+    return new Environment(
+        current, current.getEndpoint(), getDisk(), current.getRouter(), current.getMetrics());
   }
 
   public EventLoop getLoop() {
@@ -72,8 +71,8 @@ public final class Host {
   public HttpClient getHttpClient() {
     SimulatedProcess client = getProcess();
     return (baseUrl, request, timeout, listener) ->
-        new HttpConnection(simulation.getNetwork(), client, request, listener)
-            .open(baseUrl, timeout);
+        new HttpConnection(simulation.getNetwork(), client, baseUrl, request, listener)
+            .open(timeout);
   }
 
   public SimulatedMetrics getMetrics() {

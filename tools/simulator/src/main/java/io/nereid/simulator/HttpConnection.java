@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection {
   private final SimulatedNetwork network;
   private final SimulatedProcess client;
+  private final String baseUrl;
   private final HttpRequest request;
   private final HttpClient.Listener listener;
   private Cancellable timeoutTimer = () -> {};
@@ -31,15 +32,17 @@ final class HttpConnection {
   HttpConnection(
       SimulatedNetwork network,
       SimulatedProcess client,
+      String baseUrl,
       HttpRequest request,
       HttpClient.Listener listener) {
     this.network = network;
     this.client = client;
+    this.baseUrl = baseUrl;
     this.request = request;
     this.listener = listener;
   }
 
-  Cancellable open(String baseUrl, Duration timeout) {
+  Cancellable open(Duration timeout) {
     Host server = network.findServer(baseUrl);
     if (server == null) {
       client.execute(() -> failClient(new ConnectException("no server at " + baseUrl)));
@@ -136,7 +139,10 @@ final class HttpConnection {
 
     @Override
     public HttpRequest getRequest() {
-      return request;
+      int pathIndex = baseUrl.indexOf('/', baseUrl.indexOf("//") + 2);
+      String path = (pathIndex < 0 ? "" : baseUrl.substring(pathIndex)) + request.path();
+      return new HttpRequest(
+          request.method(), path, request.query(), request.headers(), request.body());
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.nereid.simulator;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.MultiplexedNetwork;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -103,35 +102,23 @@ public final class SimulatedNetwork {
     hostsByUrl.put(node.url(), host);
   }
 
-  Network createEndpoint(SimulatedProcess process, NodeId localNode) {
-    return new Network() {
+  MultiplexedNetwork createEndpoint(SimulatedProcess process, NodeId localNode) {
+    return new MultiplexedNetwork(localNode) {
       @Override
-      public NodeId getLocalNode() {
-        return localNode;
-      }
-
-      @Override
-      public void sendBytes(NodeId destination, int topicId, byte[] payload) {
-        if (payload.length > MAX_MESSAGE_BYTES) {
-          throw new IllegalArgumentException(
-              "payload has " + payload.length + " bytes, expected at most " + MAX_MESSAGE_BYTES);
-        }
+      protected void transmit(Route route, byte[] payload) {
         if (process.isAlive()) {
-          sendMessage(process.getHost(), destination, topicId, payload);
+          sendMessage(process.getHost(), route, payload);
         }
-      }
-
-      @Override
-      public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
-        process.getReceivers().put(topicId, receiver);
       }
     };
   }
 
-  private void sendMessage(Host source, NodeId destinationId, int topicId, byte[] payload) {
+  private void sendMessage(Host source, MultiplexedNetwork.Route route, byte[] payload) {
+    NodeId destinationId = route.destination();
+    int topicId = route.topicId();
     scheduler.trace(31L * Arrays.hashCode(payload) + destinationId.hashCode() + topicId);
     if (dropFilter != null || !messageObservers.isEmpty()) {
-      var message = new SentMessage(source.getNodeId(), destinationId, topicId, new Bytes(payload));
+      var message = new SentMessage(route.source(), destinationId, topicId, new Bytes(payload));
       messageObservers.forEach(observer -> observer.accept(message));
       if (dropFilter != null && dropFilter.test(message)) {
         return;
@@ -154,22 +141,21 @@ public final class SimulatedNetwork {
       }
       scheduler.schedule(
           arrivalNanos - scheduler.getNanos(),
-          () -> deliverMessage(source, destination, topicId, payload));
+          () -> deliverMessage(source, destination, route, payload));
     }
   }
 
-  private void deliverMessage(Host source, Host destination, int topicId, byte[] payload) {
+  private void deliverMessage(
+      Host source, Host destination, MultiplexedNetwork.Route route, byte[] payload) {
     SimulatedProcess process = destination.findProcess();
     if (process == null || isBlocked(source, destination)) {
       return;
     }
-    process.deliver(
-        () -> {
-          BiConsumer<NodeId, byte[]> receiver = process.getReceivers().get(topicId);
-          if (receiver != null) {
-            receiver.accept(source.getNodeId(), payload.clone());
-          }
-        });
+    process.deliver(() -> process.getEndpoint().deliver(route, payload.clone()));
+  }
+
+  @Nullable Host findHost(NodeId node) {
+    return hostsByNodeId.get(node);
   }
 
   void observeResponse(SentResponse response) {

@@ -3,20 +3,17 @@ package io.nereid.simulator;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.Router;
-import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.MultiplexedNetwork;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -58,7 +55,6 @@ final class SimulatedProcess implements EventLoop {
   private final long nanoTimeOrigin;
   private final Router router = new Router();
   private final SimulatedMetrics metrics = new SimulatedMetrics();
-  private final Map<Integer, BiConsumer<NodeId, byte[]>> receivers = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final List<Runnable> pendingBlockingWork = new ArrayList<>();
   private final Deque<Runnable> backlog = new ArrayDeque<>();
@@ -66,6 +62,7 @@ final class SimulatedProcess implements EventLoop {
   /** While blocking work runs, the drive's read time at its start. */
   private @Nullable Long priorReadNanos;
 
+  private @Nullable MultiplexedNetwork endpoint;
   private boolean alive = true;
   private boolean paused;
 
@@ -229,8 +226,11 @@ final class SimulatedProcess implements EventLoop {
     return metrics;
   }
 
-  Map<Integer, BiConsumer<NodeId, byte[]>> getReceivers() {
-    return receivers;
+  MultiplexedNetwork getEndpoint() {
+    if (endpoint == null) {
+      endpoint = simulation.getNetwork().createEndpoint(this, host.getNodeId());
+    }
+    return endpoint;
   }
 
   Set<HttpConnection> getConnections() {

@@ -42,6 +42,11 @@ public final class Simulation {
     return host;
   }
 
+  /** Makes {@code groupReplica} the host of {@code node}, which is in another zone of its group. */
+  public void addZoneNode(Topology.Node node, Host groupReplica) {
+    network.register(node, groupReplica);
+  }
+
   /** Adds and starts a host that has a loop, a disk and an HTTP client, but no {@link NodeId}. */
   public Host addClient(String name, Consumer<Host> factory) {
     Host host = addHost(name, null, factory);
@@ -58,7 +63,8 @@ public final class Simulation {
   }
 
   public Host getHost(NodeId nodeId) {
-    return getHost(nodeId.toString());
+    Host host = network.findHost(nodeId);
+    return host != null ? host : getHost(nodeId.toString());
   }
 
   public Host getHost(String name) {

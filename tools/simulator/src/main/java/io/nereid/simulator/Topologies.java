@@ -4,6 +4,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Builds topologies whose addresses exist only in a {@link Simulation}. */
@@ -43,7 +44,21 @@ public final class Topologies {
       nodes.add(new Topology.Node(node.name(), node.host(), PEER_PORT, node.url(), node.url()));
     }
     return new Topology(
-        nodes, topology.zoneWatchtowers(), topology.withNodes(nodes).listNodeEndpoints());
+        nodes,
+        topology.zoneWatchtowers(),
+        topology.withNodes(nodes).listNodeEndpoints(),
+        topology.groups());
+  }
+
+  /** Puts every {@code groupSize} consecutive zones in one group. */
+  public static Topology formGroups(Topology topology, int groupSize) {
+    return groupSize == 1
+        ? topology
+        : topology.withGroups(
+            IntStream.range(0, topology.zoneWatchtowers().size())
+                .boxed()
+                .gather(Gatherers.windowFixed(groupSize))
+                .toList());
   }
 
   public static Topology.Node createNode(NodeId name) {

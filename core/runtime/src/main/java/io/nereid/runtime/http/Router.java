@@ -7,6 +7,7 @@ import io.nereid.protocol.codec.MalformedException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ public final class Router {
   }
 
   private final List<Route> routes = new ArrayList<>();
+  private final Map<String, Router> childrenByPrefix = new LinkedHashMap<>();
+  private @Nullable Router parent;
   private final Map<String, Runnable> preconditions = new HashMap<>();
 
   /**
@@ -60,6 +63,14 @@ public final class Router {
   /** Adds a route such as {@code /v1/channels/{address}}. The first match wins. */
   public void addRoute(String method, String pathTemplate, Handler handler) {
     routes.add(new Route(method, List.of(pathTemplate.split("/", -1)), handler));
+  }
+
+  /** Returns a router for the paths below {@code prefix}, which inherits the routes it lacks. */
+  public Router createChild(String prefix) {
+    Router child = new Router();
+    child.parent = this;
+    childrenByPrefix.put(prefix + "/", child);
+    return child;
   }
 
   /** Sets the handler of the requests that match no route. */
@@ -86,23 +97,38 @@ public final class Router {
 
   /** Runs the matching handler, and reports its {@link ApiException} or malformed input. */
   public void dispatch(HttpExchange exchange) {
-    HttpRequest request = exchange.getRequest();
-    String[] path = routes.isEmpty() ? new String[0] : request.path().split("/", -1);
+    String path = exchange.getRequest().path();
     try {
-      for (Route route : routes) {
-        List<String> parameters = route.method.equals(request.method()) ? route.match(path) : null;
-        if (parameters != null) {
-          preconditions.getOrDefault(request.path(), () -> {}).run();
-          route.handler.handle(exchange, parameters);
+      for (Map.Entry<String, Router> child : childrenByPrefix.entrySet()) {
+        if (path.startsWith(child.getKey())) {
+          child.getValue().runHandler(exchange, path.substring(child.getKey().length() - 1));
           return;
         }
       }
-      fallback.handle(exchange, List.of());
+      runHandler(exchange, path);
     } catch (ApiException e) {
       Responses.sendError(exchange, e.getError());
     } catch (MalformedException e) {
       Responses.sendError(
           exchange, ApiError.of(ErrorCode.MALFORMED, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void runHandler(HttpExchange exchange, String path) {
+    String method = exchange.getRequest().method();
+    String[] segments = routes.isEmpty() ? new String[0] : path.split("/", -1);
+    for (Route route : routes) {
+      List<String> parameters = route.method.equals(method) ? route.match(segments) : null;
+      if (parameters != null) {
+        preconditions.getOrDefault(path, () -> {}).run();
+        route.handler.handle(exchange, parameters);
+        return;
+      }
+    }
+    if (parent != null) {
+      parent.runHandler(exchange, path);
+    } else {
+      fallback.handle(exchange, List.of());
     }
   }
 }

@@ -30,6 +30,14 @@ public interface Network {
     return VersionRange.SUPPORTED.max();
   }
 
+  /**
+   * Returns the network of this group replica's node in {@code zone}. It has receivers of its own,
+   * and shares the connections.
+   */
+  default Network getZoneView(int zone) {
+    throw new UnsupportedOperationException(getLocalNode() + " has no node in zone " + zone);
+  }
+
   default <M> void send(NodeId destination, Topic<M> topic, M message) {
     sendBytes(destination, topic.id(), topic.codec().encode(message));
   }

@@ -5,6 +5,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
+import io.nereid.runtime.net.MultiplexedNetwork;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.VersionRange;
@@ -23,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,20 +32,19 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link Network} over mutual TLS. It dials a node at the first message for it. */
 @SuppressWarnings("FutureReturnValueIgnored")
-public final class NettyNetwork implements Network {
+public final class NettyNetwork extends MultiplexedNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
 
   private final NettyEventLoop loop;
-  private final NodeId localNode;
   private final Greeting greeting;
   private final int maxInboundHandshakes;
   private final SslContext serverContext;
   private final SslContext clientContext;
   private final Map<NodeId, Peer> peers = new HashMap<>();
-  private final Map<Integer, BiConsumer<NodeId, byte[]>> receivers = new HashMap<>();
   private final LinkedHashSet<PeerConnection> inboundHandshakes = new LinkedHashSet<>();
   private Map<NodeId, Topology.Node> addresses;
+  private Map<NodeId, NodeId> groupReplicas;
   private Set<BigInteger> revokedSerials = Set.of();
   private long sentMessages;
   private long sentBytes;
@@ -64,13 +63,14 @@ public final class NettyNetwork implements Network {
       Topology topology,
       Hash networkId,
       VersionRange versions) {
+    super(TlsCredentials.getNodeId(credentials.certificate()));
     this.loop = loop;
     this.greeting = new Greeting(new SecureRandom().nextLong() | 1, versions, networkId);
     this.maxInboundHandshakes = Descriptors.ofProcess().getMaxPeerHandshakes();
-    this.localNode = TlsCredentials.getNodeId(credentials.certificate());
     this.serverContext = TlsContexts.createPeerServer(credentials);
     this.clientContext = TlsContexts.createPeerClient(credentials);
     this.addresses = indexByName(topology);
+    this.groupReplicas = indexGroupReplicas(topology);
     loop.execute(() -> loop.scheduleRepeating(TICK_PERIOD, this::onTick));
   }
 
@@ -82,6 +82,7 @@ public final class NettyNetwork implements Network {
   /** Applies new addresses and revocations, and closes the connections of revoked certificates. */
   public void reconfigure(Topology topology, Set<BigInteger> revokedSerials) {
     this.addresses = indexByName(topology);
+    this.groupReplicas = indexGroupReplicas(topology);
     this.revokedSerials = revokedSerials;
     for (Peer peer : peers.values()) {
       peer.closeConnectionsIf(connection -> connection.hasSerialIn(revokedSerials));
@@ -114,42 +115,36 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
-  public NodeId getLocalNode() {
-    return localNode;
-  }
-
-  @Override
-  public void sendBytes(NodeId destination, int topicId, byte[] payload) {
-    if (payload.length > MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException(
-          "a message on topic %d has %d bytes, above the limit of %d"
-              .formatted(topicId, payload.length, MAX_MESSAGE_BYTES));
-    } else if (destination.equals(localNode)) {
-      loop.execute(() -> deliver(localNode, topicId & 0xff, payload));
+  protected void transmit(Route route, byte[] payload) {
+    NodeId peer = getGroupReplica(route.destination());
+    if (peer.equals(getLocalNode())) {
+      loop.execute(() -> deliver(route, payload));
     } else {
-      getPeer(destination).send(topicId, payload);
+      getPeer(peer).send(FrameHeader.of(route), payload);
     }
   }
 
   @Override
-  public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
-    receivers.put(topicId & 0xff, receiver);
-  }
-
-  @Override
   public int getPeerVersion(NodeId peer) {
-    return getPeer(peer).getVersion().orElse(greeting.versions().min());
+    return getPeer(getGroupReplica(peer)).getVersion().orElse(greeting.versions().min());
   }
 
   Greeting getGreeting() {
     return greeting;
   }
 
-  void deliver(NodeId sender, int topicId, byte[] payload) {
-    BiConsumer<NodeId, byte[]> receiver = receivers.get(topicId);
-    if (receiver != null) {
-      receiver.accept(sender, payload);
+  /** A certificate speaks only for the zones of its own group. */
+  void receiveFrame(NodeId peer, FrameHeader header, byte[] payload) {
+    Route route = header.toRoute(peer, getLocalNode());
+    if (getGroupReplica(route.source()).equals(peer)) {
+      deliver(route, payload);
+    } else {
+      LOG.warn("Dropped a message from {} that names {} as its source", peer, route.source());
     }
+  }
+
+  private NodeId getGroupReplica(NodeId node) {
+    return groupReplicas.getOrDefault(node, node);
   }
 
   void recordSend(boolean accepted, int size) {
@@ -181,7 +176,7 @@ public final class NettyNetwork implements Network {
       NodeId node = TlsCredentials.getNodeId(certificate);
       if (revokedSerials.contains(certificate.getSerialNumber())) {
         problem = "it is revoked";
-      } else if (node.equals(localNode) || !addresses.containsKey(node)) {
+      } else if (node.equals(getLocalNode()) || !addresses.containsKey(node)) {
         problem = "it names no other node of the topology";
       } else {
         return node;
@@ -223,7 +218,13 @@ public final class NettyNetwork implements Network {
   }
 
   private static Map<NodeId, Topology.Node> indexByName(Topology topology) {
-    return topology.nodes().stream().collect(Collectors.toMap(Topology.Node::name, node -> node));
+    return topology.listPeers().stream()
+        .collect(Collectors.toMap(Topology.Node::name, node -> node));
+  }
+
+  private static Map<NodeId, NodeId> indexGroupReplicas(Topology topology) {
+    return topology.listNames().stream()
+        .collect(Collectors.toMap(name -> name, topology::getGroupReplica));
   }
 
   /** Hands an accepted connection to the peer that its certificate names. */
@@ -251,11 +252,11 @@ public final class NettyNetwork implements Network {
     }
 
     @Override
-    public void onMessage(PeerConnection connection, int topicId, byte[] payload) {
+    public void onMessage(PeerConnection connection, FrameHeader header, byte[] payload) {
       if (peer == null) {
         connection.close();
       } else {
-        peer.onMessage(connection, topicId, payload);
+        peer.onMessage(connection, header, payload);
       }
     }
 

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * certificate is revoked. The one that answers at the node's address then gets all the traffic.
  */
 final class Peer implements PeerConnection.Listener {
-  private record Message(int topicId, Bytes payload, long queueTime) {}
+  private record Message(FrameHeader header, Bytes payload, long queueTime) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final long MESSAGE_LIFETIME_NANOS = Duration.ofSeconds(2).toNanos();
@@ -69,14 +69,14 @@ final class Peer implements PeerConnection.Listener {
     this.nextAttemptTime = loop.nanoTime();
   }
 
-  void send(int topicId, byte[] payload) {
+  void send(FrameHeader header, byte[] payload) {
     PeerConnection connection = getActiveConnection();
     if (connection != null) {
-      network.recordSend(connection.send(topicId, payload), payload.length);
+      network.recordSend(connection.send(header, payload), payload.length);
       return;
     }
     long now = loop.nanoTime();
-    waitingMessages.add(new Message(topicId, new Bytes(payload), now));
+    waitingMessages.add(new Message(header, new Bytes(payload), now));
     waitingBytes += payload.length + MESSAGE_OVERHEAD_BYTES;
     dropExcessMessages(now);
     dialIfNeeded(now);
@@ -210,8 +210,8 @@ final class Peer implements PeerConnection.Listener {
   }
 
   @Override
-  public void onMessage(PeerConnection connection, int topicId, byte[] payload) {
-    network.deliver(node, topicId, payload);
+  public void onMessage(PeerConnection connection, FrameHeader header, byte[] payload) {
+    network.receiveFrame(node, header, payload);
   }
 
   @Override
@@ -231,7 +231,7 @@ final class Peer implements PeerConnection.Listener {
     List<Message> messages = List.copyOf(waitingMessages);
     waitingMessages.clear();
     waitingBytes = 0;
-    messages.forEach(message -> send(message.topicId, message.payload.array()));
+    messages.forEach(message -> send(message.header, message.payload.array()));
   }
 
   private @Nullable PeerConnection getActiveConnection() {

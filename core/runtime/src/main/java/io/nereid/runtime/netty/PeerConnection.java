@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TLS connection to another node. A frame is a 32-bit length, then a topic byte and the
- * payload. A frame of length 0 is a heartbeat, sent only if received data has had no reply for a
- * while. Each end's first frame is a {@link Greeting}.
+ * One TLS connection to another node. A frame is a 32-bit length, then a {@link FrameHeader} and
+ * the payload. A frame of length 0 is a heartbeat, sent only if received data has had no reply for
+ * a while. Each end's first frame is a {@link Greeting}.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class PeerConnection extends ByteToMessageDecoder {
@@ -33,7 +33,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
     void onGreeting(PeerConnection connection, Greeting greeting);
 
-    void onMessage(PeerConnection connection, int topicId, byte[] payload);
+    void onMessage(PeerConnection connection, FrameHeader header, byte[] payload);
 
     void onClose(PeerConnection connection);
   }
@@ -79,7 +79,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   }
 
   /** Returns false, and drops the message, if the queue is full. */
-  boolean send(int topicId, byte[] payload) {
+  boolean send(FrameHeader header, byte[] payload) {
     if (!awaitsReply) {
       awaitsReply = true;
       awaitsReplySince = loop.nanoTime();
@@ -87,8 +87,9 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (!channel.isWritable()) {
       return false;
     }
-    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + 1 + payload.length);
-    write(frame.writeInt(1 + payload.length).writeByte(topicId).writeBytes(payload));
+    int length = FrameHeader.BYTES + payload.length;
+    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + length);
+    write(header.writeTo(frame.writeInt(length)).writeBytes(payload));
     return true;
   }
 
@@ -185,11 +186,12 @@ final class PeerConnection extends ByteToMessageDecoder {
         continue;
       }
       int length = input.getInt(input.readerIndex());
-      if (length < 0 || length > 1 + Network.MAX_MESSAGE_BYTES) {
-        throw new CorruptedFrameException("frame length " + length + " is out of range");
-      } else if (length == 0) {
+      if (length == 0) {
         input.skipBytes(Integer.BYTES);
         continue;
+      } else if (length < FrameHeader.BYTES
+          || length > FrameHeader.BYTES + Network.MAX_MESSAGE_BYTES) {
+        throw new CorruptedFrameException("frame length " + length + " is out of range");
       }
       // A partial frame counts too, so that a large message on a slow link does not look lost.
       if (!owesReply) {
@@ -200,10 +202,10 @@ final class PeerConnection extends ByteToMessageDecoder {
       if (input.readableBytes() < Integer.BYTES + length) {
         return;
       }
-      int topicId = input.skipBytes(Integer.BYTES).readUnsignedByte();
-      byte[] payload = new byte[length - 1];
+      FrameHeader header = FrameHeader.read(input.skipBytes(Integer.BYTES));
+      byte[] payload = new byte[length - FrameHeader.BYTES];
       input.readBytes(payload);
-      loop.runGuarded(() -> listener.onMessage(this, topicId, payload));
+      loop.runGuarded(() -> listener.onMessage(this, header, payload));
     }
     if (closed) {
       input.skipBytes(input.readableBytes());

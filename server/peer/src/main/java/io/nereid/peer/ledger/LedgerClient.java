@@ -96,6 +96,9 @@ public final class LedgerClient {
    * the header, this client accepts no head and no block.
    */
   public void reportStoredHeader(SignedLedgerHeader header) {
+    if (storedHeader != null && storedHeader.header().height() > header.header().height()) {
+      return; // Another zone of the group has shown a later one.
+    }
     storedHeader = header;
     List.copyOf(checkCalls).forEach(Call::cancel);
     new Call<>(
@@ -319,8 +322,12 @@ public final class LedgerClient {
       this.request = request;
       this.callback = callback;
       this.retryTimer = loop.scheduleRepeating(RETRY_PERIOD, this::send);
+      // The zones of a group ask for the same blocks, and one response completes all their calls.
+      boolean isShared = activeCalls.stream().anyMatch(call -> call.request.equals(request));
       activeCalls.add(this);
-      send();
+      if (!isShared) {
+        send();
+      }
     }
 
     private void send() {

@@ -2,6 +2,7 @@ package io.nereid.peer.watchtower;
 
 import io.nereid.peer.watchtower.BlockTopics.Request;
 import io.nereid.peer.watchtower.BlockTopics.Response;
+import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
@@ -14,20 +15,26 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest blocks that a replica released while it led. Watchtowers that were all restored from
- * backups fetch the blocks since then from the journals of the three replicas. Owned by the event
- * loop.
+ * The newest blocks that a group replica released while it led. Watchtowers that were all restored
+ * from backups fetch the blocks since then from the journals of the three replicas. Owned by the
+ * event loop.
  */
 public final class ReleaseJournal {
   private static final Logger LOG = LoggerFactory.getLogger(ReleaseJournal.class);
@@ -37,29 +44,42 @@ public final class ReleaseJournal {
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int BATCH_BYTES = 1 << 20;
 
+  /** The zones that ask within this time share a sync. */
+  private static final Duration FLUSH_DELAY = Duration.ofMillis(50);
+
   private final Environment environment;
   private final RecordLog log;
-  private boolean isReading;
+  private final List<Runnable> flushCallbacks = new ArrayList<>();
+
+  /** At most one for each zone, the first of which is running. */
+  private final Map<Integer, Runnable> readsByZone = new LinkedHashMap<>();
 
   // Owned by the running read. The first request builds the index, since most processes get none.
-  private final NavigableMap<Long, Long> positionsByHeight = new TreeMap<>();
+  private final Map<Integer, ZoneIndex> indexesByZone = new HashMap<>();
   private long indexedPosition;
-  private long indexedHeight;
 
-  /** Opens the journal of the local replica, and serves it to its zone's watchtowers. Blocks. */
+  /** The positions of some of a zone's blocks. */
+  private static final class ZoneIndex {
+    final NavigableMap<Long, Long> positionsByHeight = new TreeMap<>();
+    long lastHeight;
+  }
+
+  /** Opens the journal of the local group replica, and serves it to the watchtowers. Blocks. */
   public ReleaseJournal(Environment environment, Hash networkId, Topology topology) {
     this.environment = environment;
-    int zone = environment.network().getLocalNode().zone();
-    this.log = openLog(environment, new FileIdentity(networkId, "zone-" + zone + "/released"));
-    environment
-        .network()
-        .subscribe(
-            BlockTopics.REQUESTS,
-            (sender, request) -> {
-              if (request.zone() == zone && topology.getWatchtowers(zone).contains(sender)) {
-                serveRequest(sender, request);
-              }
-            });
+    int firstZone = environment.network().getLocalNode().zone();
+    this.log = openLog(environment, new FileIdentity(networkId, "zone-" + firstZone + "/released"));
+    for (int zone : topology.getGroup(firstZone)) {
+      indexesByZone.put(zone, new ZoneIndex());
+      Network network = environment.network().getZoneView(zone);
+      network.subscribe(
+          BlockTopics.REQUESTS,
+          (sender, request) -> {
+            if (request.zone() == zone && topology.getWatchtowers(zone).contains(sender)) {
+              serveRequest(network, sender, request);
+            }
+          });
+    }
   }
 
   private static RecordLog openLog(Environment environment, FileIdentity identity) {
@@ -84,25 +104,36 @@ public final class ReleaseJournal {
 
   /** Runs {@code callback} once the blocks appended so far are durable. */
   void flush(Runnable callback) {
-    log.flush(callback);
+    if (flushCallbacks.isEmpty()) {
+      environment.loop().schedule(FLUSH_DELAY, this::startFlush);
+    }
+    flushCallbacks.add(callback);
+  }
+
+  private void startFlush() {
+    flushCallbacks.forEach(log::flush);
+    flushCallbacks.clear();
     long retainedPosition = log.getEndPosition() - RETAINED_BYTES;
     if (log.getSegmentStart(retainedPosition) > log.getStartPosition()) {
       log.deleteBefore(retainedPosition);
     }
   }
 
-  private void serveRequest(NodeId watchtower, Request request) {
-    List<Bytes> blocks = new ArrayList<>();
-    Runnable respond =
-        () ->
-            environment
-                .network()
-                .send(watchtower, BlockTopics.RESPONSES, new Response(request.requestId(), blocks));
-    if (isReading) {
-      respond.run();
-      return;
+  private void serveRequest(Network network, NodeId watchtower, Request request) {
+    Consumer<List<Bytes>> respond =
+        blocks ->
+            network.send(
+                watchtower, BlockTopics.RESPONSES, new Response(request.requestId(), blocks));
+    Runnable read = () -> readBlocks(request, respond);
+    if (readsByZone.putIfAbsent(request.zone(), read) != null) {
+      respond.accept(List.of());
+    } else if (readsByZone.size() == 1) {
+      read.run();
     }
-    isReading = true;
+  }
+
+  private void readBlocks(Request request, Consumer<List<Bytes>> respond) {
+    List<Bytes> blocks = new ArrayList<>();
     long endPosition = log.getDurablePosition();
     environment
         .loop()
@@ -116,30 +147,37 @@ public final class ReleaseJournal {
               }
             },
             () -> {
-              isReading = false;
-              respond.run();
+              readsByZone.remove(request.zone());
+              readsByZone.values().stream().findFirst().ifPresent(Runnable::run);
+              respond.accept(blocks);
             });
   }
 
   /** Indexes one block of each batch. Heights repeat where a later term released them again. */
   private void extendIndex(long endPosition) {
     long startPosition = log.getStartPosition();
-    positionsByHeight.values().removeIf(position -> position < startPosition);
+    for (ZoneIndex index : indexesByZone.values()) {
+      index.positionsByHeight.values().removeIf(position -> position < startPosition);
+    }
     LogCursor cursor = new LogCursor(log, Math.max(indexedPosition, startPosition));
     while ((indexedPosition = cursor.getPosition()) < endPosition) {
-      long height = decodeHeight(cursor.readNext());
-      if (height > indexedHeight) {
-        indexedHeight = height;
-        if (positionsByHeight.isEmpty()
-            || indexedPosition - positionsByHeight.lastEntry().getValue() >= BATCH_BYTES) {
-          positionsByHeight.put(height, indexedPosition);
+      BlockHeader header = decodeHeader(cursor.readNext());
+      ZoneIndex index = header == null ? null : indexesByZone.get(header.zone());
+      if (header != null && index != null && header.height() > index.lastHeight) {
+        index.lastHeight = header.height();
+        Map.Entry<Long, Long> last = index.positionsByHeight.lastEntry();
+        if (last == null || indexedPosition - last.getValue() >= BATCH_BYTES) {
+          index.positionsByHeight.put(header.height(), indexedPosition);
         }
       }
     }
   }
 
   private void collectBlocks(Request request, List<Bytes> blocks) {
-    Map.Entry<Long, Long> start = positionsByHeight.floorEntry(request.fromHeight());
+    Map.Entry<Long, Long> start =
+        Objects.requireNonNull(indexesByZone.get(request.zone()))
+            .positionsByHeight
+            .floorEntry(request.fromHeight());
     LogCursor cursor =
         new LogCursor(log, start == null ? log.getStartPosition() : start.getValue());
     long byteCount = 0;
@@ -148,7 +186,8 @@ public final class ReleaseJournal {
         && nextHeight <= request.toHeight()
         && byteCount < BATCH_BYTES) {
       byte[] payload = cursor.readNext();
-      long height = decodeHeight(payload);
+      BlockHeader header = decodeHeader(payload);
+      long height = header != null && header.zone() == request.zone() ? header.height() : 0;
       if (height > nextHeight) {
         return;
       } else if (payload != null && height == nextHeight) {
@@ -159,7 +198,7 @@ public final class ReleaseJournal {
     }
   }
 
-  private static long decodeHeight(byte @Nullable [] payload) {
-    return payload == null ? 0 : HEADER_CODEC.read(new Decoder(payload)).header().height();
+  private static @Nullable BlockHeader decodeHeader(byte @Nullable [] payload) {
+    return payload == null ? null : HEADER_CODEC.read(new Decoder(payload)).header();
   }
 }

@@ -132,7 +132,7 @@ final class StatusApi {
     ZoneState state = machine.getState();
     ChainHead head = state.getHead();
     Leader leader = replica.getLeader();
-    NodeId logLeader = replica.getLog().getLeader();
+    NodeId logLeader = replica.findLogLeader();
     return new ReplicaStatus(
         node,
         context.getZone(),

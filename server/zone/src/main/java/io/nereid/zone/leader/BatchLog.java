@@ -1,10 +1,12 @@
 package io.nereid.zone.leader;
 
-import io.nereid.zone.state.Batch;
+import io.nereid.zone.state.ZoneBatch;
+import java.util.List;
 
-/** What a leader needs from its zone's replicated log. */
+/** What a leader needs from its group's replicated log. */
 public interface BatchLog {
-  void propose(Batch batch);
+  /** Appends {@code batches}. {@code onApplied} follows their execution, unless the term ends. */
+  void propose(List<ZoneBatch> batches, Runnable onApplied);
 
   /** Returns the median of the replicas' wall clocks, in Unix milliseconds. */
   long getTimeMillis();

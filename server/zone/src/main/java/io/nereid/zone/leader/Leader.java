@@ -59,15 +59,19 @@ public final class Leader {
   private @Nullable ZoneSnapshot unreleasedSnapshot;
 
   /**
-   * Starts to lead. {@code log} proposes a batch, and {@link #applyProposal} follows its commit.
+   * Starts to lead. {@code group} proposes a batch, and {@link #applyProposal} follows its commit.
    */
   public Leader(
-      ZoneContext context, int generation, SigningKey key, ZoneStateMachine machine, BatchLog log) {
+      ZoneContext context,
+      int generation,
+      SigningKey key,
+      ZoneStateMachine machine,
+      GroupSequencer group) {
     this.context = context;
     this.machine = machine;
     ZoneState state = machine.getState();
     loop = new ScopedLoop(context.env().loop());
-    ZoneClock clock = new ZoneClock(loop, log::getTimeMillis, state.getHead().time());
+    ZoneClock clock = new ZoneClock(loop, group.getLog()::getTimeMillis, state.getHead().time());
     ledger = new LedgerFollower(context, loop, machine, this::wakeSequencer);
     books = new BooksPublisher(context, state);
     releases =
@@ -77,7 +81,7 @@ public final class Leader {
             key,
             machine.getReleasedHeight(),
             this::onReleased,
-            this::confirmLeadership);
+            group::confirmLeadership);
     closings = new ClosingPublisher(context, loop, state, generation, key, releases);
     outcomes = new OutcomeSender(context, loop, releases, recent, this::resolveTakenSequence);
     links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes);
@@ -90,7 +94,8 @@ public final class Leader {
             links,
             ledger::getNetDebitCap,
             this::resolveTakenSequence);
-    sequencer = new Sequencer(context, loop, clock, ledger, links, admission, releases, log);
+    sequencer =
+        new Sequencer(context, generation, clock, ledger, links, admission, releases, group);
     reads =
         new ZoneReads(
             context,
@@ -228,6 +233,7 @@ public final class Leader {
   /** Ends the term, and answers every open request with {@code error}. */
   public void stop(ApiError error) {
     loop.cancel();
+    sequencer.stop();
     releases.stop();
     if (unreleasedSnapshot != null) {
       unreleasedSnapshot.close();
@@ -260,10 +266,6 @@ public final class Leader {
               .watchtowers()
               .uploadSnapshot(context.getZone(), snapshot.getHeight(), snapshot.toChunks(), onDone);
         });
-  }
-
-  private void confirmLeadership(Runnable callback) {
-    sequencer.confirmLeadership(callback);
   }
 
   private void wakeSequencer() {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What every part of a replica shares for the life of its process.
+ * What every part of a zone's replica shares for the life of its process.
  *
  * @param peerLeaders by zone, the replica that last sent a link update. Followers keep it too
  * @param gateways those of the topology at the start, and any that have greeted since

@@ -1,15 +1,16 @@
 package io.nereid.zone.replica;
 
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Checks every second that this replica reaches two watchtowers and the ledger. A follower that
- * does tells the leader. A leader that does not hands over, if a follower has told it so.
+ * Counts, every second, the zones that this replica could lead: it holds their keys, and reaches
+ * two of their watchtowers and the ledger. A leader hands over to a follower that counts more.
  */
 public final class ReadinessProbe {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -17,59 +18,104 @@ public final class ReadinessProbe {
   /** Two failed queries, so that one lost message costs no election. */
   private static final long RESIGN_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private final ZoneContext context;
+  private final GroupContext group;
   private final EventLoop loop;
-  private final Supplier<@Nullable Replica> currentReplica;
+  private final Supplier<GroupReplica> currentReplica;
+  private final List<ZoneProbe> probes;
   private final long ledgerTimeoutNanos;
   private long lastHeadNanos;
-  private long lastQuorumNanos;
-  private long releasedHeight;
 
-  private ReadinessProbe(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
-    this.context = context;
-    this.loop = context.env().loop();
+  private ReadinessProbe(GroupContext group, Supplier<GroupReplica> currentReplica) {
+    this.group = group;
+    this.loop = group.env().loop();
     this.currentReplica = currentReplica;
-    ledgerTimeoutNanos = PERIOD.plusMillis(2L * context.genesis().blockIntervalMillis()).toNanos();
+    ledgerTimeoutNanos = PERIOD.plusMillis(2L * group.genesis().blockIntervalMillis()).toNanos();
     lastHeadNanos = loop.nanoTime();
-    lastQuorumNanos = lastHeadNanos;
+    probes = group.zones().stream().map(ZoneProbe::new).toList();
   }
 
-  public static void start(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
-    ReadinessProbe probe = new ReadinessProbe(context, currentReplica);
-    context.ledger().followHead(_ -> probe.lastHeadNanos = probe.loop.nanoTime());
+  public static void start(GroupContext group, Supplier<GroupReplica> currentReplica) {
+    ReadinessProbe probe = new ReadinessProbe(group, currentReplica);
+    group.ledger().followHead(_ -> probe.lastHeadNanos = probe.loop.nanoTime());
     probe.loop.scheduleRepeating(PERIOD, probe::queryWatchtowers);
   }
 
   private void queryWatchtowers() {
-    Replica replica = currentReplica.get();
-    if (replica == null || replica.getMachine() == null || !replica.getLog().isCaughtUp()) {
-      lastQuorumNanos = loop.nanoTime();
-      return;
+    GroupReplica replica = currentReplica.get();
+    int[] remainingCount = {probes.size()};
+    for (ZoneProbe probe : probes) {
+      probe.queryWatchtowers(
+          () -> {
+            if (--remainingCount[0] == 0 && replica.getLog().isCaughtUp()) {
+              replica.getLog().reportReadiness(countReadyZones(replica));
+            }
+          });
     }
-    context
-        .watchtowers()
-        .queryRecoveredHeads(
-            context.getZone(),
-            replica.getGeneration(),
-            heads -> reportReadiness(replica, heads != null));
   }
 
-  private void reportReadiness(Replica replica, boolean hasQuorum) {
-    long now = loop.nanoTime();
-    // An overloaded leader's query can time out while its blocks are still released.
-    Leader leader = replica.getLeader();
-    long priorHeight = releasedHeight;
-    releasedHeight = leader == null ? priorHeight : leader.getReleasedHeight();
-    if (hasQuorum || releasedHeight > priorHeight) {
-      lastQuorumNanos = now;
+  private int countReadyZones(GroupReplica replica) {
+    boolean isLeader = group.env().network().getLocalNode().equals(replica.getLog().getLeader());
+    long graceNanos = isLeader ? RESIGN_TIMEOUT_NANOS : 0;
+    // A conflict in one zone's chain does not disqualify this replica from leading the others.
+    boolean isDisqualified =
+        replica.getLog().isDivergent()
+            || group.env().metrics().getHealthChecks().listFailures().stream()
+                .anyMatch(
+                    it ->
+                        it.disqualifying() && !it.check().equals(HealthCheck.DIVERGED.getLabel()));
+    return isDisqualified || loop.nanoTime() - lastHeadNanos >= ledgerTimeoutNanos + graceNanos
+        ? 0
+        : (int) probes.stream().filter(probe -> probe.isReady(graceNanos)).count();
+  }
+
+  private final class ZoneProbe {
+    private final ZoneContext context;
+    private boolean hasQuorum;
+    private long lastQuorumNanos = loop.nanoTime();
+    private long releasedHeight;
+
+    ZoneProbe(ZoneContext context) {
+      this.context = context;
     }
-    long ledgerOverdueNanos = now - lastHeadNanos - ledgerTimeoutNanos;
-    if (replica.hasChainConflict() || context.env().metrics().getHealthChecks().isDisqualified()) {
-      replica.getLog().reportUnableToLead();
-    } else if (hasQuorum && ledgerOverdueNanos < 0) {
-      replica.getLog().reportReadyToLead();
-    } else if (Math.max(now - lastQuorumNanos, ledgerOverdueNanos) >= RESIGN_TIMEOUT_NANOS) {
-      replica.getLog().reportUnableToLead();
+
+    void queryWatchtowers(Runnable onDone) {
+      Replica replica = getReplica();
+      if (replica.getMachine() == null || !replica.getLog().isCaughtUp()) {
+        recordResult(true);
+        onDone.run();
+        return;
+      }
+      context
+          .watchtowers()
+          .queryRecoveredHeads(
+              context.getZone(),
+              replica.getGeneration(),
+              heads -> {
+                recordResult(heads != null);
+                onDone.run();
+              });
+    }
+
+    boolean isReady(long graceNanos) {
+      Replica replica = getReplica();
+      return replica.hasCurrentKey()
+          && !replica.hasChainConflict()
+          && (hasQuorum || loop.nanoTime() - lastQuorumNanos < graceNanos);
+    }
+
+    private void recordResult(boolean isAnswered) {
+      // An overloaded leader's query can time out while its blocks are still released.
+      Leader leader = getReplica().getLeader();
+      long priorHeight = releasedHeight;
+      releasedHeight = leader == null ? priorHeight : leader.getReleasedHeight();
+      hasQuorum = isAnswered || releasedHeight > priorHeight;
+      if (hasQuorum) {
+        lastQuorumNanos = loop.nanoTime();
+      }
+    }
+
+    private Replica getReplica() {
+      return currentReplica.get().getZone(context.getZone());
     }
   }
 }

@@ -1,101 +1,65 @@
 package io.nereid.zone.replica;
 
-import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
-import io.nereid.protocol.ledger.ZoneKey;
-import io.nereid.replication.LogId;
-import io.nereid.replication.RaftLog;
 import io.nereid.replication.ReplicatedLog;
-import io.nereid.runtime.Environment;
 import io.nereid.runtime.ScopedLoop;
-import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.zone.leader.BatchLog;
+import io.nereid.zone.leader.GroupSequencer;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.Batch;
-import io.nereid.zone.state.BatchV1;
-import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica of one key generation: the state machine on the replicated log. Owned by the event
- * loop.
+ * One zone's part of a {@link GroupReplica}: its state, and its leader while the group replica
+ * leads. A zone that cannot sign stops only itself. Owned by the event loop.
  */
-public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
+public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final Codec<Command> COMMAND = Command.getCodec();
-
-  /** The first chunk of a log snapshot says whether the rest is a state or a partly loaded one. */
-  private static final Codec<Stage> STAGE = Codec.of(Stage.class).withVersion(1);
-
-  private enum Stage {
-    LOADING,
-    RUNNING
-  }
 
   private final ZoneContext context;
-  private final int generation;
-  private final SigningKey key;
-  private final Consumer<Replica> onDiscarded;
-  private final ReplicatedLog log;
+  private final Keyring keyring;
+  private final GroupReplica group;
   private final List<byte[]> loadedChunks = new ArrayList<>();
-  private final Deque<Command> chunksToPropose = new ArrayDeque<>();
+
+  /** The key generation of {@link #machine}, or of {@link #loadedChunks}. */
+  private int generation;
 
   /** Null until a rebuilt zone's first state is loaded. */
   private @Nullable ZoneStateMachine machine;
 
-  /** Non-null while the log makes this replica the leader, even if it cannot serve yet. */
-  private @Nullable ScopedLoop term;
+  /** Non-null while the group replica leads. */
+  private @Nullable GroupSequencer sequencer;
 
+  /** The work toward leading with the key of {@link #attemptedGeneration}, in this term. */
+  private @Nullable ScopedLoop attempt;
+
+  private int attemptedGeneration;
   private @Nullable Leader leader;
 
   /** Why this replica did not sign when it last led, until another leader makes progress. */
   private @Nullable String chainConflict;
 
-  /** {@code onDiscarded} must replace this replica, which has stopped, with a new one. */
-  public Replica(
-      ZoneContext context, int generation, SigningKey key, Consumer<Replica> onDiscarded) {
-    this.onDiscarded = onDiscarded;
+  Replica(ZoneContext context, Keyring keyring, GroupReplica group, int logGeneration) {
     this.context = context;
-    this.generation = generation;
-    this.key = key;
-    if (generation == 0) {
+    this.keyring = keyring;
+    this.group = group;
+    if (logGeneration == 0) {
       loadState(ZoneSnapshot.createInitial(context.genesis(), context.getZone()));
-    }
-    Environment env = context.env();
-    Disk directory = env.disk().openDirectory("generation-" + generation);
-    log =
-        RaftLog.start(
-            new Environment(env.loop(), env.network(), directory, env.router(), env.metrics()),
-            context.getZone(),
-            new LogId(
-                context.genesis().computeNetworkId(),
-                "zone-" + context.getZone() + "/generation-" + generation),
-            this,
-            context.options().snapshots());
-    NodeId preferredLeader = context.topology().findPreferredLeader(env.network().getLocalNode());
-    if (preferredLeader != null) {
-      log.setPreferredLeader(preferredLeader);
     }
   }
 
@@ -104,22 +68,33 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
   }
 
   public ReplicatedLog getLog() {
-    return log;
+    return group.getLog();
   }
 
+  /** Returns null while there is no state, or only that of a replaced key. */
   public @Nullable ZoneStateMachine getMachine() {
-    return machine;
+    return generation == getCurrentGeneration() ? machine : null;
   }
 
   public @Nullable Leader getLeader() {
     return leader;
   }
 
+  /** Returns the replica of this zone that leads the group's log, as far as this one knows. */
+  public @Nullable NodeId findLogLeader() {
+    NodeId logLeader = getLog().getLeader();
+    return logLeader == null ? null : NodeId.ofReplica(context.getZone(), logLeader.index());
+  }
+
+  public boolean hasCurrentKey() {
+    return findCurrentKey() != null;
+  }
+
   /**
    * Returns the error for a request that needs the leader, with a hint if another replica leads.
    */
   public ApiError createNotLeaderError() {
-    NodeId hint = log.getLeader();
+    NodeId hint = findLogLeader();
     NodeId local = context.env().network().getLocalNode();
     String url = hint == null || hint.equals(local) ? null : context.topology().getNode(hint).url();
     return new ApiError(
@@ -133,7 +108,7 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
 
   /** Returns why this replica's state is not to be trusted, or null. */
   public @Nullable String findDivergence() {
-    return chainConflict == null && log.isDivergent()
+    return chainConflict == null && getLog().isDivergent()
         ? "the state's digest differs from a peer's, and equals that of none"
         : chainConflict;
   }
@@ -143,120 +118,130 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
     return chainConflict != null;
   }
 
-  public void stop() {
-    log.stop();
-    onLeadershipLost();
+  void startTerm(GroupSequencer termSequencer) {
+    sequencer = termSequencer;
+    updateAttempt();
   }
 
-  @Override
-  public void propose(Batch batch) {
-    log.propose(COMMAND.encode(new Command.Execute(batch)));
+  void endTerm() {
+    sequencer = null;
+    stopAttempt();
   }
 
-  @Override
-  public long getTimeMillis() {
-    return log.getTimeMillis();
-  }
-
-  @Override
-  public int getRulesVersion() {
-    return log.getCommonVersion();
-  }
-
-  @Override
-  public int getSupportedVersion() {
-    return ExecutionRules.LATEST.getVersion();
-  }
-
-  @Override
-  public void apply(byte[] command) {
-    applyCommand(command);
-    if (machine != null) {
-      // Deferred, so that the command's messages are sent first.
-      context.env().loop().execute(machine::prepareCheckpoint);
-    }
-  }
-
-  private void applyCommand(byte[] command) {
+  void onLedgerHead(LedgerHead head) {
+    updateAttempt();
     if (leader != null) {
+      leader.onLedgerHead(head);
+    }
+  }
+
+  void executeBatch(int batchGeneration, Batch batch) {
+    if (machine == null || batchGeneration != generation) {
+      throw new IllegalStateException(
+          "a batch of zone %d has the generation %d, but no such state is loaded"
+              .formatted(context.getZone(), batchGeneration));
+    } else if (leader != null) {
       leader.applyProposal();
-      return;
-    }
-    switch (COMMAND.decode(command)) {
-      case Command.Execute(Batch batch) -> executeBatch(batch);
-      case Command.ExecuteV1(BatchV1 batch) -> executeBatch(batch.toBatch());
-      case Command.LoadChunk chunk -> loadChunk(chunk);
+    } else {
+      requireOwnNetwork(batch.epochHeader());
+      chainConflict = null;
+      machine.execute(batch);
     }
   }
 
-  private void executeBatch(Batch batch) {
-    requireOwnNetwork(batch.epochHeader());
-    chainConflict = null;
-    Objects.requireNonNull(machine).execute(batch);
-  }
-
-  /** The files of the first release name no network, but the ledger headers in them do. */
-  private void requireOwnNetwork(@Nullable SignedLedgerHeader stored) {
-    Hash expected = Objects.requireNonNull(machine).getState().getNetworkId();
-    if (stored != null && !stored.header().networkId().equals(expected)) {
-      throw new ForeignDataException(
-          context.env().disk() + "/generation-" + generation,
-          stored.header().networkId(),
-          expected);
+  void prepareCheckpoint() {
+    if (machine != null) {
+      machine.prepareCheckpoint();
     }
   }
 
-  @Override
-  public Hash computeDigest() {
+  void loadChunk(Command.LoadChunk chunk) {
+    if (chunk.index() == 0) {
+      clearState();
+      generation = chunk.generation();
+    }
+    loadedChunks.add(chunk.chunk().array());
+    if (loadedChunks.size() == chunk.count()) {
+      // A snapshot of the partly loaded state may still be reading the original arrays.
+      loadState(ZoneSnapshot.fromChunks(loadedChunks.stream().map(byte[]::clone).iterator()));
+      loadedChunks.clear();
+    }
+  }
+
+  Hash computeDigest() {
     return machine == null ? new Hash(0, 0, 0, loadedChunks.size()) : machine.computeDigest();
   }
 
-  @Override
-  public void onDiscarded() {
-    onDiscarded.accept(this);
-  }
-
-  @Override
-  public ReplicatedLog.Snapshot takeSnapshot() {
-    ZoneSnapshot snapshot = machine == null ? null : machine.takeSnapshot();
-    List<byte[]> partial = List.copyOf(loadedChunks);
-    return sink -> {
-      try (snapshot) {
-        sink.accept(STAGE.encode(snapshot == null ? Stage.LOADING : Stage.RUNNING));
-        (snapshot == null ? partial : snapshot.toChunks()).forEach(sink);
-      }
-    };
-  }
-
-  @Override
-  public void restoreSnapshot(Iterator<byte[]> chunks) {
-    machine = null;
-    loadedChunks.clear();
-    if (STAGE.decode(chunks.next()) == Stage.RUNNING) {
-      requireOwnNetwork(loadState(ZoneSnapshot.fromChunks(chunks)).getEpochHeader());
-    } else {
-      chunks.forEachRemaining(loadedChunks::add);
-    }
-  }
-
-  @Override
-  public void onLeadershipGained() {
-    ScopedLoop scope = new ScopedLoop(context.env().loop());
-    term = scope;
+  GroupSnapshot.Part takeSnapshot() {
+    int zone = context.getZone();
     if (machine == null) {
-      context.ledger().fetchFreshHead(scope.bind(head -> rebuildState(scope, head)));
+      return new GroupSnapshot.Part(
+          zone, generation, GroupSnapshot.Stage.LOADING, List.copyOf(loadedChunks), () -> {});
+    }
+    ZoneSnapshot snapshot = machine.takeSnapshot();
+    return new GroupSnapshot.Part(
+        zone, generation, GroupSnapshot.Stage.RUNNING, snapshot.toChunks(), snapshot::close);
+  }
+
+  void clearState() {
+    machine = null;
+    chainConflict = null;
+    loadedChunks.clear();
+  }
+
+  void restoreSnapshot(GroupSnapshot.PartHeader header, List<byte[]> chunks) {
+    generation = header.generation();
+    if (header.stage() == GroupSnapshot.Stage.RUNNING) {
+      requireOwnNetwork(loadState(ZoneSnapshot.fromChunks(chunks.iterator())).getEpochHeader());
     } else {
-      checkWatchtowers(scope, machine);
+      loadedChunks.addAll(chunks);
     }
   }
 
-  @Override
-  public void onLeadershipLost() {
-    if (term != null) {
-      term.cancel();
-      term = null;
+  private int getCurrentGeneration() {
+    return Math.max(generation, keyring.getRegisteredGeneration(context.getZone()));
+  }
+
+  private @Nullable SigningKey findCurrentKey() {
+    ReplicaKey key = keyring.findKey(context.getZone(), getCurrentGeneration());
+    return key == null || key.logGeneration() != group.getLogGeneration() ? null : key.signingKey();
+  }
+
+  /** Stops signing with a replaced key, and starts toward leading with the current one. */
+  private void updateAttempt() {
+    int current = getCurrentGeneration();
+    SigningKey key = findCurrentKey();
+    if (attemptedGeneration != current || key == null) {
+      stopAttempt();
     }
-    chunksToPropose.clear();
+    boolean needsRebuild = getMachine() == null;
+    boolean isCutKnown =
+        current > 0 && current == keyring.getRegisteredGeneration(context.getZone());
+    if (sequencer == null || attempt != null || key == null || (needsRebuild && !isCutKnown)) {
+      return;
+    }
+    ScopedLoop scope = new ScopedLoop(context.env().loop());
+    attempt = scope;
+    attemptedGeneration = current;
+    if (needsRebuild) {
+      new Rebuilder(
+              context,
+              scope,
+              current,
+              keyring.getCut(context.getZone(), current),
+              rebuilt -> proposeChunk(scope, rebuilt.takeSnapshot().toChunks(), 0, key),
+              this::reportConflict)
+          .start();
+    } else {
+      checkWatchtowers(scope, key);
+    }
+  }
+
+  private void stopAttempt() {
+    if (attempt != null) {
+      attempt.cancel();
+      attempt = null;
+    }
     Leader stopped = leader;
     leader = null;
     if (stopped != null) {
@@ -264,60 +249,53 @@ public final class Replica implements ReplicatedLog.StateMachine, BatchLog {
     }
   }
 
-  private void rebuildState(ScopedLoop scope, LedgerHead head) {
-    ZoneKey cut = head.getZone(context.getZone()).keys().get(generation);
-    new Rebuilder(
+  /** One chunk is in flight at a time, so that the other zones' batches pass between them. */
+  private void proposeChunk(ScopedLoop scope, List<byte[]> chunks, int index, SigningKey key) {
+    if (index == chunks.size()) {
+      checkWatchtowers(scope, key);
+      return;
+    }
+    Bytes chunk = new Bytes(chunks.get(index));
+    group.proposeChunk(
+        new Command.LoadChunk(context.getZone(), attemptedGeneration, index, chunks.size(), chunk),
+        () -> scope.execute(() -> proposeChunk(scope, chunks, index + 1, key)));
+  }
+
+  private void checkWatchtowers(ScopedLoop scope, SigningKey key) {
+    ZoneStateMachine current = Objects.requireNonNull(machine);
+    new SigningGuard(
             context,
             scope,
             generation,
-            new BlockId(cut.cutHeight(), cut.cutHash()),
-            rebuilt -> proposeState(rebuilt.takeSnapshot()),
+            current,
+            () -> startLeading(current, key),
             this::reportConflict)
-        .start();
-  }
-
-  private void checkWatchtowers(ScopedLoop scope, ZoneStateMachine current) {
-    new SigningGuard(
-            context, scope, generation, current, () -> startLeading(current), this::reportConflict)
         .start();
   }
 
   private void reportConflict(String description) {
     chainConflict = description + "; unless another replica can lead, the zone needs a rebuild";
-    LOG.error("This replica does not sign: {}", chainConflict);
+    LOG.error("This replica does not sign for zone {}: {}", context.getZone(), chainConflict);
   }
 
-  private void startLeading(ZoneStateMachine current) {
+  private void startLeading(ZoneStateMachine current, SigningKey key) {
     LOG.info(
-        "Leading generation {} from block {}", generation, current.getState().getHead().height());
+        "Leading zone {} in generation {} from block {}",
+        context.getZone(),
+        generation,
+        current.getState().getHead().height());
     chainConflict = null;
-    leader = new Leader(context, generation, key, current, this);
+    leader = new Leader(context, generation, key, current, Objects.requireNonNull(sequencer));
   }
 
-  private void proposeState(ZoneSnapshot snapshot) {
-    List<byte[]> chunks = snapshot.toChunks();
-    for (int index = 0; index < chunks.size(); index++) {
-      chunksToPropose.add(
-          new Command.LoadChunk(index, chunks.size(), new Bytes(chunks.get(index))));
-    }
-    log.propose(COMMAND.encode(chunksToPropose.remove()));
-  }
-
-  private void loadChunk(Command.LoadChunk chunk) {
-    if (chunk.index() == 0) {
-      loadedChunks.clear();
-    }
-    loadedChunks.add(chunk.chunk().array());
-    if (loadedChunks.size() == chunk.count()) {
-      // A snapshot of the partly loaded state may still be reading the original arrays.
-      Iterator<byte[]> copies = loadedChunks.stream().map(byte[]::clone).iterator();
-      ZoneStateMachine loaded = loadState(ZoneSnapshot.fromChunks(copies));
-      loadedChunks.clear();
-      if (term != null) {
-        checkWatchtowers(term, loaded);
-      }
-    } else if (!chunksToPropose.isEmpty()) {
-      log.propose(COMMAND.encode(chunksToPropose.remove()));
+  /** The files of the first release name no network, but the ledger headers in them do. */
+  private void requireOwnNetwork(@Nullable SignedLedgerHeader stored) {
+    Hash expected = Objects.requireNonNull(machine).getState().getNetworkId();
+    if (stored != null && !stored.header().networkId().equals(expected)) {
+      throw new ForeignDataException(
+          context.env().disk() + "/generation-" + group.getLogGeneration(),
+          stored.header().networkId(),
+          expected);
     }
   }
 

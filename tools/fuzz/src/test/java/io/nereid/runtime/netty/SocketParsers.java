@@ -74,7 +74,7 @@ public final class SocketParsers {
     int byteCount;
 
     @Override
-    public void onMessage(PeerConnection connection, int topicId, byte[] payload) {
+    public void onMessage(PeerConnection connection, FrameHeader header, byte[] payload) {
       byteCount += Integer.BYTES + 1 + payload.length;
     }
 

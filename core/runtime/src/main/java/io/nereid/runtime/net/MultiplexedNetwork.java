@@ -1,0 +1,84 @@
+package io.nereid.runtime.net;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** A network whose connections carry the messages of every zone of a group replica. */
+public abstract class MultiplexedNetwork implements Network {
+  /** The header of a message. */
+  public record Route(NodeId source, NodeId destination, int topicId) {}
+
+  private final NodeId localNode;
+  private final Map<Integer, BiConsumer<NodeId, byte[]>> receivers = new HashMap<>();
+
+  protected MultiplexedNetwork(NodeId localNode) {
+    this.localNode = localNode;
+  }
+
+  /** Sends a message, even if its destination is a node of this network. */
+  protected abstract void transmit(Route route, byte[] payload);
+
+  @Override
+  public final NodeId getLocalNode() {
+    return localNode;
+  }
+
+  @Override
+  public final void sendBytes(NodeId destination, int topicId, byte[] payload) {
+    sendFrom(localNode, destination, topicId, payload);
+  }
+
+  @Override
+  public final void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
+    receivers.put(computeReceiverKey(localNode, topicId), receiver);
+  }
+
+  @Override
+  public final Network getZoneView(int zone) {
+    NodeId node = NodeId.ofReplica(zone, localNode.index());
+    return new Network() {
+      @Override
+      public NodeId getLocalNode() {
+        return node;
+      }
+
+      @Override
+      public void sendBytes(NodeId destination, int topicId, byte[] payload) {
+        sendFrom(node, destination, topicId, payload);
+      }
+
+      @Override
+      public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
+        receivers.put(computeReceiverKey(node, topicId), receiver);
+      }
+
+      @Override
+      public int getPeerVersion(NodeId peer) {
+        return MultiplexedNetwork.this.getPeerVersion(peer);
+      }
+    };
+  }
+
+  /** Passes a message, whose source is authenticated, to its receiver. */
+  public final void deliver(Route route, byte[] payload) {
+    BiConsumer<NodeId, byte[]> receiver =
+        receivers.get(computeReceiverKey(route.destination, route.topicId));
+    if (receiver != null) {
+      receiver.accept(route.source, payload);
+    }
+  }
+
+  private void sendFrom(NodeId source, NodeId destination, int topicId, byte[] payload) {
+    if (payload.length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "a message on topic %d has %d bytes, above the limit of %d"
+              .formatted(topicId, payload.length, MAX_MESSAGE_BYTES));
+    }
+    transmit(new Route(source, destination, topicId), payload);
+  }
+
+  private static int computeReceiverKey(NodeId node, int topicId) {
+    return node.zone() << Byte.SIZE | (topicId & 0xff);
+  }
+}

@@ -1,0 +1,133 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SignatureBatch;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies the signatures and proofs of a round together, for all of a group's zones. Rounds do not
+ * overlap. Owned by the event loop.
+ */
+final class Verifier {
+  /** Below this, the fixed cost of a signature batch outweighs the gain of another worker. */
+  private static final int MIN_SIGNATURES_PER_TASK = 192;
+
+  /** These take about 0.2 ms, which is less than two thread wake-ups add on a quiet machine. */
+  private static final int MAX_INLINE_SIGNATURES = 16;
+
+  /** A block's segments for the zones of one group arrive within a few rounds. */
+  private static final int MAX_REMEMBERED_HEADERS = 1_024;
+
+  /** Something to verify, which is valid only once its round has been verified. */
+  static final class Check {
+    private final int signatureCount;
+    private final Consumer<SignatureBatch> collector;
+    private boolean isValid;
+
+    private Check(int signatureCount, Consumer<SignatureBatch> collector) {
+      this.signatureCount = signatureCount;
+      this.collector = collector;
+    }
+
+    boolean isValid() {
+      return isValid;
+    }
+  }
+
+  private record HeaderId(PublicKey key, SignedHeader signed) {}
+
+  private final EventLoop loop;
+  private final LinkedHashMap<HeaderId, Check> headerChecks = new LinkedHashMap<>();
+  private List<Check> checks = new ArrayList<>();
+  private int runningTaskCount;
+
+  Verifier(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /**
+   * {@code collector} runs on a worker. It checks proofs and adds {@code signatureCount}
+   * signatures, or throws {@link VerificationException}.
+   */
+  Check addCheck(int signatureCount, Consumer<SignatureBatch> collector) {
+    Check check = new Check(signatureCount, collector);
+    checks.add(check);
+    return check;
+  }
+
+  /** Checks that {@code zone} signed a header, once however many segments it heads. */
+  Check addHeaderCheck(KeyRegistry registry, int zone, SignedHeader signed) {
+    PublicKey key = signed.header().zone() == zone ? findKey(registry, signed.header()) : null;
+    if (key == null) {
+      return new Check(0, _ -> {});
+    }
+    if (headerChecks.size() >= MAX_REMEMBERED_HEADERS) {
+      headerChecks.pollFirstEntry();
+    }
+    return headerChecks.computeIfAbsent(
+        new HeaderId(key, signed),
+        _ ->
+            addCheck(
+                1,
+                batch ->
+                    batch.add(
+                        key, Domain.BLOCK_HEADER.encode(signed.header()), signed.signature())));
+  }
+
+  /** Verifies the checks added since the last call, then runs {@code onDone}. */
+  void verify(Runnable onDone) {
+    List<Check> round = checks;
+    checks = new ArrayList<>();
+    int signatureCount = round.stream().mapToInt(check -> check.signatureCount).sum();
+    if (signatureCount <= MAX_INLINE_SIGNATURES) {
+      runningTaskCount++;
+      finishTask(round, runChecks(round), onDone);
+      return;
+    }
+    int taskCount = Math.clamp(signatureCount / MIN_SIGNATURES_PER_TASK, 1, loop.getWorkerCount());
+    int signaturesPerTask = Math.ceilDiv(signatureCount, taskCount);
+    int start = 0;
+    int count = 0;
+    for (int end = 1; end <= round.size(); end++) {
+      count += round.get(end - 1).signatureCount;
+      if (count >= signaturesPerTask || end == round.size()) {
+        List<Check> task = round.subList(start, end);
+        runningTaskCount++;
+        loop.compute(() -> runChecks(task), results -> finishTask(task, results, onDone));
+        start = end;
+        count = 0;
+      }
+    }
+  }
+
+  private static boolean[] runChecks(List<Check> task) {
+    return SignatureBatch.verifyGroups(task, (check, batch) -> check.collector.accept(batch));
+  }
+
+  private void finishTask(List<Check> task, boolean[] results, Runnable onDone) {
+    for (int i = 0; i < results.length; i++) {
+      task.get(i).isValid = results[i];
+    }
+    if (--runningTaskCount == 0) {
+      onDone.run();
+    }
+  }
+
+  private static @Nullable PublicKey findKey(KeyRegistry registry, BlockHeader header) {
+    try {
+      return registry.getKey(header);
+    } catch (VerificationException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.nereid.zone.replica;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.ReleaseJournal;
+import io.nereid.peer.watchtower.WatchtowerClient;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.LabeledMetrics;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.leader.ZoneMetrics;
+import io.nereid.zone.leader.ZoneOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What the zones of a group replica share for the life of its process. */
+public record GroupContext(
+    Environment env,
+    Genesis genesis,
+    Topology topology,
+    ZoneOptions options,
+    LedgerClient ledger,
+    Keyring keyring,
+    List<ZoneContext> zones) {
+
+  public static GroupContext create(
+      Environment env, Genesis genesis, Topology topology, ZoneOptions options, ZoneKeys keys) {
+    List<Integer> zones = topology.getGroup(env.network().getLocalNode().zone());
+    LedgerClient ledger = new LedgerClient(env, genesis);
+    Map<Integer, NodeId> peerLeaders = new HashMap<>();
+    Set<NodeId> gateways = new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY));
+    ReleaseJournal journal = new ReleaseJournal(env, genesis.computeNetworkId(), topology);
+    List<ZoneContext> contexts = new ArrayList<>();
+    for (int zone : zones) {
+      Environment zoneEnv = zones.size() == 1 ? env : createZoneEnvironment(env, zone);
+      contexts.add(
+          new ZoneContext(
+              zoneEnv,
+              genesis,
+              topology,
+              options,
+              ledger,
+              new WatchtowerClient(zoneEnv, topology, journal),
+              new ZoneMetrics(zoneEnv.metrics()),
+              peerLeaders,
+              gateways));
+    }
+    Keyring keyring = new Keyring(genesis, zones, keys);
+    return new GroupContext(env, genesis, topology, options, ledger, keyring, contexts);
+  }
+
+  public int getFirstZone() {
+    return zones.getFirst().getZone();
+  }
+
+  public List<Integer> listZones() {
+    return zones.stream().map(ZoneContext::getZone).toList();
+  }
+
+  private static Environment createZoneEnvironment(Environment env, int zone) {
+    boolean isFirst = env.network().getLocalNode().zone() == zone;
+    return new Environment(
+        env.loop(),
+        env.network().getZoneView(zone),
+        env.disk(),
+        isFirst ? env.router() : env.router().createChild(Topology.getPathPrefix(zone)),
+        new LabeledMetrics(env.metrics(), "zone", Integer.toString(zone)));
+  }
+}

@@ -1,0 +1,204 @@
+package io.nereid.zone.replica;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.replication.LogId;
+import io.nereid.replication.RaftLog;
+import io.nereid.replication.ReplicatedLog;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.ScopedLoop;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.leader.BatchLog;
+import io.nereid.zone.leader.GroupSequencer;
+import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.state.BatchV1;
+import io.nereid.zone.state.ExecutionRules;
+import io.nereid.zone.state.ZoneBatch;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a group's log, which passes each entry to its zones. Owned by the event loop. */
+public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog {
+  private static final Codec<Command> COMMAND = Command.getCodec();
+
+  private final GroupContext group;
+  private final int logGeneration;
+  private final Consumer<GroupReplica> onDiscarded;
+  private final ReplicatedLog log;
+  private final Map<Integer, Replica> zones = new LinkedHashMap<>();
+
+  /** This term's proposals that are not applied yet, so that a leader decodes nothing. */
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
+
+  /** Non-null while the log makes this replica the leader, even if no zone can serve yet. */
+  private @Nullable ScopedLoop term;
+
+  private record Proposal(Command command, Runnable onApplied) {}
+
+  /** {@code onDiscarded} must replace this replica, which has stopped, with a new one. */
+  public GroupReplica(GroupContext group, int logGeneration, Consumer<GroupReplica> onDiscarded) {
+    this.group = group;
+    this.logGeneration = logGeneration;
+    this.onDiscarded = onDiscarded;
+    for (ZoneContext context : group.zones()) {
+      zones.put(context.getZone(), new Replica(context, group.keyring(), this, logGeneration));
+    }
+    Environment env = group.env();
+    String directoryName = "generation-" + logGeneration;
+    Disk directory = env.disk().openDirectory(directoryName);
+    String zoneNames =
+        zones.keySet().stream().map(String::valueOf).collect(Collectors.joining(","));
+    log =
+        RaftLog.start(
+            new Environment(env.loop(), env.network(), directory, env.router(), env.metrics()),
+            group.getFirstZone(),
+            new LogId(
+                group.genesis().computeNetworkId(), "zone-" + zoneNames + "/" + directoryName),
+            this,
+            group.options().snapshots());
+    NodeId preferredLeader = group.topology().findPreferredLeader(env.network().getLocalNode());
+    if (preferredLeader != null) {
+      log.setPreferredLeader(preferredLeader);
+    }
+  }
+
+  public int getLogGeneration() {
+    return logGeneration;
+  }
+
+  public ReplicatedLog getLog() {
+    return log;
+  }
+
+  public Replica getZone(int zone) {
+    return Objects.requireNonNull(zones.get(zone), () -> "the group has no zone " + zone);
+  }
+
+  public void onLedgerHead(LedgerHead head) {
+    zones.values().forEach(zone -> zone.onLedgerHead(head));
+  }
+
+  public void stop() {
+    log.stop();
+    onLeadershipLost();
+  }
+
+  @Override
+  public void propose(List<ZoneBatch> batches, Runnable onApplied) {
+    Command command = new Command.Execute(batches);
+    byte[] encoded = COMMAND.encode(command);
+    if (encoded.length > ReplicatedLog.MAX_COMMAND_BYTES && batches.size() > 1) {
+      propose(batches.subList(0, batches.size() / 2), () -> {});
+      propose(batches.subList(batches.size() / 2, batches.size()), onApplied);
+    } else {
+      proposals.add(new Proposal(command, onApplied));
+      log.propose(encoded);
+    }
+  }
+
+  void proposeChunk(Command.LoadChunk chunk, Runnable onApplied) {
+    proposals.add(new Proposal(chunk, onApplied));
+    log.propose(COMMAND.encode(chunk));
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return log.getTimeMillis();
+  }
+
+  @Override
+  public int getRulesVersion() {
+    return log.getCommonVersion();
+  }
+
+  @Override
+  public int getSupportedVersion() {
+    return ExecutionRules.LATEST.getVersion();
+  }
+
+  @Override
+  public void apply(byte[] command) {
+    if (term == null) {
+      applyCommand(COMMAND.decode(command));
+    } else {
+      Proposal proposal = proposals.remove();
+      applyCommand(proposal.command);
+      proposal.onApplied.run();
+    }
+    // Deferred, so that the command's messages are sent first.
+    group.env().loop().execute(() -> zones.values().forEach(Replica::prepareCheckpoint));
+  }
+
+  private void applyCommand(Command command) {
+    int firstZone = group.getFirstZone();
+    switch (command) {
+      case Command.Execute(List<ZoneBatch> batches) ->
+          batches.forEach(it -> getZone(it.zone()).executeBatch(it.generation(), it.batch()));
+      case Command.LoadChunk chunk -> getZone(chunk.zone()).loadChunk(chunk);
+      case Command.ExecuteV1(BatchV1 batch) ->
+          getZone(firstZone).executeBatch(logGeneration, batch.toBatch());
+      case Command.LoadChunkV1(int index, int count, Bytes chunk) ->
+          applyCommand(new Command.LoadChunk(firstZone, logGeneration, index, count, chunk));
+    }
+  }
+
+  @Override
+  public Hash computeDigest() {
+    return Domain.hashUntagged(
+        out -> {
+          for (Replica zone : zones.values()) {
+            zone.computeDigest().writeTo(out.writeInt(zone.getGeneration()));
+          }
+        });
+  }
+
+  @Override
+  public void onDiscarded() {
+    onDiscarded.accept(this);
+  }
+
+  @Override
+  public ReplicatedLog.Snapshot takeSnapshot() {
+    List<GroupSnapshot.Part> parts = zones.values().stream().map(Replica::takeSnapshot).toList();
+    return sink -> GroupSnapshot.write(parts, sink);
+  }
+
+  @Override
+  public void restoreSnapshot(Iterator<byte[]> chunks) {
+    zones.values().forEach(Replica::clearState);
+    GroupSnapshot.read(
+        chunks,
+        group.getFirstZone(),
+        logGeneration,
+        (header, zoneChunks) -> getZone(header.zone()).restoreSnapshot(header, zoneChunks));
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    term = new ScopedLoop(group.env().loop());
+    GroupSequencer sequencer = new GroupSequencer(term, this);
+    zones.values().forEach(zone -> zone.startTerm(sequencer));
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (term != null) {
+      term.cancel();
+      term = null;
+    }
+    proposals.clear();
+    zones.values().forEach(Replica::endTerm);
+  }
+}
