@@ -144,9 +144,9 @@ export class Network {
     return head;
   }
 
-  /** Returns the height of the zone's newest books in any head so far. */
-  getBooksHeight(zone: number): bigint {
-    return this.#head?.summary.zones[zone]?.booksHeight ?? 0n;
+  /** Returns the newest verified head so far, with no request. */
+  getKnownHead(): LedgerHead | undefined {
+    return this.#head;
   }
 
   /** Asks the ledger unless the seal is known, since a seal is permanent. */

@@ -89,9 +89,9 @@ export class ChannelExit {
 
   /** Files the payments that a lost zone's books may lack. The ledger rejects them while the zone is live. */
   async #fileSupportingClaims(options: CallOptions): Promise<void> {
-    const { network, state } = this.parts;
-    await this.#ledger.getHead(options);
-    const booksHeight = network.getBooksHeight(parseAddress(state.address).zone);
+    const { state } = this.parts;
+    const { zones } = (await this.#ledger.getHead(options)).summary;
+    const booksHeight = zones[parseAddress(state.address).zone]?.booksHeight ?? 0n;
     const { covered, later } = splitAtBooks(state.listCredits(), booksHeight);
     const receipts = later.flatMap((record) => buildReceipt(record) ?? []);
     const debits = state.listPendingRecords().map((record) => record.state.debit);

@@ -39,6 +39,11 @@ export async function restoreWallet(
         const note = silentZones.length > 0 ? `; zones ${silentZones.join(', ')} did not answer` : '';
         throw new InputError(`${key.publicKey} has no channel in any zone${note}`, 'key');
       }
+      if (channels[zone] && !usedZones.includes(zone) && usedZones.length > 0 && evidence === undefined)
+        throw new InputError(
+          `the key has no channel in zone ${zone}, but in ${usedZones.join(', ')}`,
+          'zone',
+        );
       return { zone, earlierZones: zones.filter((other) => other !== zone && channels[other]?.state) };
     })
     .catch(async (error: unknown) => {

@@ -1,6 +1,6 @@
 import type { ChannelObserver } from '../client/channel.js';
 import type { Credit, Debit } from '../client/entries.js';
-import { type Address, address } from '../encoding/address.js';
+import { type Address, address, parseAddress } from '../encoding/address.js';
 import { list, optional, parseJson, struct } from '../encoding/codec.js';
 import { bool, hash, type Hex, u32, u64 } from '../encoding/primitives.js';
 import { InputError, prefixField, StoreError } from '../errors.js';
@@ -11,6 +11,7 @@ import {
   StateRecord,
   Submission,
 } from '../protocol/channel-types.js';
+import { LedgerHead } from '../protocol/ledger-types.js';
 import { Attempt, Attempts } from './attempts.js';
 import type { UnresolvedPayment } from './payment.js';
 import { retainCredits } from './recent-credits.js';
@@ -27,12 +28,15 @@ const Content = struct({
   pending: optional(list(StateRecord)),
   credits: optional(list(CreditRecord)),
   hasExit: optional(bool),
+  keysHead: optional(LedgerHead),
   earlierZones: optional(list(u32)),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
 });
 
 export const getSequence = (record: StateRecord | undefined): bigint =>
   record?.state.debit.transfer.terms.sequence ?? 0n;
+const countReplacedKeys = (head: LedgerHead | undefined): number =>
+  head?.summary.zones.reduce((count, { keys }) => count + keys.length - 1, 0) ?? 0;
 
 /** What a wallet keeps in its store. Every verified read passes through it before a caller sees it. */
 export class WalletState implements ChannelObserver {
@@ -42,6 +46,8 @@ export class WalletState implements ChannelObserver {
   /** The credits before the newest one that an exit may need, in order. */
   earlierCredits: readonly CreditRecord[] = [];
   hasExit = false;
+  /** A ledger head with the zones' replaced keys, which saves a cold start from fetching one. */
+  keysHead: LedgerHead | undefined;
   /** The other zones in which the key has made payments. */
   earlierZones: readonly number[] = [];
   /** This wallet's debits whose arrival is not confirmed, by sequence. */
@@ -57,7 +63,7 @@ export class WalletState implements ChannelObserver {
     private readonly store: WalletStore,
     readonly networkId: Hex,
     readonly address: Address,
-    private readonly getBooksHeight: () => bigint,
+    private readonly getKnownHead: () => LedgerHead | undefined,
   ) {}
 
   get sequence(): bigint {
@@ -100,7 +106,8 @@ export class WalletState implements ChannelObserver {
     for (const { record } of debits) this.acceptRecord(record);
     if (credits.length > 0) {
       const records = [...this.listCredits(), ...credits.map(({ record }) => record)];
-      const retained = retainCredits(records, this.getBooksHeight());
+      const account = this.getKnownHead()?.summary.zones[parseAddress(this.address).zone];
+      const retained = retainCredits(records, account?.booksHeight ?? 0n);
       this.evidence = { ...this.evidence, credit: retained.pop() };
       this.earlierCredits = retained;
     }
@@ -171,6 +178,8 @@ export class WalletState implements ChannelObserver {
   }
 
   async #writeDocument(): Promise<void> {
+    const head = this.getKnownHead();
+    if (countReplacedKeys(head) > countReplacedKeys(this.keysHead)) this.keysHead = head;
     const document = this.#formatDocument();
     if (document === this.#savedDocument) return;
     if (this.#isClosed) throw new StoreError('the wallet is closed');
@@ -193,6 +202,7 @@ export class WalletState implements ChannelObserver {
       pending: this.listPendingRecords(),
       credits: this.earlierCredits,
       hasExit: this.hasExit,
+      keysHead: this.keysHead,
       earlierZones: this.earlierZones,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
     });
@@ -211,6 +221,7 @@ export class WalletState implements ChannelObserver {
     this.evidence = content.evidence;
     this.earlierCredits = content.credits ?? [];
     this.hasExit = content.hasExit ?? false;
+    this.keysHead = content.keysHead;
     this.earlierZones = content.earlierZones ?? [];
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
     for (const record of content.pending ?? []) this.#pending.set(getSequence(record), record);

@@ -105,9 +105,10 @@ export class Wallet extends Channel {
         store,
         network.verifier.networkId,
         formatAddress(zone, key.publicKey),
-        () => network.getBooksHeight(zone),
+        () => network.getKnownHead(),
       );
       await state.load();
+      if (state.keysHead) await network.answerVerifier.verifyLedgerHead(state.keysHead);
       await state.addEarlierZones(earlierZones);
       return new Wallet(network, key, state);
     } catch (error) {

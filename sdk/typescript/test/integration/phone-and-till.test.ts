@@ -95,7 +95,7 @@ test('a refund and a repeated deposit read no history', async () => {
   assert.deepEqual([(await shop.deposit(deposit)).duplicate, await shop.getBalance()], [true, 165n]);
 });
 
-test('a restore finds the zone, and fails for a key without a channel', async () => {
+test('a restore finds the zone, and fails for a key or a zone without a channel', async () => {
   const key = SigningKey.generate();
   await openWallet(cluster, { key, zone: 1, balance: 70n });
   const restored = await nereid.restoreWallet({
@@ -103,6 +103,10 @@ test('a restore finds the zone, and fails for a key without a channel', async ()
     store: new MemoryStore(),
   });
   assert.deepEqual([restored.zone, restored.getStoredBalance()], [1, 70n]);
+  await assert.rejects(
+    nereid.restoreWallet({ key, zone: 0, store: new MemoryStore() }),
+    /no channel in zone 0, but in 1/,
+  );
   await assert.rejects(
     nereid.restoreWallet({ key: SigningKey.generate(), store: new MemoryStore() }),
     /has no channel in any zone/,

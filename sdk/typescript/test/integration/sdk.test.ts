@@ -435,13 +435,21 @@ describe('faults', () => {
     assert.equal(await payee.getBalance(), 5n);
   });
 
-  test("an open wallet follows its zone's key rotation", async () => {
-    const [payer, payee] = await Promise.all([openWallet(cluster, { balance: 100n }), openWallet(cluster)]);
+  test("an open wallet follows its zone's key rotation, and its store remembers the new key", async () => {
+    const stored = { key: SigningKey.generate(), store: new MemoryStore() };
+    const [payer, payee] = await Promise.all([
+      openWallet(cluster, { ...stored, balance: 100n }),
+      openWallet(cluster),
+    ]);
     assertStatus(await payer.pay({ recipient: payee.address, amount: 1n }), 'final');
     await cluster.runCli('operator', 'rotate-key', '--zone', '0', '--deployment', 'cluster');
     const result = await payer.pay({ recipient: payee.address, amount: 1n });
     assertStatus(result, 'final');
     assert.equal(result.debit.inclusion.block.header.generation, 1);
     assert.equal((await listEntries(payee.credits)).length, 2);
+    const fetchWithoutLedger: Fetch = (url, init) =>
+      url.endsWith('/v1/ledger/head') ? Promise.reject(new Error('unreachable')) : fetch(url, init);
+    const restarted = await openWallet(cluster, { ...stored, fetch: fetchWithoutLedger });
+    assertStatus(await restarted.pay({ recipient: payee.address, amount: 1n }), 'final');
   });
 });
