@@ -6,19 +6,25 @@ import io.nereid.client.rpc.ChainFeed;
 import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.Balance;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.ledger.LedgerBlock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -31,7 +37,11 @@ public final class ChannelViewer {
   private final ReadCredentials credentials;
   private final ChannelReader reader;
   private final Duration timeout;
+  private final boolean readsWatchtowers;
   private final Consumer<List<CreditRecord>> creditStore;
+
+  /** What an exit has paid so far. {@code time} is that of the ledger block with its claim. */
+  public record PaidExit(Instant time, Int128 paidTotal) {}
 
   /** A cursor in one chain. It delivers each element once, in order. For one thread at a time. */
   public final class Subscription<R> implements AutoCloseable {
@@ -74,6 +84,7 @@ public final class ChannelViewer {
         connection,
         credentials,
         connection.call(() -> connection.getNetwork().createReader(credentials)),
+        false,
         timeout,
         _ -> {});
   }
@@ -82,12 +93,14 @@ public final class ChannelViewer {
       Connection connection,
       ReadCredentials credentials,
       ChannelReader reader,
+      boolean readsWatchtowers,
       Duration timeout,
       Consumer<List<CreditRecord>> creditStore) {
     this.creditStore = creditStore;
     this.connection = connection;
     this.credentials = credentials;
     this.reader = reader;
+    this.readsWatchtowers = readsWatchtowers;
     this.timeout = timeout;
   }
 
@@ -101,6 +114,7 @@ public final class ChannelViewer {
             () ->
                 network.createStaleReader(
                     credentials, network.getWatchtowers(getAddress().zone()))),
+        true,
         timeout,
         creditStore);
   }
@@ -109,7 +123,7 @@ public final class ChannelViewer {
    * Returns a viewer that returns credits and balances only after {@code store} has the evidence.
    */
   public ChannelViewer withCreditStore(Consumer<List<CreditRecord>> store) {
-    return new ChannelViewer(connection, credentials, reader, timeout, store);
+    return new ChannelViewer(connection, credentials, reader, readsWatchtowers, timeout, store);
   }
 
   public Address getAddress() {
@@ -130,6 +144,29 @@ public final class ChannelViewer {
     ChannelEvidence evidence = connection.await(() -> reader.getEvidence(timeout));
     storeLastCredit(Stream.ofNullable(evidence.credit()).toList());
     return evidence;
+  }
+
+  /**
+   * Returns the channel's exit, if it has paid anything. Only an exiting channel needs the ledger.
+   */
+  public Optional<PaidExit> findPaidExit() {
+    if (!readsWatchtowers && !connection.await(() -> reader.getView(timeout)).exiting()) {
+      return Optional.empty();
+    }
+    LedgerHttpClient ledger = connection.call(() -> connection.getNetwork().getLedger());
+    return connection
+        .await(() -> ledger.findExit(getAddress(), timeout))
+        .filter(exit -> exit.paidTotal().signum() > 0)
+        .map(
+            exit -> {
+              List<LedgerBlock> blocks =
+                  connection.await(() -> ledger.readBlocks(exit.includedAt(), 1, timeout)).blocks();
+              VerificationException.require(
+                  !blocks.isEmpty(), "the ledger lacks the exit's block %s", exit.includedAt());
+              return new PaidExit(
+                  Instant.ofEpochMilli(blocks.get(0).head().signedHeader().header().time()),
+                  exit.paidTotal());
+            });
   }
 
   /** Returns the proof that the channel's title is inside the zone's latest checkpoint. */

@@ -43,7 +43,11 @@ public record HistoryEntry(
     PAYMENT_RECEIVED,
     REFUND_RECEIVED,
     DEPOSIT,
-    RECLAIM
+    RECLAIM,
+    /** Only in a statement: the ledger received it for the channel after the zone was sealed. */
+    LEDGER_CREDIT,
+    /** Only in a statement. */
+    EXIT_PAYOUT
   }
 
   public static HistoryEntry fromState(StateRecord record, Amounts amounts) {

@@ -76,6 +76,13 @@ public final class ListenCommand implements Callable<Integer> {
           "Requests in flight, up to 256. Above 1 (default), events may arrive out of order.")
   int concurrency;
 
+  @Option(
+      names = "--max-rejections",
+      paramLabel = "N",
+      description =
+          "After so many, later events pass an event. 0 makes them wait. Default: ${DEFAULT-VALUE}.")
+  int maxRejections = WebhookForwarder.DEFAULT_MAX_REJECTIONS;
+
   @Override
   public Integer call() {
     if (!name.matches("[A-Za-z0-9_-]{1,64}")) {
@@ -107,7 +114,8 @@ public final class ListenCommand implements Callable<Integer> {
                         endpoint,
                         receivedCredits::saveCredits,
                         new Reporter())
-                    .markLateCredits(invoices::isLate);
+                    .markLateCredits(invoices::isLate)
+                    .limitRejections(maxRejections);
             if (lock != null) {
               return forwarder.run(lock.disk(), fromSequence);
             }

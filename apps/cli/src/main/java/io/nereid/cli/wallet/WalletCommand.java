@@ -33,6 +33,7 @@ public final class WalletCommand {
     factories.put("invoice", () -> new InvoiceCommand());
     factories.put("refund", () -> new RefundCommand());
     factories.put("statement", () -> new StatementCommand());
+    factories.put("summary", () -> new SummaryCommand());
     factories.put("payouts", () -> new PayoutsCommand());
     factories.put("delegate", () -> new DelegateCommand());
     factories.put("passphrase", () -> new PassphraseCommand());

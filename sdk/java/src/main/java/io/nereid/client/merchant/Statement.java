@@ -4,31 +4,42 @@ import io.nereid.client.Amounts;
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.HistoryEntry;
 import io.nereid.client.rpc.Chain;
-import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateRecord;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A channel's history for a time range, in bounded memory. It reconciles by construction: the
  * opening totals are those of the last signed states before the range, and every row must lead to
- * the totals that its own state has signed. Exit payouts are not in the chains, and so not in it.
+ * the totals that its own state has signed. Exit payouts come from the ledger, and are its last
+ * rows.
  */
 public final class Statement {
-  /** The signed totals after the state {@code sequence} and the credit {@code creditSequence}. */
-  public record Position(long sequence, long creditSequence, Totals totals, Int128 balance) {
-    static Position of(long sequence, long creditSequence, Totals totals) {
-      return new Position(sequence, creditSequence, totals, totals.computeBalance());
-    }
-  }
+  /**
+   * The signed totals after the state {@code sequence} and the credit {@code creditSequence}.
+   *
+   * @param ledgerCredits what an exit paid beyond the chains: money that arrived after a zone's
+   *     seal
+   * @param balance that of {@code totals}, plus {@code ledgerCredits}, minus {@code exitPayouts}
+   */
+  public record Position(
+      long sequence,
+      long creditSequence,
+      Totals totals,
+      Int128 ledgerCredits,
+      Int128 exitPayouts,
+      Int128 balance) {}
 
   /** The range includes {@code from} and excludes {@code to}; both are ISO 8601. */
   public record Heading(
@@ -54,6 +65,9 @@ public final class Statement {
   private final Sink sink;
   private final Amounts amounts;
   private Totals totals = Totals.ZERO;
+  private Int128 balance = Int128.ZERO;
+  private long rowCount;
+  private String lastRowTime = Instant.EPOCH.toString();
 
   private Statement(ChannelViewer viewer, Sink sink) {
     this.viewer = viewer;
@@ -73,46 +87,66 @@ public final class Statement {
   }
 
   private Summary writeRange(Instant from, @Nullable Instant to) {
-    // One read gives both heads, so no state in the statement spends a credit that is outside it.
-    ChannelEvidence heads = viewer.getEvidence();
-    long priorState = findLastBefore(Chain.STATES, heads.state(), from);
-    long priorCredit = findLastBefore(Chain.CREDITS, heads.credit(), from);
-    long lastState = findLastBefore(Chain.STATES, heads.state(), to);
-    long lastCredit = findLastBefore(Chain.CREDITS, heads.credit(), to);
-
-    Iterator<StateRecord> states = viewer.iterate(Chain.STATES, Math.max(1, priorState), lastState);
-    Iterator<CreditRecord> credits =
-        viewer.iterate(Chain.CREDITS, Math.max(1, priorCredit), lastCredit);
-    Totals debited = priorState == 0 ? Totals.ZERO : states.next().state().opening().totals();
-    Totals credited =
-        priorCredit == 0 ? Totals.ZERO : credits.next().credit().state().opening().totals();
-    totals = new Totals(debited.debitTotal(), credited.creditTotal(), credited.depositTotal());
-
+    StatementPositions positions = new StatementPositions(viewer);
+    Position opening = positions.findPosition(from);
+    Position closing = positions.findPosition(to);
+    totals = opening.totals();
+    balance = opening.balance();
     Heading heading =
         new Heading(
             viewer.getAddress(),
             amounts.currency(),
             from.toString(),
             to == null ? null : to.toString(),
-            Position.of(priorState, priorCredit, totals));
+            opening);
     sink.writeHeading(heading);
-    HistoryEntry.merge(states, credits, this::writeState, this::writeCredit);
-    Summary summary =
-        new Summary(
-            heading,
-            Position.of(lastState, lastCredit, totals),
-            lastState - priorState + lastCredit - priorCredit);
+    HistoryEntry.merge(
+        iterateAfter(Chain.STATES, opening.sequence(), closing.sequence()),
+        iterateAfter(Chain.CREDITS, opening.creditSequence(), closing.creditSequence()),
+        this::writeState,
+        this::writeCredit);
+
+    Instant exitTime =
+        Collections.max(List.of(positions.getExitTime(), Instant.parse(lastRowTime)));
+    writeLedgerRow(
+        HistoryEntry.Type.LEDGER_CREDIT,
+        exitTime,
+        closing.ledgerCredits().subtract(opening.ledgerCredits()));
+    writeLedgerRow(
+        HistoryEntry.Type.EXIT_PAYOUT,
+        exitTime,
+        opening.exitPayouts().subtract(closing.exitPayouts()));
+    Summary summary = new Summary(heading, closing, rowCount);
     sink.writeClosing(summary);
     return summary;
   }
 
-  private <R> long findLastBefore(Chain<R> chain, @Nullable R head, @Nullable Instant time) {
-    if (head == null) {
-      return 0;
+  /** Also reads the element {@code prior}, so that the first row's link to it is checked. */
+  private <R> Iterator<R> iterateAfter(Chain<R> chain, long prior, long last) {
+    Iterator<R> elements = viewer.iterate(chain, Math.max(1, prior), last);
+    if (prior > 0) {
+      elements.next();
     }
-    return time == null || chain.getTime(head) < time.toEpochMilli()
-        ? chain.getLink(head).sequence()
-        : viewer.findFirstSince(chain, time.toEpochMilli()) - 1;
+    return elements;
+  }
+
+  private void writeLedgerRow(HistoryEntry.Type type, Instant time, Int128 amount) {
+    if (amount.signum() != 0) {
+      writeRow(
+          new HistoryEntry(
+              type,
+              0,
+              time.toString(),
+              Hash.ZERO,
+              null,
+              "",
+              amount.toLongExact(),
+              amounts.toDecimal(amount),
+              StateRecord.Status.FINAL,
+              null,
+              null),
+          totals);
+    }
   }
 
   private void writeState(StateRecord record) {
@@ -139,6 +173,9 @@ public final class Statement {
           "%s %d signs %s, but the rows sum to %s"
               .formatted(entry.type(), entry.sequence(), signed, totals));
     }
-    sink.writeRow(entry, totals.computeBalance());
+    balance = balance.add(entry.amount());
+    lastRowTime = entry.time();
+    rowCount++;
+    sink.writeRow(entry, balance);
   }
 }

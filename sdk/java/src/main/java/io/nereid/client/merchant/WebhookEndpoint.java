@@ -1,7 +1,6 @@
 package io.nereid.client.merchant;
 
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpRequest;
 import java.net.URI;
@@ -12,12 +11,19 @@ import java.util.concurrent.TimeUnit;
 /**
  * A merchant's URL, and the secret that signs the requests to it.
  *
- * @param concurrency how many consecutive events may be in flight; 1 keeps them in order
+ * @param concurrency how many requests may be in flight; 1 keeps the events in order
+ * @param batchSize the most events in a request. Above 1, every body is {@code {"events": [...]}}
  */
-public record WebhookEndpoint(URI url, WebhookSecret secret, int concurrency) {
+public record WebhookEndpoint(URI url, WebhookSecret secret, int concurrency, int batchSize) {
+  private static final int MAX_BATCH_SIZE = 1_000;
   private static final int MAX_CONCURRENCY = 256;
 
+  public WebhookEndpoint(URI url, WebhookSecret secret, int concurrency) {
+    this(url, secret, concurrency, 1);
+  }
+
   public WebhookEndpoint {
+    Ranges.require("batch size", batchSize, 1, MAX_BATCH_SIZE);
     Ranges.require("concurrency", concurrency, 1, MAX_CONCURRENCY);
     if (url.getHost() == null
         || url.getUserInfo() != null
@@ -31,14 +37,13 @@ public record WebhookEndpoint(URI url, WebhookSecret secret, int concurrency) {
     return url.getScheme() + "://" + url.getRawAuthority();
   }
 
-  HttpRequest createRequest(WebhookEvent event, long timeMillis) {
-    byte[] body = Json.encode(event);
+  HttpRequest createRequest(String id, byte[] body, long timeMillis) {
     long timestamp = TimeUnit.MILLISECONDS.toSeconds(timeMillis);
     Map<String, String> headers = new TreeMap<>();
     headers.put("content-type", "application/json");
-    headers.put("webhook-id", event.id());
+    headers.put("webhook-id", id);
     headers.put("webhook-timestamp", Long.toString(timestamp));
-    headers.put("webhook-signature", secret.sign(event.id(), timestamp, body));
+    headers.put("webhook-signature", secret.sign(id, timestamp, body));
     URI encoded = URI.create(url.toASCIIString());
     headers.put(
         HttpRequest.ENCODED_TARGET,

@@ -1,15 +1,18 @@
 package io.nereid.client.merchant;
 
 import io.nereid.client.Amounts;
-import io.nereid.client.rpc.Backoff;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChainFeed;
+import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.EventLoop;
@@ -19,28 +22,25 @@ import io.nereid.runtime.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Posts a channel's credits to a merchant's endpoint: at least once, each until the endpoint
- * answers 2xx, and in order unless the endpoint allows concurrency. Owned by the event loop.
+ * Posts a channel's credits to a merchant's endpoint, at least once. A credit that the endpoint
+ * keeps rejecting becomes a dead letter: later ones pass it, and it is retried until it is accepted
+ * or its file is deleted. Owned by the event loop.
  */
 public final class WebhookForwarder {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
+  /** About 10 s of attempts, so that a short failure does not change the order of the events. */
+  public static final int DEFAULT_MAX_REJECTIONS = 8;
 
-  /**
-   * It doubles with each failure of an event, so that a slow handler cannot block the later ones.
-   */
-  private static final Duration INITIAL_DELIVERY_TIMEOUT = Duration.ofSeconds(30);
-
-  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
-  private static final Backoff BACKOFF = new Backoff(500, 30_000);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DEAD_LETTER_INTERVAL = Duration.ofMinutes(1);
   private static final Codec<Long> CURSOR_CODEC = Codec.of(Long.class).withVersion(1);
 
   /** Observes the deliveries, on the event loop. */
@@ -52,12 +52,14 @@ public final class WebhookForwarder {
   }
 
   private final EventLoop loop;
-  private final HttpClient http;
+  private final WebhookSender sender;
   private final ChannelReader reader;
   private final Amounts amounts;
-  private final WebhookEndpoint endpoint;
+  private final int maxInFlightCount;
+
   private final Consumer<List<CreditRecord>> creditStore;
   private final Listener listener;
+  private int maxRejections = DEFAULT_MAX_REJECTIONS;
   private Predicate<CreditRecord> isLate = _ -> false;
 
   /**
@@ -73,16 +75,23 @@ public final class WebhookForwarder {
       Listener listener) {
     this.creditStore = creditStore;
     this.loop = network.getLoop();
-    this.http = http;
+    this.sender = new WebhookSender(loop, http, endpoint, listener::onRetry);
     this.reader = network.createReader(credentials);
     this.amounts = new Amounts(network.getGenesis().currency());
-    this.endpoint = endpoint;
     this.listener = listener;
+    this.maxInFlightCount = endpoint.concurrency() * endpoint.batchSize();
   }
 
   /** Marks the events of the credits that {@code isLate} accepts. It runs on the event loop. */
   public WebhookForwarder markLateCredits(Predicate<CreditRecord> isLate) {
     this.isLate = isLate;
+    return this;
+  }
+
+  /** Sets how many rejections make a credit a dead letter. With 0, later credits wait for it. */
+  public WebhookForwarder limitRejections(int count) {
+    Ranges.requireNonNegative("max rejections", count);
+    this.maxRejections = count;
     return this;
   }
 
@@ -96,33 +105,60 @@ public final class WebhookForwarder {
         fromSequence != null
             ? fromSequence
             : cursorFile.read().map(CURSOR_CODEC::decode).orElse(1L);
-    Run run = new Run(from, Long.MAX_VALUE, cursorFile);
+    Disk deadLetters = directory.openDirectory("dead-letters");
+    Run run = new Run(from, Long.MAX_VALUE, cursorFile, deadLetters);
+    run.retryDeadLetters(deadLetters);
     run.saveCursor();
     return run.start();
   }
 
-  /** Forwards the credits {@code fromSequence} to {@code toSequence} again, without a cursor. */
+  /**
+   * Forwards the credits {@code fromSequence} to {@code toSequence} again, without a cursor. Fails
+   * at a credit that would become a dead letter.
+   */
   public CompletableFuture<Void> replay(long fromSequence, long toSequence) {
     Ranges.require("the last sequence", toSequence, fromSequence, Long.MAX_VALUE);
-    return new Run(fromSequence, toSequence, null).start();
+    return new Run(fromSequence, toSequence, null, null).start();
+  }
+
+  private void sendCredit(
+      CreditRecord credit, int rejectionLimit, Runnable onAccepted, Consumer<String> onRejected) {
+    WebhookEvent event = WebhookEvent.fromCredit(credit, amounts, isLate.test(credit));
+    sender.sendEvent(
+        event.id(),
+        Json.encode(event),
+        rejectionLimit,
+        failure ->
+            failure.ifPresentOrElse(
+                onRejected,
+                () -> {
+                  onAccepted.run();
+                  listener.onDelivered(event);
+                }));
   }
 
   private final class Run {
     private final ChainFeed<CreditRecord> feed;
     private final long toSequence;
     private final @Nullable AtomicFile cursorFile;
+    private final @Nullable Disk deadLetters;
     private final Deque<CreditRecord> unsent = new ArrayDeque<>();
-    private final SequencedSet<Long> inFlightSequences = new LinkedHashSet<>();
+    private final NavigableSet<Long> inFlightSequences = new TreeSet<>();
     private final CompletableFuture<Void> result = new CompletableFuture<>();
 
-    /** The cursor: the first credit that the endpoint has not accepted. */
+    /** The cursor: the first credit that is neither accepted nor a dead letter. */
     private long nextSequence;
 
     private long nextUnsentSequence;
     private boolean polling;
     private boolean savingCursor;
 
-    Run(long fromSequence, long toSequence, @Nullable AtomicFile cursorFile) {
+    Run(
+        long fromSequence,
+        long toSequence,
+        @Nullable AtomicFile cursorFile,
+        @Nullable Disk deadLetters) {
+      this.deadLetters = deadLetters;
       this.feed = reader.openFeed(Chain.CREDITS, fromSequence);
       this.nextSequence = fromSequence;
       this.nextUnsentSequence = fromSequence;
@@ -141,14 +177,15 @@ public final class WebhookForwarder {
         result.complete(null);
         return;
       }
-      // The window starts at the cursor, which bounds what a failing event lets others overtake.
-      while (!unsent.isEmpty()
-          && unsent.getFirst().getCreditSequence() - nextSequence < endpoint.concurrency()) {
+      while (!unsent.isEmpty() && inFlightSequences.size() < maxInFlightCount) {
         CreditRecord credit = unsent.removeFirst();
-        WebhookEvent event = WebhookEvent.fromCredit(credit, amounts, isLate.test(credit));
-        inFlightSequences.add(event.data().sequence());
-        nextUnsentSequence++;
-        deliverEvent(event, 0);
+        long sequence = nextUnsentSequence++;
+        inFlightSequences.add(sequence);
+        sendCredit(
+            credit,
+            maxRejections,
+            () -> advanceCursor(sequence),
+            failure -> saveDeadLetter(sequence, failure));
       }
       if (!polling
           && unsent.size() < ChannelReader.MAX_PAGE_SIZE
@@ -161,7 +198,7 @@ public final class WebhookForwarder {
       polling = true;
       Futures.observe(
           loop,
-          feed.poll(POLL_TIMEOUT),
+          feed.poll(READ_TIMEOUT),
           this::storeCredits,
           failure -> {
             if (Futures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
@@ -190,36 +227,69 @@ public final class WebhookForwarder {
       forwardCredits();
     }
 
-    private void deliverEvent(WebhookEvent event, int failureCount) {
+    private void advanceCursor(long finishedSequence) {
+      inFlightSequences.remove(finishedSequence);
+      nextSequence = inFlightSequences.isEmpty() ? nextUnsentSequence : inFlightSequences.first();
+      saveCursor();
+      forwardCredits();
+    }
+
+    /**
+     * A dead letter is an empty file, named by its sequence and durable before the cursor passes
+     * it.
+     */
+    private void saveDeadLetter(long sequence, String failure) {
+      Disk directory = deadLetters;
+      String message = "credit " + sequence + ": " + failure;
+      if (directory == null) {
+        result.completeExceptionally(new ApiException(ErrorCode.UNAVAILABLE, message));
+        return;
+      }
+      listener.onRetry(message + "; it is now a dead letter in " + directory);
+      loop.runBlocking(
+          () -> {
+            directory.open(Long.toString(sequence)).close();
+            directory.syncDirectory();
+          },
+          () -> advanceCursor(sequence));
+    }
+
+    private void retryDeadLetters(Disk directory) {
+      Deque<String> names = new ArrayDeque<>();
+      loop.runBlocking(
+          () ->
+              directory.listFiles().stream()
+                  .filter(name -> name.matches("[1-9]\\d{0,17}"))
+                  .forEach(names::add),
+          () -> retryNextDeadLetter(directory, names));
+    }
+
+    private void retryNextDeadLetter(Disk directory, Deque<String> names) {
       if (result.isDone()) {
         return;
       }
-      long sequence = event.data().sequence();
-      Consumer<String> retry =
+      if (names.isEmpty()) {
+        loop.schedule(DEAD_LETTER_INTERVAL, () -> retryDeadLetters(directory));
+        return;
+      }
+      String name = names.removeFirst();
+      Runnable next = () -> retryNextDeadLetter(directory, names);
+      Consumer<String> onFailure =
           failure -> {
-            Duration delay = BACKOFF.computeDelay(failureCount + 1, 0, loop.getRandom());
-            listener.onRetry(
-                "credit %d: %s; retrying in %d ms".formatted(sequence, failure, delay.toMillis()));
-            loop.schedule(delay, () -> deliverEvent(event, failureCount + 1));
+            listener.onRetry("dead letter " + name + ": " + failure);
+            next.run();
           };
-      http.fetch(
-          endpoint.getBaseUrl(),
-          endpoint.createRequest(event, loop.currentTimeMillis()),
-          INITIAL_DELIVERY_TIMEOUT.multipliedBy(
-              1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS)),
-          response -> {
-            if (response.status() / 100 != 2) {
-              retry.accept("the endpoint answered " + response.status());
-              return;
-            }
-            inFlightSequences.remove(sequence);
-            nextSequence =
-                inFlightSequences.isEmpty() ? nextUnsentSequence : inFlightSequences.getFirst();
-            saveCursor();
-            listener.onDelivered(event);
-            forwardCredits();
-          },
-          failure -> retry.accept(Futures.describeFailure(failure)));
+      Futures.observe(
+          loop,
+          new ChainSearch<>(reader, Chain.CREDITS)
+              .readRange(Long.parseLong(name), 1, Deadline.after(loop, READ_TIMEOUT)),
+          credits ->
+              sendCredit(
+                  credits.get(0),
+                  1,
+                  () -> loop.runBlocking(() -> directory.delete(name), next),
+                  onFailure),
+          failure -> onFailure.accept(Futures.describeFailure(failure)));
     }
 
     /** Deliveries do not wait for the disk: a cursor that lags only repeats them. */

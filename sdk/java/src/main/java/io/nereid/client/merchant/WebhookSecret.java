@@ -61,6 +61,13 @@ public final class WebhookSecret {
   /** Returns the event of a request whose three {@code webhook-} headers match its raw body. */
   public WebhookEvent verify(
       String id, String timestamp, String signature, byte[] body, Instant now) {
+    verifySignature(id, timestamp, signature, body, now);
+    return Json.decode(body, WebhookEvent.class);
+  }
+
+  /** Like {@link #verify}, for any body, such as a merchant server's event or batch. */
+  public void verifySignature(
+      String id, String timestamp, String signature, byte[] body, Instant now) {
     if (!timestamp.matches("\\d{1,12}")
         || Math.abs(Long.parseLong(timestamp) - now.getEpochSecond())
             > MAX_CLOCK_DIFFERENCE.toSeconds()) {
@@ -76,6 +83,5 @@ public final class WebhookSecret {
 
       throw new VerificationException("webhook " + id + " has an invalid signature");
     }
-    return Json.decode(body, WebhookEvent.class);
   }
 }

@@ -19,12 +19,15 @@ import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Simulation;
 import java.awt.image.BufferedImage;
@@ -35,6 +38,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -233,34 +238,81 @@ class MerchantTest {
   }
 
   @Test
+  void rejectedWebhookBlocksNothingAndSurvivesPowerLoss() {
+    List<Long> accepted = new ArrayList<>();
+    long[] rejectedSequence = {2};
+    WebhookEndpoint endpoint = startEndpoint(accepted, rejectedSequence, 1);
+    alice.pay(shop, 1, "order\0");
+    alice.joinAll(alice.startPayments(shop, "a", 2));
+
+    createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(accepted).containsExactly(1L, 3L, 4L);
+    assertThatThrownBy(() -> shop.join(createForwarder(endpoint).limitRejections(1).replay(2, 2)))
+        .hasMessage("credit 2: the endpoint answered 500");
+
+    shop.getHost().losePower();
+    shop.getHost().start();
+    rejectedSequence[0] = 0;
+    Disk directory = shop.getHost().getDisk().openDirectory("listen");
+    createForwarder(endpoint).run(directory, null);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(accepted).containsExactly(1L, 3L, 4L, 2L);
+    assertThat(directory.openDirectory("dead-letters").listFiles()).isEmpty();
+  }
+
+  @Test
+  void statementAndSummaryIncludeExitPayout() {
+    alice.pay(shop, 100, "order");
+    shop.pay(alice, 30, "change");
+    simulation.runFor(Duration.ofSeconds(2));
+    Instant beforeExit = getTime().minusSeconds(1);
+    shop.join(shop.getCore().exit(TIMEOUT));
+    shop.waitForExitPhase(ExitView.Phase.PAID);
+
+    for (ChannelViewer viewer : List.of(shop.getViewer(), shop.getViewer().withWatchtowers())) {
+      StringWriter csv = new StringWriter();
+      Statement.Sink sink = new CsvStatementSink(csv, viewer.getAmounts());
+      Statement.Summary before = Statement.write(viewer, Instant.EPOCH, beforeExit, sink);
+      Statement.Summary during = Statement.write(viewer, beforeExit, getTime(), sink);
+      Statement.Summary after = Statement.write(viewer, getTime(), null, sink);
+
+      assertThat(before.closing().balance()).isEqualTo(Int128.of(50_070));
+      assertThat(during.heading().opening()).isEqualTo(before.closing());
+      assertThat(after.heading().opening()).isEqualTo(during.closing()).isEqualTo(after.closing());
+      assertThat(after.closing().balance()).isEqualTo(Int128.ZERO);
+      assertThat(csv.toString()).containsOnlyOnce("exit_payout").contains(",-500.70,0.00,");
+    }
+
+    LocalDate today = LocalDate.ofInstant(getTime(), ZoneOffset.UTC);
+    assertThat(
+            DailySummary.listDays(
+                shop.getViewer(), today.minusDays(1), today.plusDays(1), ZoneOffset.UTC))
+        .map(
+            day ->
+                List.of(
+                        day.creditCount(),
+                        day.debitCount(),
+                        day.received(),
+                        day.deposited(),
+                        day.sent(),
+                        day.exitPayouts(),
+                        day.closing().balance())
+                    .toString())
+        .containsExactly(
+            "[0, 0, 0, 0, 0, 0, 0]", "[2, 1, 100, 50000, 30, 50070, 0]", "[0, 0, 0, 0, 0, 0, 0]");
+  }
+
+  @Test
   void concurrentWebhooksResumeAtFirstRejectedEvent() {
-    WebhookSecret secret = WebhookSecret.generate(simulation.getRandom());
     List<Long> accepted = new ArrayList<>();
     long[] rejectedSequence = {3};
-    simulation.addNode(
-        new Topology.Node(NodeId.ofWatchtower(99), "merchant", 1, "http://merchant"),
-        env ->
-            env.router()
-                .addRoute(
-                    "POST",
-                    "/hooks",
-                    (exchange, _) -> {
-                      long sequence =
-                          Json.decode(exchange.getRequest().body().array(), WebhookEvent.class)
-                              .data()
-                              .sequence();
-                      boolean accept = sequence != rejectedSequence[0];
-                      if (accept) {
-                        accepted.add(sequence);
-                      }
-                      exchange.respond(accept ? 204 : 500, Map.of(), new byte[0]);
-                    }));
-    WebhookEndpoint endpoint = new WebhookEndpoint(URI.create("http://merchant/hooks"), secret, 4);
+    WebhookEndpoint endpoint = startEndpoint(accepted, rejectedSequence, 4);
     alice.joinAll(alice.startPayments(shop, "a", 9));
 
     createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(accepted).containsExactlyInAnyOrder(1L, 2L, 4L, 5L, 6L);
+    assertThat(accepted).containsExactlyInAnyOrder(1L, 2L, 4L, 5L, 6L, 7L, 8L, 9L, 10L);
 
     shop.getHost().losePower();
     shop.getHost().start();
@@ -321,6 +373,32 @@ class MerchantTest {
         shop.getNetwork().getVerifier().findHead().orElseThrow().getZone(1).booksHeight();
     assertThat(StoredCredits.getHeight(files.listBackups().getFirst().evidence().credit()))
         .isLessThanOrEqualTo(booksHeight);
+  }
+
+  private WebhookEndpoint startEndpoint(
+      List<Long> accepted, long[] rejectedSequence, int concurrency) {
+    simulation.addNode(
+        new Topology.Node(NodeId.ofWatchtower(99), "merchant", 1, "http://merchant"),
+        env ->
+            env.router()
+                .addRoute(
+                    "POST",
+                    "/hooks",
+                    (exchange, _) -> {
+                      long sequence =
+                          Json.decode(exchange.getRequest().body().array(), WebhookEvent.class)
+                              .data()
+                              .sequence();
+                      boolean accept = sequence != rejectedSequence[0];
+                      if (accept) {
+                        accepted.add(sequence);
+                      }
+                      exchange.respond(accept ? 204 : 500, Map.of(), new byte[0]);
+                    }));
+    return new WebhookEndpoint(
+        URI.create("http://merchant/hooks"),
+        WebhookSecret.generate(simulation.getRandom()),
+        concurrency);
   }
 
   private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {
