@@ -63,6 +63,7 @@ tests:
       - { values: 25+0x30, series: 'nereid_ledger_zone_unacknowledged_blocks{instance="ledger", zone="0"}' }
       - { values: 0+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="0"}' }
       - { values: 1+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="1"}' }
+      - { values: 0+30x30, series: 'nereid_ledger_zone_unattested_blocks{instance="ledger", zone="1"}' }
       - { values: 1+0x30, series: 'nereid_ledger_zone_key_retired{instance="ledger", zone="0"}' }
       - { values: 40+0x30, series: 'nereid_ledger_zone_books_age_blocks{instance="ledger", zone="0"}' }
       - { values: -600+0x30, series: 'nereid_ledger_zone_slice{instance="ledger", zone="0"}' }
@@ -99,6 +100,7 @@ tests:
           - { value: 1, labels: '{alertname="AuditStale"}' }
           - { value: 1, labels: '{alertname="SealCountdown"}' }
           - { value: 1, labels: '{alertname="ZoneSealed"}' }
+          - { value: 1, labels: '{alertname="FallbackCountdown"}' }
           - { value: 1, labels: '{alertname="ZoneKeyRetired"}' }
           - { value: 1, labels: '{alertname="BooksOverdue"}' }
           - { value: 1, labels: '{alertname="BondInUse"}' }
@@ -135,3 +137,17 @@ tests:
         eval_time: 25m
         exp_samples:
           - { value: 1, labels: '{zone="0"}' }
+
+  - name: each zone of a lost group fires, although its targets have no zone label
+    interval: 1m
+    input_series:
+      - { values: 0+0x30, series: 'up{job="nereid", instance="zone-0-0", role="zone", server="server-0"}' }
+      - { values: 0 0 stale, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="0"}' }
+      - { values: 0 0 stale, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="3"}' }
+      - { values: 1 1 stale, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="6"}' }
+    promql_expr_test:
+      - expr: count by (zone) (ALERTS{alertname=~"ZoneWithoutLeader|WatchtowerQuorumLost", alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { value: 2, labels: '{zone="0"}' }
+          - { value: 2, labels: '{zone="3"}' }

@@ -109,9 +109,8 @@ groups:
     rules:
       - alert: ZoneWithoutLeader
         expr: |
-          count by (zone) (up{job="nereid", role="zone"})
+          count by (zone) (last_over_time(nereid_ledger_zone_sealed[1d]) == 0)
           unless on (zone) nereid_zone_serving == 1
-          unless on (zone) nereid_ledger_zone_sealed == 1
         for: 20s
         labels: { severity: critical }
         annotations:
@@ -120,9 +119,8 @@ groups:
 
       - alert: WatchtowerQuorumLost
         expr: |
-          count by (zone) (up{job="nereid", role="zone"})
+          count by (zone) (last_over_time(nereid_ledger_zone_sealed[1d]) == 0)
           unless on (zone) sum by (zone) (nereid_watchtower_active) >= 2
-          unless on (zone) nereid_ledger_zone_sealed == 1
         for: 20s
         labels: { severity: critical }
         annotations:
@@ -185,7 +183,7 @@ groups:
       - alert: HealthCheckFailed
         expr: |
           nereid_health_check_failed == 1
-          unless on (role, zone) (up{role="zone"} and on (zone) nereid_ledger_zone_sealed == 1)
+          unless on (role, zone) (nereid_zone_serving and on (zone) nereid_ledger_zone_sealed == 1)
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} fails the check {{ $labels.check }}."
