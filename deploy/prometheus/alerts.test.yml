@@ -15,7 +15,6 @@ tests:
       - { values: 0+30x30, series: 'nereid_ledger_height{instance="ledger"}' }
       - { values: 2+0x30, series: 'nereid_ledger_zone_unacknowledged_blocks{instance="ledger", zone="0"}' }
       - { values: 0+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="0"}' }
-      - { values: 0+0x30, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="1"}' }
       - { values: 0+0x30, series: 'nereid_ledger_zone_key_retired{instance="ledger", zone="0"}' }
       - { values: 5+0x30, series: 'nereid_ledger_zone_books_age_blocks{instance="ledger", zone="0"}' }
       - { values: 900+0x30, series: 'nereid_ledger_zone_slice{instance="ledger", zone="0"}' }
