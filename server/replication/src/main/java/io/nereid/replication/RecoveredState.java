@@ -42,7 +42,8 @@ final class RecoveredState {
 
   private static RecoveredState read(EventLoop loop, Disk disk, LogId logId, int segmentBytes) {
     FileIdentity identity = new FileIdentity(logId.networkId(), logId.name());
-    RecoveredState state = new RecoveredState(RecordLog.open(loop, disk, identity, segmentBytes));
+    RecoveredState state =
+        new RecoveredState(RecordLog.openReplicated(loop, disk, identity, segmentBytes));
     try {
       state.records.replay(state.records.getStartPosition(), state::replayRecord);
       state.attachSnapshot(disk);

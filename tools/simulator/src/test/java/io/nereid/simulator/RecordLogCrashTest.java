@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.RecordLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +24,16 @@ class RecordLogCrashTest {
   void recoversWhatWasSyncedAndNothingStale() {
     int tornRecoveryCount = 0;
     for (long seed = 0; seed < SEED_COUNT; seed++) {
-      tornRecoveryCount += new Scenario(seed).run();
+      tornRecoveryCount += new Scenario(seed, false).run();
     }
     assertThat(tornRecoveryCount).as("recoveries of part of a batch").isGreaterThan(100);
+  }
+
+  @Test
+  void recoversLargeWritesWithoutPaddingOrACurrentWatermark() {
+    for (long seed = 0; seed < SEED_COUNT / 20; seed++) {
+      new Scenario(seed, true).run();
+    }
   }
 
   @Test
@@ -55,6 +63,7 @@ class RecordLogCrashTest {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final int segmentBytes;
+    private final boolean hasLargeWrites;
 
     /**
      * The log's content after each change; those from durableIndex on are possible after a crash.
@@ -65,7 +74,8 @@ class RecordLogCrashTest {
     private long retainedPosition;
     private int tornRecoveryCount;
 
-    Scenario(long seed) {
+    Scenario(long seed, boolean hasLargeWrites) {
+      this.hasLargeWrites = hasLargeWrites;
       simulation = new Simulation(seed);
       random = simulation.getRandom();
       segmentBytes = random.nextBoolean() ? 2_000 : 1 << 20;
@@ -75,10 +85,12 @@ class RecordLogCrashTest {
       Host host = simulation.addClient("host", this::startProcess);
       for (int i = 0; i < FAULTS_PER_SEED; i++) {
         Consumer<Host> fault = random.nextInt(4) == 0 ? Host::crash : Host::losePower;
-        host.injectDiskFault(random.nextInt(40), fault);
+        host.injectDiskFault(random.nextInt(hasLargeWrites ? 400 : 40), fault);
         host.start(); // The fault may interrupt the recovery.
         host.getDrive().setFull(random.nextInt(10) == 0);
-        simulation.tryRunUntil(() -> !host.isRunning(), Duration.ofMillis(random.nextInt(1, 20)));
+        simulation.tryRunUntil(
+            () -> !host.isRunning(),
+            Duration.ofMillis(random.nextInt(1, hasLargeWrites ? 60 : 20)));
         fault.accept(host);
         host.getDrive().setFull(false);
       }
@@ -90,7 +102,10 @@ class RecordLogCrashTest {
     }
 
     private void startProcess(Host host) {
-      RecordLog log = RecordLog.open(host.getLoop(), host.getDisk(), segmentBytes);
+      RecordLog log =
+          hasLargeWrites
+              ? RecordLog.openReplicated(host.getLoop(), host.getDisk(), FileIdentity.NONE, 1 << 20)
+              : RecordLog.open(host.getLoop(), host.getDisk(), segmentBytes);
       assertThat(log.getStartPosition()).isLessThanOrEqualTo(retainedPosition);
       List<Entry> recovered = new ArrayList<>(getEntriesBefore(log.getStartPosition()));
       log.replay(
@@ -129,7 +144,8 @@ class RecordLogCrashTest {
       int choice = random.nextInt(20);
       if (choice < 11 || entry == null || entry.position() < retainedPosition) {
         // Equal lengths align new frames with stale ones, which would then pass their checksums.
-        byte[] record = new byte[random.nextInt(5) > 0 ? 504 : random.nextInt(1500)];
+        int byteCount = random.nextInt(5) > 0 ? 504 : random.nextInt(1500);
+        byte[] record = new byte[byteCount + (hasLargeWrites ? 8 << 10 : 0)];
         random.nextBytes(record);
         entries.add(new Entry(log.append(record), new Bytes(record)));
         states.add(entries);

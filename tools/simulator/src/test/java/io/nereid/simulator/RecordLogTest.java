@@ -11,6 +11,7 @@ import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.disk.RecordLog;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -213,6 +214,46 @@ class RecordLogTest {
     host.getDrive().setFull(false);
     assertThatThrownBy(log::sync).isInstanceOf(UncheckedIOException.class);
     assertThat(log.isDurable()).isFalse();
+  }
+
+  @Test
+  void largeWritesAreNotPadded() {
+    RecordLog log = RecordLog.open(host.getLoop(), host.getDisk());
+    syncLargeRecords(log);
+
+    assertThat(host.getDisk().open(FIRST_SEGMENT).size())
+        .isEqualTo(HEADER_BYTES + log.getEndPosition());
+  }
+
+  @Test
+  void standaloneLogDetectsDamageToItsLastLargeWrite() {
+    RecordLog log = RecordLog.open(host.getLoop(), host.getDisk());
+    syncLargeRecords(log);
+    host.getDisk().open(FIRST_SEGMENT).truncate(log.getEndPosition());
+
+    assertThatThrownBy(this::openLog).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void replicatedLogKeepsSyncedRecordsAboveItsWatermark() {
+    RecordLog log = openReplicatedLog();
+    syncLargeRecords(log);
+    byte[] stored = host.getDrive().copyImage().files().get("/" + FIRST_SEGMENT).array();
+    long watermark = ByteBuffer.wrap(stored).getLong(HEADER_BYTES - 20);
+
+    assertThat(log.getEndPosition() - watermark).isBetween(1L, 256L << 10);
+    assertThat(openReplicatedLog().getEndPosition()).isEqualTo(log.getEndPosition());
+  }
+
+  private RecordLog openReplicatedLog() {
+    return RecordLog.openReplicated(host.getLoop(), host.getDisk(), FileIdentity.NONE, 1 << 20);
+  }
+
+  private static void syncLargeRecords(RecordLog log) {
+    for (int i = 0; i < 50; i++) {
+      log.append(new byte[10_000]);
+      log.sync();
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Folds a zone's entries into its {@link Books}. Zones and watchtowers both use it. */
 public final class BooksAccumulator {
@@ -12,14 +13,15 @@ public final class BooksAccumulator {
   private LinkTotals ledger;
   private Int128 titlesTotal;
   private Int128 exitPayoutsSeen;
-  private Int128 netOutflow;
+
+  /** Null until its first use, since computing it visits every link. */
+  private @Nullable Int128 netOutflow;
 
   public BooksAccumulator(Books initial) {
     peers = initial.peers().toArray(LinkTotals[]::new);
     ledger = initial.ledger();
     titlesTotal = initial.titlesTotal();
     exitPayoutsSeen = initial.exitPayoutsSeen();
-    netOutflow = initial.computeNetOutflow();
   }
 
   public void apply(Entry entry) {
@@ -45,6 +47,9 @@ public final class BooksAccumulator {
 
   /** Returns {@link Books#computeNetOutflow} without visiting every link. */
   public Int128 getNetOutflow() {
+    if (netOutflow == null) {
+      netOutflow = toBooks().computeNetOutflow();
+    }
     return netOutflow;
   }
 
@@ -59,7 +64,7 @@ public final class BooksAccumulator {
     } else if (!terms.isSameZone()) {
       int peer = terms.recipient().zone();
       peers[peer] = peers[peer].addSent(terms.amount());
-      netOutflow = netOutflow.add(terms.amount());
+      netOutflow = netOutflow == null ? null : netOutflow.add(terms.amount());
     }
   }
 
@@ -68,7 +73,7 @@ public final class BooksAccumulator {
     if (!terms.isSameZone()) {
       int peer = terms.sender().zone();
       peers[peer] = peers[peer].addReceived(terms.amount());
-      netOutflow = netOutflow.subtract(terms.amount());
+      netOutflow = netOutflow == null ? null : netOutflow.subtract(terms.amount());
     }
   }
 }

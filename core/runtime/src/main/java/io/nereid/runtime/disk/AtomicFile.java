@@ -11,6 +11,9 @@ public final class AtomicFile {
   static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int MAGIC = 0x4e524146; // "NRAF"
 
+  /** A sync of many dirty pages would delay that of a log on the same device. */
+  private static final int SYNC_INTERVAL_BYTES = 2 << 20;
+
   private final Disk directory;
   private final String name;
   private final Envelope envelope;
@@ -52,8 +55,12 @@ public final class AtomicFile {
     String temporaryName = name + TEMPORARY_SUFFIX;
     directory.delete(temporaryName);
     try (DiskFile file = directory.open(temporaryName)) {
-      file.write(0, ByteBuffer.wrap(bytes));
-      file.sync();
+      for (int offset = 0; offset < bytes.length; offset += SYNC_INTERVAL_BYTES) {
+        file.write(
+            offset,
+            ByteBuffer.wrap(bytes, offset, Math.min(SYNC_INTERVAL_BYTES, bytes.length - offset)));
+        file.sync();
+      }
     }
     directory.rename(temporaryName, name);
     directory.syncDirectory();

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * frame  = frame length, CRC32C of (log id, position, record), record
  * </pre>
  *
- * <p>The watermark is a position below which every frame was synced. It is written after each sync
- * and is never ahead of the durable data, so an invalid frame below it is corruption, and one above
- * it is a torn tail. See {@link SegmentHeader}.
+ * <p>The watermark is a position below which every frame was synced. It is written after a sync and
+ * is never ahead of the durable data, so an invalid frame below it is corruption, and one above it
+ * is a torn tail. See {@link SegmentHeader} and {@link WritePolicy}.
  */
 final class LogSegment {
   static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
@@ -27,11 +27,7 @@ final class LogSegment {
   /** Bounds the checksum work at each offset of a damaged range. */
   private static final int MAX_SEARCHED_FRAME_BYTES = 1 << 20;
 
-  private static final int MIN_PADDING_BYTES = 4 << 10;
-  private static final int MAX_PADDING_BYTES = 256 << 10;
-  private static final int MAX_PADDED_WRITE_BYTES = 64 << 10;
-
-  private static final byte[] ZEROS = new byte[MAX_PADDING_BYTES];
+  private static final byte[] ZEROS = new byte[WritePolicy.PAGE_BYTES];
 
   private final Disk directory;
   private final DiskFile file;
@@ -40,6 +36,7 @@ final class LogSegment {
   private SegmentHeader header;
   private volatile long endPosition;
   private long fileSize;
+  private long storedWatermark;
 
   /** Why the stored header is not this segment's, or null if it is. */
   private @Nullable CorruptDataException headerFailure;
@@ -53,6 +50,7 @@ final class LogSegment {
     this.envelope = envelope;
     this.startPosition = startPosition;
     this.endPosition = startPosition;
+    this.storedWatermark = startPosition;
     this.header = SegmentHeader.createEmpty(startPosition, 0);
     this.file = directory.open(formatName(startPosition));
     try {
@@ -243,35 +241,40 @@ final class LogSegment {
     return prefix.getInt(Integer.BYTES) == computeChecksum(position, record) ? record : null;
   }
 
-  /** Appends {@code records} with one write and one sync. */
-  void appendAndSync(List<byte[]> records, WriteBuffer writeBuffer) {
+  /** Appends {@code records} with one sync. */
+  void appendAndSync(List<byte[]> records, WriteBuffer writeBuffer, WritePolicy policy) {
     int byteCount = 0;
     for (byte[] record : records) {
       byteCount += FRAME_HEADER_BYTES + record.length;
     }
+    policy.recordWrite(byteCount);
     long position = endPosition;
-    long offset = toOffset(position);
-    int paddingBytes = computePadding(offset, byteCount);
-    ByteBuffer buffer = writeBuffer.borrowBuffer(byteCount + paddingBytes);
+    ByteBuffer buffer = writeBuffer.borrowBuffer(byteCount);
     for (byte[] record : records) {
       encodeFrame(buffer, position + buffer.position(), record);
     }
-    file.write(offset, buffer.put(ZEROS, 0, paddingBytes).flip());
-    fileSize = Math.max(fileSize, offset + byteCount + paddingBytes);
+    file.write(toOffset(position), buffer.flip());
+    if (toOffset(position + byteCount) > fileSize) {
+      fileSize = toOffset(position + byteCount);
+      writePadding(policy.computePadding(toOffset(position)));
+    }
     file.sync();
     endPosition = position + byteCount;
-    writeWatermark();
+    if (policy.isWatermarkDue(endPosition - storedWatermark)) {
+      writeWatermark();
+    }
   }
 
   /**
-   * Returns how many zeros follow a small write that grows the file, so that later syncs need no
-   * file system journal commit. The padding grows with the file, which keeps an idle log small.
+   * Writes one page at a time. Linux would cache a single write in one large folio, all of which
+   * each later append would mark as dirty.
    */
-  private int computePadding(long offset, int byteCount) {
-    if (offset + byteCount <= fileSize || byteCount > MAX_PADDED_WRITE_BYTES) {
-      return 0;
+  private void writePadding(int byteCount) {
+    for (long end = fileSize + byteCount; fileSize < end; ) {
+      int length = (int) Math.min(end - fileSize, ZEROS.length - fileSize % ZEROS.length);
+      file.write(fileSize, ByteBuffer.wrap(ZEROS, 0, length));
+      fileSize += length;
     }
-    return Math.clamp(offset, MIN_PADDING_BYTES, MAX_PADDING_BYTES);
   }
 
   void truncateFrom(long position) {
@@ -295,6 +298,7 @@ final class LogSegment {
 
   private void writeWatermark() {
     file.write(0, ByteBuffer.wrap(header.encode(envelope, endPosition)));
+    storedWatermark = endPosition;
   }
 
   /** Deletes the file durably, so that a power loss cannot leave a gap between segments. */

@@ -26,19 +26,17 @@ final class LogSegments {
   private final Envelope envelope;
   private final int segmentBytes;
   private final boolean toleratesDamage;
+  private final WritePolicy writePolicy;
   private final long logId;
 
   /** {@code newLogId} is used unless a segment has an id. */
   LogSegments(
-      Disk directory,
-      FileIdentity identity,
-      int segmentBytes,
-      boolean toleratesDamage,
-      long newLogId) {
+      Disk directory, FileIdentity identity, int segmentBytes, LogMode mode, long newLogId) {
     this.directory = directory;
     this.envelope = SegmentHeader.createEnvelope(identity);
     this.segmentBytes = segmentBytes;
-    this.toleratesDamage = toleratesDamage;
+    this.toleratesDamage = mode == LogMode.TOLERANT;
+    this.writePolicy = new WritePolicy(mode);
     try {
       // An earlier process may have been killed before it synced a creation or a deletion.
       directory.syncDirectory();
@@ -154,7 +152,7 @@ final class LogSegments {
       while (to < records.size() && usedBytes < segmentBytes) {
         usedBytes = RecordLog.getNextPosition(usedBytes, records.get(to++));
       }
-      getTail().appendAndSync(records.subList(from, to), writeBuffer);
+      getTail().appendAndSync(records.subList(from, to), writeBuffer, writePolicy);
     }
   }
 

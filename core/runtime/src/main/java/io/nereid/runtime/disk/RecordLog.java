@@ -60,16 +60,11 @@ public final class RecordLog implements AutoCloseable {
   private long durableChangeCount;
 
   private RecordLog(
-      EventLoop loop,
-      Disk directory,
-      FileIdentity identity,
-      int segmentBytes,
-      boolean toleratesDamage) {
+      EventLoop loop, Disk directory, FileIdentity identity, int segmentBytes, LogMode mode) {
     checkRange("segmentBytes", segmentBytes, 1, MAX_SEGMENT_BYTES);
     this.loop = loop;
     this.segments =
-        new LogSegments(
-            directory, identity, segmentBytes, toleratesDamage, loop.getRandom().nextLong());
+        new LogSegments(directory, identity, segmentBytes, mode, loop.getRandom().nextLong());
     this.retainedPosition = segments.getStartPosition();
     this.endPosition = segments.getEndPosition();
     this.durablePosition = endPosition;
@@ -87,7 +82,16 @@ public final class RecordLog implements AutoCloseable {
    */
   public static RecordLog open(
       EventLoop loop, Disk directory, FileIdentity identity, int segmentBytes) {
-    return new RecordLog(loop, directory, identity, segmentBytes, false);
+    return new RecordLog(loop, directory, identity, segmentBytes, LogMode.STANDALONE);
+  }
+
+  /**
+   * Like {@link #open}, for an owner that recovers its newest records from its peers after every
+   * start. Under load, damage to the last 256 KiB may be taken for a torn tail and dropped.
+   */
+  public static RecordLog openReplicated(
+      EventLoop loop, Disk directory, FileIdentity identity, int segmentBytes) {
+    return new RecordLog(loop, directory, identity, segmentBytes, LogMode.REPLICATED);
   }
 
   public static RecordLog open(EventLoop loop, Disk directory, FileIdentity identity) {
@@ -103,14 +107,15 @@ public final class RecordLog implements AutoCloseable {
   }
 
   /**
-   * Opens a log that is never truncated or trimmed, and whose owner can fetch lost records again.
-   * Damaged and missing segments are left as they are, and only reads of their lost records fail.
+   * Opens a replicated log that is never truncated or trimmed, and whose owner can fetch lost
+   * records again. Damaged and missing segments are left as they are, and only reads of their lost
+   * records fail.
    *
    * @throws ForeignDataException if a segment belongs to another network
    */
   public static RecordLog openTolerant(
       EventLoop loop, Disk directory, FileIdentity identity, int segmentBytes) {
-    return new RecordLog(loop, directory, identity, segmentBytes, true);
+    return new RecordLog(loop, directory, identity, segmentBytes, LogMode.TOLERANT);
   }
 
   /** Returns the random id that tells this log from an earlier or later one in its directory. */

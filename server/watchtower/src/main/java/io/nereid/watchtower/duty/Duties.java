@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Duties {
   private static final Duration TOTALS_CHECK_PERIOD = Duration.ofSeconds(1);
+  private static final Duration TOTALS_FLUSH_INTERVAL = Duration.ofMillis(100);
 
   private final LedgerClient ledger;
   private final Map<Integer, ZoneDuties> zones = new TreeMap<>();
@@ -62,6 +63,7 @@ public final class Duties {
             this::getFollowedHeight);
     ledger.followHead(this::handleHead);
     completeTotals(env.loop());
+    flushTotals(env.loop());
   }
 
   /** Returns the last ledger block whose events are processed; 0 while exits are being loaded. */
@@ -89,6 +91,24 @@ public final class Duties {
       repeat.accept(false);
     } else {
       incomplete.get(loop.getRandom().nextInt(incomplete.size())).readMissingBlocks(repeat);
+    }
+  }
+
+  /**
+   * Flushes one zone at a time: equally loaded zones are all due at once, and each flush holds its
+   * whole file in the heap.
+   */
+  private void flushTotals(EventLoop loop) {
+    List<TotalsTable> due =
+        zones.values().stream()
+            .map(ZoneDuties::getTotalsTable)
+            .filter(TotalsTable::isFlushDue)
+            .toList();
+    if (due.isEmpty()) {
+      loop.schedule(TOTALS_CHECK_PERIOD, () -> flushTotals(loop));
+    } else {
+      due.get(loop.getRandom().nextInt(due.size()))
+          .flush(_ -> loop.schedule(TOTALS_FLUSH_INTERVAL, () -> flushTotals(loop)));
     }
   }
 

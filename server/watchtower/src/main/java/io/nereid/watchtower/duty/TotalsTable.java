@@ -57,6 +57,7 @@ final class TotalsTable {
   private Encoder newRows = new Encoder();
   private long fileHeight;
   private int fileBytes;
+  private long flushedNanos;
 
   /** The file and {@code newRows} include every block up to this one. */
   private long coveredHeight;
@@ -80,7 +81,7 @@ final class TotalsTable {
     this.lastFollowedHeight = archive.getStatus().actionableHeight();
     this.firstFollowedHeight = lastFollowedHeight + 1;
     archive.addBlockListener(this::followBlock);
-    loop.scheduleRepeating(FLUSH_PERIOD, () -> flush(_ -> {}));
+    this.flushedNanos = loop.nanoTime();
     List<Content> stored = new ArrayList<>();
     loop.runBlocking(
         () -> stored.add(readFile()),
@@ -108,7 +109,6 @@ final class TotalsTable {
           if (blocks != null) {
             blocks.forEach(this::addRows);
             coverBlocks(fromHeight + blocks.size() - 1);
-            flushIfDue();
           }
           onFinished.accept(blocks != null);
         });
@@ -136,7 +136,6 @@ final class TotalsTable {
     addRows(block);
     lastFollowedHeight = block.getHeader().height();
     coverBlocks(coveredHeight);
-    flushIfDue();
   }
 
   private void coverBlocks(long height) {
@@ -164,21 +163,22 @@ final class TotalsTable {
         new ExitTotals(channel.key(), sequence, totals.debitTotal(), totals.creditTotal()));
   }
 
-  private void flushIfDue() {
-    if (newRows.size() >= Math.max(MIN_FLUSH_BYTES, fileBytes / FILE_BYTES_PER_NEW_BYTE)) {
-      flush(_ -> {});
-    }
+  boolean isFlushDue() {
+    return !busy
+        && (newRows.size() >= Math.max(MIN_FLUSH_BYTES, fileBytes / FILE_BYTES_PER_NEW_BYTE)
+            || loop.nanoTime() - flushedNanos >= FLUSH_PERIOD.toNanos());
   }
 
   /**
    * Merges the new rows into the file, and passes all rows to {@code callback}, or null if it was
    * damaged.
    */
-  private void flush(Consumer<@Nullable Bytes> callback) {
+  void flush(Consumer<@Nullable Bytes> callback) {
     if (busy) {
       return;
     }
     busy = true;
+    flushedNanos = loop.nanoTime();
     byte[] added = Arrays.copyOf(newRows.getBuffer(), newRows.size());
     newRows = new Encoder();
     long expectedHeight = fileHeight;
@@ -218,17 +218,15 @@ final class TotalsTable {
   private static Bytes mergeRows(Bytes stored, byte[] added) {
     Map<PublicKey, ExitTotals> updates = new LinkedHashMap<>();
     forEachRow(added, row -> updates.merge(row.owner(), row, TotalsTable::mergeRow));
-    return new Bytes(
-        Encoder.collectBytes(
-            out -> {
-              forEachRow(
-                  stored.array(),
-                  row -> {
-                    ExitTotals update = updates.remove(row.owner());
-                    ROW_CODEC.write(out, update == null ? row : mergeRow(row, update));
-                  });
-              updates.values().forEach(row -> ROW_CODEC.write(out, row));
-            }));
+    Encoder out = new Encoder(stored.size() + added.length);
+    forEachRow(
+        stored.array(),
+        row -> {
+          ExitTotals update = updates.remove(row.owner());
+          ROW_CODEC.write(out, update == null ? row : mergeRow(row, update));
+        });
+    updates.values().forEach(row -> ROW_CODEC.write(out, row));
+    return new Bytes(out.toByteArray());
   }
 
   private static List<ExitTotals> selectRows(Bytes rows, List<PublicKey> owners) {

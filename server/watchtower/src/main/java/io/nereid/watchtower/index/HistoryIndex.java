@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryIndex {
   static final int MERGE_WIDTH = 8;
 
-  /** Runs of this level, about 32 GiB each, are not merged, which bounds a merge's disk space. */
+  /** Runs of this level, about 100 GiB each, are not merged, which bounds a merge's disk space. */
   private static final int MAX_LEVEL = 4;
 
   /**

@@ -52,10 +52,6 @@ public final class RecordArray {
     return new IndexEntry(words[start + 2], words[start + 3], (int) words[start + 1]);
   }
 
-  boolean hasKey(int index, IndexKey key) {
-    return getKeyHigh(index) == key.high() && getKeyLow(index) == key.low();
-  }
-
   /** Orders records by key, then by sequence. */
   int compareRecord(int index, long keyHigh, int keyLow, long sequence) {
     int order = Long.compare(getKeyHigh(index), keyHigh);

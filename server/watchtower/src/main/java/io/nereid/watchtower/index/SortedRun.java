@@ -7,6 +7,7 @@ import io.nereid.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,16 @@ final class SortedRun implements EntrySource {
   static final int PAGE_RECORDS = PAGE_BYTES / RecordArray.RECORD_BYTES - 1;
   static final int CHECKSUM_OFFSET = PAGE_BYTES - Integer.BYTES;
 
-  private static final int MAX_CACHED_PROBES = 4_096;
+  private static final int MAX_CACHED_PROBES = 65_536;
+  private static final int PROBE_WORDS = 3;
+  private static final int MAX_CACHED_KEY_STARTS = 8_192;
+
+  /** Direct, since the JDK would copy a heap buffer through one. */
+  private static final ThreadLocal<ByteBuffer> PAGE_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PAGE_BYTES));
+
+  /** The lowest sequence of {@code key} in this run. */
+  private record KeyStart(IndexKey key, long sequence) {}
 
   /**
    * @param id random, so that no page of an earlier or foreign run passes its checksum
@@ -45,8 +55,17 @@ final class SortedRun implements EntrySource {
   private final @Nullable DiskFile file;
   private final long pageCount;
 
-  /** The first record of the pages at the top of the binary search, in heap order. */
-  private final AtomicReferenceArray<RecordArray> probes;
+  /**
+   * The first record of the pages at the top of the binary search, in heap order: the key's high
+   * word, the sequence, and the key's low word above a bit that marks the probe as present.
+   */
+  private final AtomicLongArray probes;
+
+  /**
+   * A direct-mapped cache, with which the lookup of an old block or confirmation skips the newer
+   * runs.
+   */
+  private final AtomicReferenceArray<KeyStart> keyStarts;
 
   /** Owned by the event loop: the index itself, and each open view. */
   private int referenceCount = 1;
@@ -64,7 +83,10 @@ final class SortedRun implements EntrySource {
     this.path = directory + "/" + descriptor.getFileName();
     this.pageCount = Math.ceilDiv(descriptor.recordCount(), PAGE_RECORDS);
     this.verifiedPageCount = pageCount;
-    this.probes = new AtomicReferenceArray<>((int) Math.min(MAX_CACHED_PROBES, 2 * pageCount));
+    this.probes =
+        new AtomicLongArray(PROBE_WORDS * (int) Math.min(MAX_CACHED_PROBES, 2 * pageCount));
+    this.keyStarts =
+        new AtomicReferenceArray<>(Math.clamp(descriptor.recordCount(), 1, MAX_CACHED_KEY_STARTS));
     this.file = openFile(directory);
   }
 
@@ -112,7 +134,7 @@ final class SortedRun implements EntrySource {
   void verifyPages(int maxPageCount) {
     try {
       for (int i = 0; i < maxPageCount && !isVerified(); i++) {
-        readPage(verifiedPageCount++);
+        borrowPage(verifiedPageCount++);
       }
     } catch (CorruptDataException e) {
       // The read has marked the run as damaged.
@@ -143,16 +165,27 @@ final class SortedRun implements EntrySource {
 
   @Override
   public @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
-    RecordArray page = readPage(findPage(key, sequence));
-    int index = countUpTo(page, key, sequence) - 1;
-    return index >= 0 && page.hasKey(index, key) ? page.getEntry(index) : null;
+    int slot = Math.floorMod(key.low(), keyStarts.length());
+    KeyStart start = keyStarts.get(slot);
+    if (start != null && start.key.equals(key) && sequence < start.sequence) {
+      return null;
+    }
+    IndexPage page = borrowPage(findPage(key, sequence));
+    int count = page.countUpTo(key, sequence);
+    if (page.hasKey(count - 1, key)) {
+      return page.getEntry(count - 1);
+    }
+    if (page.hasKey(count, key)) {
+      keyStarts.set(slot, new KeyStart(key, page.getEntry(count).sequence()));
+    }
+    return null;
   }
 
   @Override
   public void collectEntries(IndexKey key, long fromSequence, int limit, List<IndexEntry> entries) {
     for (long pageIndex = findPage(key, fromSequence - 1); pageIndex < pageCount; pageIndex++) {
-      RecordArray page = readPage(pageIndex);
-      for (int index = countUpTo(page, key, fromSequence - 1); index < page.size(); index++) {
+      IndexPage page = borrowPage(pageIndex);
+      for (int index = page.countUpTo(key, fromSequence - 1); index < page.recordCount(); index++) {
         if (entries.size() >= limit || !page.hasKey(index, key)) {
           return;
         }
@@ -168,7 +201,7 @@ final class SortedRun implements EntrySource {
     long node = 1;
     while (high - low > 1) {
       long middle = (low + high) >>> 1;
-      if (readProbe(node, middle).compareRecord(0, key.high(), key.low(), sequence) <= 0) {
+      if (compareProbe(node, middle, key, sequence) <= 0) {
         low = middle;
         node = 2 * node + 1;
       } else {
@@ -179,35 +212,33 @@ final class SortedRun implements EntrySource {
     return low;
   }
 
-  private RecordArray readProbe(long node, long pageIndex) {
-    boolean cacheable = node < probes.length();
-    RecordArray probe = cacheable ? probes.get((int) node) : null;
-    if (probe == null) {
-      probe = new RecordArray(1);
-      probe.addFrom(readPage(pageIndex), 0);
-      if (cacheable) {
-        probes.set((int) node, probe);
-      }
+  /**
+   * Compares the first record of a page, which is {@code node} of the search, with the given one.
+   */
+  private int compareProbe(long node, long pageIndex, IndexKey key, long sequence) {
+    int offset = (int) Math.min(node * PROBE_WORDS, probes.length());
+    if (offset < probes.length() && probes.get(offset + 2) != 0) {
+      int order = Long.compare(probes.get(offset), key.high());
+      order = order != 0 ? order : Integer.compare((int) (probes.get(offset + 2) >> 1), key.low());
+      return order != 0 ? order : Long.compare(probes.get(offset + 1), sequence);
     }
-    return probe;
-  }
-
-  private static int countUpTo(RecordArray page, IndexKey key, long sequence) {
-    int low = 0;
-    int high = page.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (page.compareRecord(middle, key.high(), key.low(), sequence) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    RecordArray first = RecordArray.readFrom(borrowPage(pageIndex).bytes(), 1);
+    if (offset < probes.length()) {
+      probes.set(offset, first.getKeyHigh(0));
+      probes.set(offset + 1, first.getSequence(0));
+      probes.set(offset + 2, (long) first.getKeyLow(0) << 1 | 1);
     }
-    return low;
+    return first.compareRecord(0, key.high(), key.low(), sequence);
   }
 
   RecordArray readPage(long pageIndex) {
-    ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
+    IndexPage page = borrowPage(pageIndex);
+    return RecordArray.readFrom(page.bytes(), page.recordCount());
+  }
+
+  /** Reads a page that is valid until this thread reads the next one. */
+  private IndexPage borrowPage(long pageIndex) {
+    ByteBuffer page = PAGE_BUFFER.get().clear();
     try {
       if (file == null) {
         throw new CorruptDataException(path + " is missing");
@@ -221,7 +252,7 @@ final class SortedRun implements EntrySource {
       throw e;
     }
     long remaining = descriptor.recordCount() - pageIndex * PAGE_RECORDS;
-    return RecordArray.readFrom(page.clear(), (int) Math.min(PAGE_RECORDS, remaining));
+    return new IndexPage(page.clear(), (int) Math.min(PAGE_RECORDS, remaining));
   }
 
   static int computeChecksum(long runId, long pageIndex, ByteBuffer buffer, int pageOffset) {

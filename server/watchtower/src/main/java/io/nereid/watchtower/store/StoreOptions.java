@@ -20,7 +20,7 @@ public record StoreOptions(
     int localSegments,
     long localIndexBytes) {
   public static final StoreOptions DEFAULT =
-      new StoreOptions(1 << 18, 128 << 20, 192 << 20, 1 << 30, 256, 80L << 30);
+      new StoreOptions(1 << 20, 128 << 20, 192 << 20, 1 << 30, 256, 80L << 30);
 
   public StoreOptions {
     Ranges.require("flushRecords", flushRecords, 1, 1 << 21);

@@ -205,6 +205,14 @@ final class ScriptedZone {
     return blocks.getLast();
   }
 
+  /** Frees the memory of the block before the last, which must not be read afterwards. */
+  void discardPreviousBlock() {
+    if (blocks.size() > 1) {
+      blocks.set(blocks.size() - 2, blocks.getFirst());
+      books.set(books.size() - 2, books.getFirst());
+    }
+  }
+
   private CreditOpening createOpening(Address channel) {
     long sequence = creditSequences.getOrDefault(channel, 0L) + 1;
     return new CreditOpening(sequence, Hash.ZERO, 0, Totals.ZERO, Hash.generate(random));

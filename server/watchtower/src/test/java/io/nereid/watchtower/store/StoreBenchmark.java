@@ -2,16 +2,19 @@ package io.nereid.watchtower.store;
 
 import io.nereid.crypto.Ed25519;
 import io.nereid.ledger.LedgerNode;
+import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.BlockReleaser;
+import io.nereid.peer.watchtower.KnownHead;
+import io.nereid.peer.watchtower.ReadPriority;
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.peer.watchtower.WatchtowerClient;
-import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
-import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.LocalDisk;
@@ -22,209 +25,269 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.WatchtowerNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
 import org.slf4j.LoggerFactory;
 
 /**
- * Releases prepared blocks at a fixed rate through three watchtowers in this process, on real
- * threads and disks but without sockets. Arguments: an empty directory, the zone count, blocks per
- * second per zone, payments per block, and seconds, of which the first half is warm-up.
+ * Releases recorded blocks at a fixed rate through three watchtowers in this process, on real
+ * threads and disks but without sockets, and reads payers' history. Arguments: an empty directory,
+ * the recording (created if absent), the zone count, the group count, blocks per second per zone,
+ * payments per second, history pages per second, seconds (the first half is warm-up), and channels
+ * per zone.
  */
 final class StoreBenchmark {
-  private static final int CHANNEL_COUNT = 260_000;
-  private static final double CROSS_ZONE_SHARE = 0.7;
+  private static final int WATCHTOWER_COUNT = 3;
+  private static final int PAGE_LIMIT = 10;
 
-  private record PreparedBlock(BlockHeader header, Bytes payload) {}
+  /** As in a zone's leader. Latency still counts from the scheduled time. */
+  private static final int MAX_UNRELEASED_BLOCKS = 16;
 
   private record Subscription(NodeId node, int topicId) {}
+
+  private record Load(
+      int zoneCount,
+      int groupCount,
+      int blockRate,
+      int paymentRate,
+      int pageRate,
+      int seconds,
+      int channelCount) {}
 
   private final Map<Subscription, BiConsumer<NodeId, byte[]>> receivers = new ConcurrentHashMap<>();
   private final Map<NodeId, NettyEventLoop> loops = new ConcurrentHashMap<>();
   private final RandomGenerator random = new SplittableRandom(1);
-  private final List<PreparedBlock> blocks = new ArrayList<>();
-  private final List<ZoneArchive> archives = new ArrayList<>();
+  private final List<ZoneDriver> drivers = new ArrayList<>();
+  private final Histogram releaseMicros = new ConcurrentHistogram(60_000_000, 2);
+  private final Histogram pageMicros = new ConcurrentHistogram(60_000_000, 2);
+  private final LongAdder recordCount = new LongAdder();
+  private final LongAdder failedPageCount = new LongAdder();
   private final Path directory;
-  private final int zoneCount;
+  private final Load load;
 
-  private StoreBenchmark(Path directory, int zoneCount) {
+  private StoreBenchmark(Path directory, Load load) {
     this.directory = directory;
-    this.zoneCount = zoneCount;
+    this.load = load;
   }
 
-  public static void main(String[] arguments) {
-    Ed25519.startBatchWarmUp();
-    new StoreBenchmark(Path.of(arguments[0]), Integer.parseInt(arguments[1]))
-        .run(
-            Integer.parseInt(arguments[2]),
-            Integer.parseInt(arguments[3]),
-            Integer.parseInt(arguments[4]));
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Ed25519.awaitBatchWarmUp();
+    int[] values = Stream.of(arguments).skip(2).mapToInt(Integer::parseInt).toArray();
+    Load load =
+        new Load(values[0], values[1], values[2], values[3], values[4], values[5], values[6]);
+    new StoreBenchmark(Path.of(arguments[0]), load).run(Path.of(arguments[1]));
   }
 
-  private void run(int blockRate, int paymentsPerBlock, int seconds) {
+  private void run(Path recordingFile) throws IOException {
     SigningKey ledgerKey = SigningKey.generate(random);
     List<SigningKey> keys =
-        Stream.generate(() -> SigningKey.generate(random)).limit(zoneCount).toList();
+        Stream.generate(() -> SigningKey.generate(random)).limit(load.zoneCount).toList();
     Genesis genesis = StoreFixture.createGenesis(ledgerKey, ledgerKey, keys);
-    prepareBlocks(genesis, keys, blockRate * seconds, paymentsPerBlock);
-    Topology topology = Topologies.create(zoneCount, 3);
+    int roundCount = load.blockRate * load.seconds;
+    if (!Files.exists(recordingFile)) {
+      double paymentsPerBlock = (double) load.paymentRate / load.zoneCount / load.blockRate;
+      BlockRecording.writeFile(
+          recordingFile, genesis, keys, load.channelCount, roundCount, paymentsPerBlock);
+    }
+    startNodes(genesis, ledgerKey);
+    LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+
+    BlockRecording recording = new BlockRecording(recordingFile);
+    long intervalNanos = Duration.ofSeconds(1).toNanos() / load.blockRate / load.groupCount;
+    long scheduledNanos = System.nanoTime();
+    Map<String, Long> initialCosts = Map.of();
+    for (int round = 0; round < roundCount; round++) {
+      if (round <= roundCount / 2) {
+        scheduledNanos = Math.max(scheduledNanos, System.nanoTime() - intervalNanos);
+      }
+      if (round == roundCount / 2) {
+        System.out.println("measuring");
+        initialCosts = measureCosts();
+        releaseMicros.reset();
+        pageMicros.reset();
+        recordCount.reset();
+        failedPageCount.reset();
+      }
+      for (int group = 0; group < load.groupCount; group++) {
+        scheduledNanos += intervalNanos;
+        sendGroupBlocks(group, recording, scheduledNanos);
+      }
+    }
+    printResults(initialCosts);
+  }
+
+  private void startNodes(Genesis genesis, SigningKey ledgerKey) {
+    Topology topology = Topologies.create(load.zoneCount, WATCHTOWER_COUNT);
     startNode(
         NodeId.LEDGER, environment -> LedgerNode.start(environment, genesis, topology, ledgerKey));
     for (NodeId node : topology.getWatchtowers(0)) {
       startNode(
           node,
           environment ->
-              archives.add(
-                  WatchtowerNode.start(
-                          environment,
-                          genesis,
-                          topology,
-                          StoreOptions.DEFAULT,
-                          WatchtowerCredentials.create(
-                              genesis.computeNetworkId(),
-                              ledgerKey,
-                              topology.getSlots(node),
-                              1,
-                              new SplittableRandom(node.index())))
-                      .listArchives()
-                      .getFirst()));
+              WatchtowerNode.start(
+                  environment,
+                  genesis,
+                  topology,
+                  StoreOptions.DEFAULT,
+                  WatchtowerCredentials.create(
+                      genesis.computeNetworkId(),
+                      ledgerKey,
+                      topology.getSlots(node),
+                      1,
+                      new SplittableRandom(node.index()))));
     }
-    long[] releaseNanos = new long[blocks.size()];
-    List<BlockReleaser> releasers = new ArrayList<>();
-    List<CompletableFuture<Void>> completions = new ArrayList<>();
-    for (int index = 0; index < zoneCount; index++) {
-      int zone = index;
-      CompletableFuture<Void> completion = new CompletableFuture<>();
-      completions.add(completion);
-      LongConsumer onReleased =
-          height -> {
-            for (int i = (int) (height - 1) * zoneCount + zone;
-                i >= 0 && releaseNanos[i] == 0;
-                i -= zoneCount) {
-              releaseNanos[i] = System.nanoTime();
-            }
-            if (height == (long) blockRate * seconds) {
-              completion.complete(null);
-            }
-          };
-      startNode(
-          NodeId.ofReplica(zone, 0),
-          environment ->
-              releasers.add(
-                  new WatchtowerClient(environment, topology)
-                      .startReleasing(zone, 0, 0, onReleased, _ -> {})));
+    for (int index = 0; index < load.zoneCount; index++) {
+      NodeId node = NodeId.ofReplica(index, 0);
+      if (index > 0 && getGroup(index) == getGroup(index - 1)) {
+        loops.put(node, getLoop(NodeId.ofReplica(index - 1, 0)));
+      }
+      startNode(node, environment -> drivers.add(new ZoneDriver(environment, topology)));
     }
-    LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+  }
 
-    int warmUpCount = blocks.size() / 2;
-    long intervalNanos = Duration.ofSeconds(seconds).toNanos() / blocks.size();
-    long startNanos = System.nanoTime();
-    Map<String, Long> startCpu = Map.of();
-    for (int i = 0; i < blocks.size(); i++) {
-      LockSupport.parkNanos(startNanos + i * intervalNanos - System.nanoTime());
-      startCpu = i == warmUpCount ? measureCpuNanos() : startCpu;
-      PreparedBlock block = blocks.get(i);
-      BlockReleaser releaser = releasers.get(block.header.zone());
-      getLoop(NodeId.ofReplica(block.header.zone(), 0))
-          .execute(() -> releaser.append(block.header, block.payload.array()));
+  private int getGroup(int zone) {
+    return zone * load.groupCount / load.zoneCount;
+  }
+
+  private void sendGroupBlocks(int group, BlockRecording recording, long scheduledNanos)
+      throws IOException {
+    List<Runnable> sends = new ArrayList<>();
+    EventLoop loop = null;
+    for (ZoneDriver driver : drivers) {
+      if (getGroup(driver.zone) == group) {
+        driver.blockPermits.acquireUninterruptibly();
+        byte[] payload = recording.readPayload();
+        sends.add(() -> driver.sendBlock(payload, scheduledNanos));
+        loop = driver.loop;
+      }
     }
-    completions.forEach(CompletableFuture::join);
-    long[] latencies =
-        IntStream.range(warmUpCount, blocks.size())
-            .mapToLong(i -> releaseNanos[i] - startNanos - i * intervalNanos)
-            .sorted()
-            .toArray();
+    LockSupport.parkNanos(scheduledNanos - System.nanoTime());
+    Objects.requireNonNull(loop).execute(() -> sends.forEach(Runnable::run));
+  }
+
+  private void printResults(Map<String, Long> initialCosts) {
     System.out.printf(
-        "%d payments/s, %d bytes each; release p50 %.1f ms, p99 %.1f ms%n",
-        zoneCount * blockRate * paymentsPerBlock,
-        blocks.stream().mapToLong(block -> block.payload.size()).sum()
-            / blocks.size()
-            / paymentsPerBlock,
-        latencies[latencies.length / 2] / 1e6,
-        latencies[latencies.length * 99 / 100] / 1e6);
-    for (Map.Entry<String, Long> cpu : measureCpuNanos().entrySet()) {
-      double micros = (cpu.getValue() - startCpu.getOrDefault(cpu.getKey(), 0L)) / 1e3;
-      System.out.printf(
-          "  %s: %.2f us per payment%n",
-          cpu.getKey(), micros / latencies.length / paymentsPerBlock);
-    }
-    measureEvidenceReads();
+        "release p50 %.1f ms, p99 %.1f ms, max %.1f ms%n"
+            + "history p50 %.1f ms, p99 %.1f ms; %d pages with %d records, %d failed%n"
+            + "per payment and watchtower:%n",
+        releaseMicros.getValueAtPercentile(50) / 1e3,
+        releaseMicros.getValueAtPercentile(99) / 1e3,
+        releaseMicros.getMaxValue() / 1e3,
+        pageMicros.getValueAtPercentile(50) / 1e3,
+        pageMicros.getValueAtPercentile(99) / 1e3,
+        pageMicros.getTotalCount(),
+        recordCount.sum(),
+        failedPageCount.sum());
+    double divisor = (double) WATCHTOWER_COUNT * load.paymentRate * load.seconds / 2;
+    measureCosts()
+        .forEach(
+            (name, value) ->
+                System.out.printf(
+                    "  %s: %.1f%n", name, (value - initialCosts.getOrDefault(name, 0L)) / divisor));
   }
 
-  private void measureEvidenceReads() {
-    int readCount = 2_000;
-    for (String cacheState : List.of("cold", "warm")) {
-      CompletableFuture<@Nullable Long> result = new CompletableFuture<>();
-      Function<ZoneHistory, @Nullable Long> query =
-          history -> {
-            long startNanos = System.nanoTime();
-            for (int i = 0; i < readCount; i++) {
-              history.readEvidence(ScriptedZone.getChannel(0, random.nextInt(CHANNEL_COUNT)));
-            }
-            return (System.nanoTime() - startNanos) / readCount / 1_000;
-          };
-      getLoop(NodeId.ofWatchtower(0))
-          .execute(() -> archives.getFirst().read(query, result::complete));
-      System.out.printf("  evidence of a random channel, %s: %d us%n", cacheState, result.join());
-    }
-  }
-
-  /** Each block also carries the arrivals and confirmations that the previous round produced. */
-  private void prepareBlocks(
-      Genesis genesis, List<SigningKey> keys, int roundCount, int paymentsPerBlock) {
-    List<ScriptedZone> zones =
-        IntStream.range(0, zoneCount)
-            .mapToObj(
-                zone -> new ScriptedZone(genesis, zone, keys.get(zone), CHANNEL_COUNT, random))
-            .toList();
-    for (int round = 0; round < roundCount; round++) {
-      for (ScriptedZone zone : zones) {
-        for (int i = 0; i < paymentsPerBlock; i++) {
-          int offset = random.nextDouble() < CROSS_ZONE_SHARE ? random.nextInt(1, zoneCount) : 0;
-          zone.addPayment((zone.zone + offset) % zoneCount, "");
-        }
-        ProvenBlock block = zone.signBlock();
-        block
-            .extractDebitSegments()
-            .forEach((peer, segment) -> zones.get(peer).addArrival(segment));
-        block
-            .extractCreditSegments()
-            .forEach((peer, segment) -> zones.get(peer).addEntry(new Entry.Confirmation(segment)));
-        blocks.add(
-            new PreparedBlock(
-                block.getHeader(), new Bytes(BlockReleaser.encodeBlock(block.getBlock()))));
-      }
-    }
-  }
-
-  /** Returns the CPU time of the threads of watchtower 0, by pool. */
-  private static Map<String, Long> measureCpuNanos() {
-    Map<String, Long> nanos = new TreeMap<>();
+  /** Returns the CPU time of the watchtowers' threads by pool, and the process's disk writes. */
+  private static Map<String, Long> measureCosts() {
+    Map<String, Long> costs = new TreeMap<>();
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
-      if (thread.getName().startsWith("watchtower-0")) {
+      if (thread.getName().startsWith("watchtower-")) {
         long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
-        nanos.merge(thread.getName().replaceAll("-\\d+$", ""), cpuNanos, Long::sum);
+        costs.merge(thread.getName().replaceAll("-\\d+", "") + ", us", cpuNanos / 1_000, Long::sum);
       }
     }
-    return nanos;
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/io"))) {
+      lines
+          .filter(line -> line.startsWith("write_bytes"))
+          .forEach(line -> costs.put("written, bytes", Long.parseLong(line.replaceAll("\\D", ""))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return costs;
+  }
+
+  /** The leader of one zone. Owned by its group's event loop. */
+  private final class ZoneDriver {
+    final int zone;
+    final EventLoop loop;
+    final Semaphore blockPermits = new Semaphore(MAX_UNRELEASED_BLOCKS);
+    private final WatchtowerClient client;
+    private final BlockReleaser releaser;
+    private final Deque<Long> unreleasedNanos = new ArrayDeque<>();
+    private int[] payerIndices = new int[1_024];
+    private int payerCount;
+    private long releasedHeight;
+
+    ZoneDriver(Environment environment, Topology topology) {
+      this.zone = environment.network().getLocalNode().zone();
+      this.loop = environment.loop();
+      this.client = new WatchtowerClient(environment, topology);
+      this.releaser = client.startReleasing(zone, 0, 0, this::recordRelease, _ -> {});
+    }
+
+    void sendBlock(byte[] payload, long scheduledNanos) {
+      SignedBlock block = ReleaseTopics.BLOCKS.codec().decode(payload);
+      unreleasedNanos.add(scheduledNanos);
+      releaser.append(block.header(), payload);
+      double pagesPerBlock = (double) load.pageRate / load.zoneCount / load.blockRate;
+      for (int i = (int) (pagesPerBlock + loop.getRandom().nextDouble()); i > 0; i--) {
+        if (payerCount > 0) {
+          readHistory(payerIndices[loop.getRandom().nextInt(payerCount)], scheduledNanos);
+        }
+      }
+      for (Entry entry : block.entries()) {
+        if (entry instanceof Entry.Debit debit) {
+          if (payerCount == payerIndices.length) {
+            payerIndices = Arrays.copyOf(payerIndices, 2 * payerCount);
+          }
+          payerIndices[payerCount++] =
+              (int) debit.transfer().terms().sender().key().value().word1();
+        }
+      }
+    }
+
+    private void readHistory(int channelIndex, long scheduledNanos) {
+      releaser.confirm(() -> {});
+      client.queryStates(
+          new PageQuery(ScriptedZone.getChannel(zone, channelIndex), 1, PAGE_LIMIT, null),
+          new KnownHead(0, 0),
+          ReadPriority.HISTORY,
+          page -> {
+            pageMicros.recordValue(Math.max(0, System.nanoTime() - scheduledNanos) / 1_000);
+            failedPageCount.add(page == null ? 1 : 0);
+            recordCount.add(page == null ? 0 : page.states().size());
+          });
+    }
+
+    private void recordRelease(long height) {
+      for (; releasedHeight < height; releasedHeight++) {
+        blockPermits.release();
+        releaseMicros.recordValue(
+            Math.max(0, System.nanoTime() - unreleasedNanos.remove()) / 1_000);
+      }
+    }
   }
 
   private NettyEventLoop getLoop(NodeId node) {
@@ -233,14 +296,17 @@ final class StoreBenchmark {
 
   private void startNode(NodeId node, Consumer<Environment> factory) {
     NettyEventLoop loop =
-        NettyEventLoop.start(
-            node.toString(),
-            4,
-            failure -> {
-              LoggerFactory.getLogger(StoreBenchmark.class).error("{} failed", node, failure);
-              Runtime.getRuntime().halt(1);
-            });
-    loops.put(node, loop);
+        loops.computeIfAbsent(
+            node,
+            _ ->
+                NettyEventLoop.start(
+                    node.toString(),
+                    4,
+                    failure -> {
+                      LoggerFactory.getLogger(StoreBenchmark.class)
+                          .error("{} failed", node, failure);
+                      Runtime.getRuntime().halt(1);
+                    }));
     Network network =
         new Network() {
           @Override

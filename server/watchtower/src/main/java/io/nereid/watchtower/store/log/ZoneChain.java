@@ -4,6 +4,7 @@ import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.BooksAccumulator;
+import io.nereid.protocol.block.BooksHasher;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.VerificationException;
@@ -36,6 +37,7 @@ public final class ZoneChain {
 
   private final int zone;
   private final Books emptyBooks;
+  private final BooksHasher booksHasher = new BooksHasher();
   private final NavigableMap<Long, StoredBlock> unreleased = new TreeMap<>();
   private final NavigableMap<Long, KnownHeader> recentHeaders = new TreeMap<>();
   private @Nullable ZoneHead releasedHead;
@@ -146,7 +148,7 @@ public final class ZoneChain {
     BooksAccumulator accumulator = new BooksAccumulator(prior);
     block.entries().forEach(accumulator::apply);
     Books books = accumulator.toBooks();
-    if (!books.computeHash().equals(block.header().booksHash())) {
+    if (!booksHasher.computeHash(books).equals(block.header().booksHash())) {
       throw new VerificationException(
           "books_hash of block " + block.header().height() + " does not follow from its entries");
     }

@@ -1,0 +1,11 @@
+package io.nereid.runtime.disk;
+
+/** What the owner of a {@link RecordLog} can recover from other nodes. */
+enum LogMode {
+  /** Nothing. */
+  STANDALONE,
+  /** The newest records, after every start, since it cannot tell an old disk from a current one. */
+  REPLICATED,
+  /** Also any other record. The log is never truncated or trimmed. */
+  TOLERANT
+}
