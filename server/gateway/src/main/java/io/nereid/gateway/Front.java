@@ -19,11 +19,11 @@ import java.util.function.Supplier;
  * connections. Call it on the former, where its callbacks run too.
  */
 final class Front {
-  private final Mailbox<Runnable> toCore;
+  private final CoreQueue toCore;
   private final Mailbox<Runnable> fromCore;
 
-  Front(EventLoop loop, EventLoop coreLoop) {
-    this.toCore = new Mailbox<>(loop, coreLoop, Runnable::run);
+  Front(EventLoop loop, EventLoop coreLoop, CoreQueue toCore) {
+    this.toCore = toCore;
     this.fromCore = new Mailbox<>(coreLoop, loop, Runnable::run);
   }
 

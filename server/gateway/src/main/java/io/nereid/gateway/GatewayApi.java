@@ -60,12 +60,19 @@ final class GatewayApi {
   private final Front front;
   private final Backends backends;
   private final LedgerHeadReads ledgerHead;
+  private final RateLimiter<Address> readLimiter;
   private final Hash networkId;
   private final ChainStream.Context streams;
 
-  GatewayApi(EventLoop loop, EventLoop coreLoop, Backends backends, Hash networkId) {
+  GatewayApi(
+      EventLoop loop,
+      Front front,
+      Backends backends,
+      RateLimiter<Address> readLimiter,
+      Hash networkId) {
     this.loop = loop;
-    this.front = new Front(loop, coreLoop);
+    this.front = front;
+    this.readLimiter = readLimiter;
     this.backends = backends;
     this.ledgerHead = new LedgerHeadReads(front, backends);
     this.networkId = networkId;
@@ -155,14 +162,17 @@ final class GatewayApi {
 
   private void read(HttpExchange exchange, List<String> path, String name) {
     HttpRequest request = exchange.getRequest();
-    Backends.Zone zone = backends.getZone(Address.parse(path.getFirst()).zone());
+    Address channel = Address.parse(path.getFirst());
+    readLimiter.requireWithinRate(channel);
+    Backends.Zone zone = backends.getZone(channel.zone());
     Supplier<Backend> selector =
         HISTORY_READS.contains(name) ? selectHistory(zone, request.query()) : zone::replicas;
     Class<?> type = READ_TYPES.get(name);
-    if (type == null || BatchFormat.CONTENT_TYPE.equals(request.headers().get("accept"))) {
+    if (type == null) {
       forward(exchange, selector);
       return;
     }
+    boolean acceptsBinary = BatchFormat.CONTENT_TYPE.equals(request.headers().get("accept"));
     Map<String, String> headers = selectHeaders(request);
     headers.put("accept", BatchFormat.CONTENT_TYPE);
     front.fetch(
@@ -171,9 +181,15 @@ final class GatewayApi {
         new JsonReply<>(exchange)
             .continueWith(
                 part -> {
+                  // Only authorized reads count, so that a stranger cannot use up the limit.
+                  readLimiter.recordRequest(channel);
                   Map<String, String> labels = TunnelTopics.Field.toMap(part.headers());
-                  labels.put("content-type", "application/json");
-                  exchange.respond(200, labels, Json.encode(BinaryRead.decode(type, part.body())));
+                  byte[] body = part.body().array();
+                  if (!acceptsBinary) {
+                    labels.put("content-type", "application/json");
+                    body = Json.encode(BinaryRead.decode(type, part.body()));
+                  }
+                  exchange.respond(200, labels, body);
                 }));
   }
 

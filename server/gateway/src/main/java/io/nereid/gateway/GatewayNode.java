@@ -4,6 +4,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
@@ -15,8 +16,8 @@ import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,9 @@ public final class GatewayNode {
   private final Hash networkId;
   private final GatewayOptions options;
   private final Backends backends;
-  private final ClientLimiter limiter;
-  private final LongAdder limitedCount = new LongAdder();
+  private final CoreQueue coreQueue;
+  private final RateLimiter<InetAddress> clientLimiter;
+  private final RateLimiter<Address> readLimiter;
   private final BooleanSupplier isWarm;
 
   private GatewayNode(
@@ -46,7 +48,13 @@ public final class GatewayNode {
     this.networkId = genesis.computeNetworkId();
     this.options = options;
     this.backends = new Backends(env, topology);
-    this.limiter = new ClientLimiter(env.loop(), options.clientRequestsPerSecond());
+    this.coreQueue = new CoreQueue(env.loop());
+    this.clientLimiter =
+        new RateLimiter<>(
+            env.loop(), options.clientRequestsPerSecond(), GatewayNode::computeClientKey);
+    this.readLimiter =
+        new RateLimiter<>(
+            env.loop(), options.channelReadsPerSecond(), GatewayNode::computeChannelKey);
     this.isWarm = isWarm;
   }
 
@@ -71,14 +79,15 @@ public final class GatewayNode {
         () -> node.getStatus().zonesWithLeader);
     metrics.registerCounter(
         "nereid_gateway_rate_limited_total",
-        "Requests refused because their client was above its rate.",
-        node.limitedCount::sum);
+        "Requests refused because their client or channel was above its rate.",
+        () -> node.clientLimiter.countRefusals() + node.readLimiter.countRefusals());
     return node;
   }
 
   /** Serves the API for the clients of {@code loop}, on the paths that {@code router} lacks. */
   public void addFront(EventLoop loop, Router router) {
-    Router api = new GatewayApi(loop, env.loop(), backends, networkId).createRouter();
+    Front front = new Front(loop, env.loop(), coreQueue);
+    Router api = new GatewayApi(loop, front, backends, readLimiter, networkId).createRouter();
     router.setFallback(
         (exchange, _) -> {
           admit(exchange);
@@ -91,18 +100,21 @@ public final class GatewayNode {
     if (client == null) {
       return;
     }
-    String path = exchange.getRequest().path();
-    if (!limiter.tryAcquire(client)) {
-      limitedCount.increment();
-      throw new ApiException(
-          ApiError.ofRetryable(
-              ErrorCode.OVERLOADED,
-              "%s is above its limit of %d requests a second"
-                  .formatted(client.getHostAddress(), options.clientRequestsPerSecond()),
-              1_000));
-    } else if (path.equals("/metrics") && !client.isSiteLocalAddress()) {
+    clientLimiter.requireWithinRate(client);
+    clientLimiter.recordRequest(client);
+    if (exchange.getRequest().path().equals("/metrics") && !client.isSiteLocalAddress()) {
       throw new ApiException(ErrorCode.NOT_FOUND, "/metrics is served to private addresses only");
     }
+  }
+
+  /** An IPv6 client is its /64 network. */
+  private static long computeClientKey(InetAddress client) {
+    ByteBuffer address = ByteBuffer.wrap(client.getAddress());
+    return address.remaining() == Integer.BYTES ? address.getInt() : address.getLong();
+  }
+
+  private static long computeChannelKey(Address channel) {
+    return ByteBuffer.wrap(channel.key().toBytes()).getLong() + channel.zone();
   }
 
   /** Returns null for a trusted proxy's own request. */

@@ -2,9 +2,11 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.gateway.GatewayOptions;
 import io.nereid.peer.gateway.TunnelTopics;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Json;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +86,22 @@ class GatewayTest {
       HttpRequest forged = merchant.createRead(suffix, Map.of(), shopper.key, null);
       assertThat(cluster.fetch(GATEWAY, forged).status()).as(suffix).isEqualTo(401);
     }
+  }
+
+  @Test
+  void limitsAChannelsReadsWithoutCountingAStrangers() {
+    startCluster(1);
+    int limit = GatewayOptions.DEFAULT.channelReadsPerSecond();
+
+    assertThat(fetchRepeatedly(shopper.createRead("", Map.of(), merchant.key, null), 2 * limit))
+        .containsOnly(401);
+    List<Integer> statuses =
+        fetchRepeatedly(shopper.createRead("", Map.of(), shopper.key, null), 2 * limit);
+
+    assertThat(statuses).containsOnly(200, ErrorCode.OVERLOADED.getHttpStatus());
+    assertThat(Collections.frequency(statuses, 200)).isGreaterThanOrEqualTo(limit);
+    assertThat(readView(merchant).balance().toLongExact()).isZero();
+    assertThat(submit(shopper.sign(merchant, 25))).isInstanceOf(Outcome.Final.class);
   }
 
   @Test
@@ -221,6 +240,17 @@ class GatewayTest {
     return cluster
         .fetch(GATEWAY, account.createRead("", Map.of(), account.key, null))
         .decodeJson(ChannelView.class);
+  }
+
+  private List<Integer> fetchRepeatedly(HttpRequest request, int count) {
+    List<Integer> statuses = new ArrayList<>();
+    while (statuses.size() < count) {
+      Stream.generate(() -> cluster.send(GATEWAY, request, TIMEOUT))
+          .limit(200)
+          .toList()
+          .forEach(response -> statuses.add(cluster.await(response).status()));
+    }
+    return statuses;
   }
 
   private CreditStream openStream(long from) {

@@ -32,6 +32,12 @@ final class ReportText {
         settings.warmupSeconds(),
         settings.clients(),
         settings.api());
+    BenchReport.ShardState shard = report.shardState();
+    if (shard != null && shard.wallets() != null) {
+      addLine(
+          "Payments", "'nereid bench merge' counts them, since other shards have their merchants");
+      return;
+    }
     addLine(
         "Payments",
         "%,d offered, %,d final (%,.0f/s), %,d abandoned, %,d unknown",

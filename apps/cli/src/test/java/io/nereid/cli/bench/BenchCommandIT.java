@@ -48,6 +48,25 @@ class BenchCommandIT {
   }
 
   @Test
+  void measuresWalletsUntilBothSidesHaveVerified() {
+    JsonNode report =
+        runCommand(
+                "bench --json --clients wallets --zones 2 --shoppers 200 --merchants 20 --rate 20 --seconds 4")
+            .readJson(0);
+
+    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.get("reasons")).isEmpty();
+    assertThat(report.get("final").longValue())
+        .isPositive()
+        .isEqualTo(report.get("offered").longValue());
+    double payerMillis = report.at("/payer_latency_ms/max").doubleValue();
+    double payeeMillis = report.at("/payee_latency_ms/max").doubleValue();
+    assertThat(Math.min(payerMillis, payeeMillis)).isPositive();
+    assertThat(report.at("/latency_ms/max").doubleValue())
+        .isEqualTo(Math.max(payerMillis, payeeMillis));
+  }
+
+  @Test
   void replaysATraceAndThenMergesShardsOnOneCluster() throws IOException {
     Files.writeString(
         directory.resolve("trace.csv"),

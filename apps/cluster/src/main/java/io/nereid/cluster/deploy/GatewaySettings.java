@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link GatewayOptions} that a gateway's {@code node.json} replaces. */
 public record GatewaySettings(
-    @Nullable Integer clientRequestsPerSecond, @Nullable List<String> trustedProxies) {
+    @Nullable Integer clientRequestsPerSecond,
+    @Nullable Integer channelReadsPerSecond,
+    @Nullable List<String> trustedProxies) {
   GatewayOptions toOptions() {
     return new GatewayOptions(
         requireNonNullElse(
             clientRequestsPerSecond, GatewayOptions.DEFAULT.clientRequestsPerSecond()),
+        requireNonNullElse(channelReadsPerSecond, GatewayOptions.DEFAULT.channelReadsPerSecond()),
         requireNonNullElse(trustedProxies, List.<String>of()).stream()
             .map(InetAddress::ofLiteral)
             .collect(Collectors.toUnmodifiableSet()));

@@ -12,19 +12,18 @@ import java.util.stream.Stream;
 final class GatewaySelector extends ServerSelector {
   private final List<Topology.Endpoint> gateways;
 
-  GatewaySelector(
-      String name, List<Topology.Endpoint> gateways, int initialIndex, List<String> fallbackUrls) {
+  GatewaySelector(String name, List<Topology.Endpoint> gateways, List<String> fallbackUrls) {
     super(
         name,
         Stream.concat(gateways.stream().map(Topology.Endpoint::url), fallbackUrls.stream())
             .toList(),
-        initialIndex);
+        0);
     this.gateways = gateways;
   }
 
   @Override
   public String getStreamUrl() {
-    int index = getUrls().indexOf(getUrl());
+    int index = getIndex();
     return index < gateways.size() ? gateways.get(index).streamUrl() : getUrl();
   }
 

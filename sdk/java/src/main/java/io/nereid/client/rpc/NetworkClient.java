@@ -11,6 +11,7 @@ import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,11 @@ public final class NetworkClient {
   private final LedgerHttpClient ledger;
   private final SealMonitor seals;
 
-  /** Every group starts at this gateway, so that they share connections. */
-  private final int gatewayIndex;
+  /**
+   * In a random order, so that the clients of a lost gateway spread over all others. Every group
+   * uses this order, so that they share connections.
+   */
+  private final List<Topology.Endpoint> gateways;
 
   private final Map<Integer, ZoneClient> zones = new HashMap<>();
   private final Map<Integer, ServerGroup> watchtowersByZone = new HashMap<>();
@@ -50,10 +54,8 @@ public final class NetworkClient {
     this.networkId = genesis.computeNetworkId();
     this.topology = topology;
     this.keyReadExpiry = Deadline.after(loop, Duration.ZERO);
-    this.gatewayIndex =
-        topology.listGateways().isEmpty()
-            ? 0
-            : loop.getRandom().nextInt(topology.listGateways().size());
+    this.gateways = new ArrayList<>(topology.listGateways());
+    Collections.shuffle(gateways, loop.getRandom());
     ServerGroup ledgerNode =
         new ServerGroup(
             loop, http, new ServerSelector("the ledger", listUrls(List.of(NodeId.LEDGER)), 0));
@@ -189,14 +191,10 @@ public final class NetworkClient {
    * Returns {@code direct} if there are no gateways, and otherwise those and {@code fallbackUrls}.
    */
   private ServerGroup preferGateways(ServerGroup direct, List<String> fallbackUrls) {
-    List<Topology.Endpoint> gateways = topology.listGateways();
     return gateways.isEmpty()
         ? direct
         : new ServerGroup(
-            loop,
-            http,
-            new GatewaySelector(
-                direct.selector().toString(), gateways, gatewayIndex, fallbackUrls));
+            loop, http, new GatewaySelector(direct.selector().toString(), gateways, fallbackUrls));
   }
 
   /** An exit must not depend on gateways, so the ledger and the watchtowers can replace them. */

@@ -23,6 +23,10 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
     return urls.get(index);
   }
 
+  final int getIndex() {
+    return index;
+  }
+
   public final List<String> getUrls() {
     return urls;
   }

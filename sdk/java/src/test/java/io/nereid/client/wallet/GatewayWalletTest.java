@@ -49,7 +49,7 @@ class GatewayWalletTest {
             responses.stream()
                 .map(response -> response.request().path())
                 .filter(path -> !path.endsWith("/stream")))
-        .hasSize(1);
+        .isEmpty();
 
     for (Host gateway : gateways) {
       gateway.crash();

@@ -1,0 +1,63 @@
+package io.nereid.gateway;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
+
+/**
+ * Limits each subject to a rate of requests, with one second of burst. Subjects share a fixed table
+ * by a secret hash, so its memory is bounded and nobody can aim at another's slot. Thread-safe.
+ */
+final class RateLimiter<T> {
+  private static final int SLOT_BITS = 18;
+  private static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final EventLoop clock;
+  private final ToLongFunction<T> keyFunction;
+  private final long startTime;
+  private final int requestsPerSecond;
+  private final long multiplier;
+  private final LongAdder refusalCount = new LongAdder();
+
+  /** By slot, the time at which its requests so far are paid for. */
+  private final AtomicLongArray dueTimes = new AtomicLongArray(1 << SLOT_BITS);
+
+  RateLimiter(EventLoop loop, int requestsPerSecond, ToLongFunction<T> keyFunction) {
+    this.clock = loop;
+    this.keyFunction = keyFunction;
+    this.startTime = loop.nanoTime();
+    this.requestsPerSecond = requestsPerSecond;
+    this.multiplier = loop.getRandom().nextLong() | 1;
+  }
+
+  /** Throws an {@link ApiException} if {@code subject} is above its rate. */
+  void requireWithinRate(T subject) {
+    if (dueTimes.get(computeSlot(subject)) - (clock.nanoTime() - startTime) >= BURST_NANOS) {
+      refusalCount.increment();
+      throw new ApiException(
+          ApiError.ofRetryable(
+              ErrorCode.OVERLOADED,
+              "%s is above its limit of %d requests a second".formatted(subject, requestsPerSecond),
+              1_000));
+    }
+  }
+
+  void recordRequest(T subject) {
+    long now = clock.nanoTime() - startTime;
+    dueTimes.updateAndGet(
+        computeSlot(subject), due -> Math.max(due, now) + BURST_NANOS / requestsPerSecond);
+  }
+
+  long countRefusals() {
+    return refusalCount.sum();
+  }
+
+  private int computeSlot(T subject) {
+    return (int) ((keyFunction.applyAsLong(subject) * multiplier) >>> (Long.SIZE - SLOT_BITS));
+  }
+}
