@@ -23,6 +23,7 @@
     <module>sdk/java</module>
     <module>apps/cluster</module>
     <module>apps/console</module>
+    <module>apps/merchant</module>
     <module>apps/cli</module>
     <module>tools/simulator</module>
     <module>tools/harness</module>
@@ -117,6 +118,11 @@
       </dependency>
       <dependency>
         <groupId>io.nereid</groupId>
+        <artifactId>nereid-merchant</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nereid</groupId>
         <artifactId>nereid-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -171,6 +177,21 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>com.zaxxer</groupId>
+        <artifactId>HikariCP</artifactId>
+        <version>7.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>org.xerial</groupId>
+        <artifactId>sqlite-jdbc</artifactId>
+        <version>3.54.1.0</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

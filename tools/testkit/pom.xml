@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
+      <artifactId>nereid-merchant</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
       <artifactId>nereid-harness</artifactId>
     </dependency>
     <dependency>

@@ -3,6 +3,7 @@ package io.nereid.cli;
 import io.nereid.cli.bench.BenchCommand;
 import io.nereid.cli.wallet.DemoCommand;
 import io.nereid.cli.wallet.ListenCommand;
+import io.nereid.cli.wallet.MerchantCommand;
 import io.nereid.cli.wallet.ReceiptCommand;
 import io.nereid.cli.wallet.WalletCommand;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ final class Subcommands {
 
     // Wallets and merchants.
     factories.put("wallet", () -> WalletCommand.create(arguments.length > 1 ? arguments[1] : ""));
+    factories.put("merchant", () -> new MerchantCommand());
     factories.put("listen", () -> new ListenCommand());
     factories.put("receipt", () -> new ReceiptCommand());
 

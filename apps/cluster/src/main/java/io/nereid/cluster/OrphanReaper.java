@@ -11,14 +11,14 @@ import java.util.stream.Collectors;
  * Kills a set of processes when this JVM ends, even by SIGKILL and even if they are paused. A shell
  * holds the set, and acts when its pipe from this JVM closes.
  */
-final class OrphanReaper implements AutoCloseable {
+public final class OrphanReaper implements AutoCloseable {
   private static final String SCRIPT =
       "trap '' INT TERM HUP; pids=; while read -r line; do pids=$line; done; [ -z \"$pids\" ] || kill -KILL $pids";
 
   private final Set<Long> pids = new TreeSet<>();
   private final PrintStream pipe;
 
-  OrphanReaper() throws IOException {
+  public OrphanReaper() throws IOException {
     Process shell =
         new ProcessBuilder("sh", "-c", SCRIPT)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -28,7 +28,7 @@ final class OrphanReaper implements AutoCloseable {
   }
 
   /** Tracks {@code process} until it exits, after which its pid may be reused. */
-  void track(Process process) {
+  public void track(Process process) {
     updatePids(() -> pids.add(process.pid()));
     var _ = process.onExit().thenRun(() -> updatePids(() -> pids.remove(process.pid())));
   }

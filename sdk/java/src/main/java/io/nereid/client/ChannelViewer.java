@@ -134,9 +134,14 @@ public final class ChannelViewer {
     return new Amounts(connection.getNetwork().getGenesis().currency());
   }
 
+  /** Returns the zone's unsigned summary of the channel, with its clock. */
+  public ChannelView getView() {
+    return connection.await(() -> reader.getView(timeout));
+  }
+
   /** Returns the balance at the zone. */
   public Balance getBalance() {
-    ChannelView view = connection.await(() -> reader.getView(timeout));
+    ChannelView view = getView();
     return Balance.fromEvidence(getAddress(), getEvidence(), view, 0);
   }
 
@@ -150,7 +155,7 @@ public final class ChannelViewer {
    * Returns the channel's exit, if it has paid anything. Only an exiting channel needs the ledger.
    */
   public Optional<PaidExit> findPaidExit() {
-    if (!readsWatchtowers && !connection.await(() -> reader.getView(timeout)).exiting()) {
+    if (!readsWatchtowers && !getView().exiting()) {
       return Optional.empty();
     }
     LedgerHttpClient ledger = connection.call(() -> connection.getNetwork().getLedger());

@@ -9,15 +9,9 @@ import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.merchant.WebhookEndpoint;
 import io.nereid.client.merchant.WebhookEvent;
 import io.nereid.client.merchant.WebhookForwarder;
-import io.nereid.client.merchant.WebhookSecret;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.ReceivedCredits;
-import io.nereid.runtime.config.SecretFiles;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +29,7 @@ public final class ListenCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin WalletOptions options;
   @Mixin ReadOptions read;
+  @Mixin WebhookSecretOption secret;
 
   @Option(
       names = "--url",
@@ -42,12 +37,6 @@ public final class ListenCommand implements Callable<Integer> {
       required = true,
       description = "The merchant's endpoint.")
   URI url;
-
-  @Option(
-      names = "--secret-file",
-      paramLabel = "FILE",
-      description = "The signing secret, created if absent. Default: webhook.secret in the wallet.")
-  @Nullable Path secretFile;
 
   @Option(
       names = "--name",
@@ -94,7 +83,8 @@ public final class ListenCommand implements Callable<Integer> {
           "--replay is '" + replay + "', expected a range such as 7 or 7-12, without --from");
     }
     ReadCredentials credentials = read.createCredentials(options);
-    WebhookEndpoint endpoint = new WebhookEndpoint(url, loadSecret(), concurrency);
+    WebhookEndpoint endpoint =
+        new WebhookEndpoint(url, secret.loadOrCreate(options.getDirectory(), output), concurrency);
 
     IssuedInvoices invoices = options.getDirectory().getIssuedInvoices();
     try (WalletDirectory.Lock lock =
@@ -125,18 +115,6 @@ public final class ListenCommand implements Callable<Integer> {
           });
     }
     return 0;
-  }
-
-  private WebhookSecret loadSecret() {
-    Path file = secretFile != null ? secretFile : options.path.resolve("webhook.secret");
-    if (!Files.exists(file)) {
-      SecretFiles.write(
-          file,
-          (WebhookSecret.generate(new SecureRandom()).encode() + "\n")
-              .getBytes(StandardCharsets.UTF_8));
-    }
-    output.printProgress("Signing with the secret in " + file + ".");
-    return WebhookSecret.parse(new String(SecretFiles.read(file), StandardCharsets.UTF_8));
   }
 
   private final class Reporter implements WebhookForwarder.Listener {

@@ -53,6 +53,10 @@ public final class ServerTls {
         createIdentity(List.of(credentials.certificate()), credentials.key()), true);
   }
 
+  public static ServerTls ofChain(List<X509Certificate> chain, PrivateKey key) {
+    return new ServerTls(createIdentity(chain, key), true);
+  }
+
   /** Serves {@code chain} to the clients that ask for one of {@code hosts}, from now on. */
   public void setPublicCertificate(Set<String> hosts, List<X509Certificate> chain, PrivateKey key) {
     publicIdentity = new PublicIdentity(hosts, createIdentity(chain, key));

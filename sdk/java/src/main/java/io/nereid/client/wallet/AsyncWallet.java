@@ -18,9 +18,7 @@ import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
@@ -315,18 +313,8 @@ public final class AsyncWallet implements AutoCloseable {
     store.close();
   }
 
-  /** Checks that a zone could accept a transfer from this wallet to {@code recipient}. */
   private void requireValidRecipient(Address recipient) {
-    if (recipient.equals(getAddress())) {
-      throw new MalformedException("recipient " + recipient + " is this wallet's own address");
-    }
-    if (!recipient.isLedgerAccount()) {
-      Ranges.require(
-          "the recipient's zone", recipient.zone(), 0, network.getGenesis().zones().size() - 1L);
-    }
-    if (!recipient.key().isValid()) {
-      throw new MalformedException("recipient " + recipient + " has an invalid public key");
-    }
+    Payment.requireValidRecipient(recipient, getAddress(), network.getGenesis());
   }
 
   private CompletableFuture<PaymentResult> enqueue(

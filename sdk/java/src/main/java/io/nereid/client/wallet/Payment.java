@@ -4,7 +4,9 @@ import io.nereid.client.References;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.Receipt;
 import java.util.HexFormat;
@@ -51,6 +53,19 @@ public record Payment(Address recipient, long amount, String reference) {
   public static String generateReference(RandomGenerator random) {
     return HexFormat.of().toHexDigits(random.nextLong())
         + HexFormat.of().toHexDigits(random.nextLong());
+  }
+
+  /** Checks that a zone could accept a transfer from {@code sender} to {@code recipient}. */
+  public static void requireValidRecipient(Address recipient, Address sender, Genesis genesis) {
+    if (recipient.equals(sender)) {
+      throw new MalformedException("recipient " + recipient + " is this wallet's own address");
+    }
+    if (!recipient.isLedgerAccount()) {
+      Ranges.require("the recipient's zone", recipient.zone(), 0, genesis.zones().size() - 1L);
+    }
+    if (!recipient.key().isValid()) {
+      throw new MalformedException("recipient " + recipient + " has an invalid public key");
+    }
   }
 
   public Key toKey() {

@@ -1,0 +1,106 @@
+package io.nereid.merchant;
+
+import io.nereid.client.ChannelViewer;
+import io.nereid.client.Connection;
+import io.nereid.client.Signer;
+import io.nereid.client.Wallet;
+import io.nereid.merchant.api.ApiRouter;
+import io.nereid.merchant.api.ChannelRoutes;
+import io.nereid.merchant.api.EventRoutes;
+import io.nereid.merchant.api.InvoiceRoutes;
+import io.nereid.merchant.api.PayoutRoutes;
+import io.nereid.merchant.api.RefundRoutes;
+import io.nereid.merchant.leader.LeaderElection;
+import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.Schema;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.netty.HttpLimits;
+import io.nereid.runtime.netty.NettyEventLoop;
+import io.nereid.runtime.netty.NettyHttpServer;
+import io.nereid.runtime.netty.ServerTls;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A merchant's server. Every server on a database serves the API. One, the leader, also follows the
+ * channel, pays and sends webhooks.
+ */
+public final class MerchantServer implements AutoCloseable {
+  private static final Duration ZONE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final NettyEventLoop loop;
+  private final Connection connection;
+  private final LeaderElection election;
+  private final String url;
+
+  /**
+   * Starts a server. Without {@code tls}, {@code address} must be loopback. The caller closes
+   * {@code database}.
+   */
+  public MerchantServer(
+      MerchantConfig config,
+      Database database,
+      InetSocketAddress address,
+      @Nullable ServerTls tls) {
+    Signer signer = config.signer();
+    Schema.migrate(database, signer.networkId(), signer.address());
+    // A standby must learn now, not at a takeover, that its wallet is in use or damaged.
+    Wallet.open(config.wallet(), signer).close();
+    this.connection = Connection.open(config.wallet().readConfig());
+    this.loop = NettyEventLoop.start("merchant-api", 1, failure::complete);
+    this.election = new LeaderElection(config, database, failure::complete);
+    try {
+      ChannelViewer viewer = new ChannelViewer(connection, signer.toCredentials(), ZONE_TIMEOUT);
+      Router router = new Router();
+      ApiRouter api = new ApiRouter(loop, router, database);
+      new InvoiceRoutes(database, signer).addRoutes(api);
+      new RefundRoutes(database, viewer).addRoutes(api);
+      new PayoutRoutes(database, signer.address(), connection.getNetwork().getGenesis())
+          .addRoutes(api);
+      new EventRoutes(database).addRoutes(api);
+      new ChannelRoutes(database, viewer, election::isLeader).addRoutes(api);
+      int port =
+          new NettyHttpServer(loop, router, HttpLimits.DEFAULT, tls, new AtomicInteger())
+              .listen(address)
+              .getPort();
+      String host = address.getHostString();
+      this.url =
+          (tls == null ? "http://" : "https://")
+              + (host.contains(":") ? "[" + host + "]" : host)
+              + ":"
+              + port;
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+    if (tls != null) {
+      loop.execute(() -> loop.scheduleRepeating(Duration.ofHours(1), tls::rotateTicketKeys));
+    }
+    election.start();
+  }
+
+  public String getUrl() {
+    return url;
+  }
+
+  public boolean isLeader() {
+    return election.isLeader();
+  }
+
+  /** Blocks until the server has a failure that it cannot recover from. */
+  public Throwable waitForFailure() {
+    return failure.join();
+  }
+
+  /** Stops, and releases the lease. */
+  @Override
+  public void close() {
+    loop.close();
+    election.close();
+    connection.close();
+  }
+}

@@ -1,0 +1,64 @@
+package io.nereid.merchant.api;
+
+import io.nereid.merchant.store.ApiKey;
+import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.http.HttpRequest;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** An authorized request. {@code pathParameters} are the segments that matched {@code {name}}. */
+record ApiRequest(HttpRequest http, List<String> pathParameters, ApiKey key) {
+  private static final Pattern IDEMPOTENCY_KEY =
+      Pattern.compile("[\\w-][\\w.-]{0," + (RefundReference.MAX_KEY_BYTES - 1) + "}");
+  private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_PAGE_SIZE = 1_000;
+
+  <T> T decodeBody(Class<T> type) {
+    return Json.decodeStrictly(http.body().array(), type);
+  }
+
+  String getIdempotencyKey() {
+    String value = http.headers().getOrDefault("idempotency-key", "");
+    if (!IDEMPOTENCY_KEY.matcher(value).matches()) {
+      throw new MalformedException(
+          "the header Idempotency-Key is '%s', expected 1 to %d letters, digits, '-', '_' or, after the first, '.'"
+              .formatted(value, RefundReference.MAX_KEY_BYTES));
+    }
+    return value;
+  }
+
+  String getPathId() {
+    return requirePrintable("id", pathParameters.getFirst());
+  }
+
+  long getPathSequence() {
+    return Ranges.parse("sequence", pathParameters.getFirst(), 1, Long.MAX_VALUE);
+  }
+
+  long getQueryLong(String name, long defaultValue, long min, long max) {
+    String text = http.query().get(name);
+    return text == null ? defaultValue : Ranges.parse(name, text, min, max);
+  }
+
+  long getPageStart() {
+    return getQueryLong("after", 0, 0, Long.MAX_VALUE);
+  }
+
+  int getPageSize() {
+    return (int) getQueryLong("limit", DEFAULT_PAGE_SIZE, 1, MAX_PAGE_SIZE);
+  }
+
+  static String requirePrintable(String field, String text) {
+    if (text.codePoints()
+        .anyMatch(
+            point ->
+                Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE)) {
+      throw new MalformedException(
+          field + " is '" + text + "', expected no control character or unpaired surrogate");
+    }
+    return text;
+  }
+}

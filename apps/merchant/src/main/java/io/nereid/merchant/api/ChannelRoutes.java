@@ -1,0 +1,76 @@
+package io.nereid.merchant.api;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.nereid.client.ChannelViewer;
+import io.nereid.client.HistoryEntry;
+import io.nereid.client.merchant.DailySummary;
+import io.nereid.client.rpc.Chain;
+import io.nereid.merchant.RequestException;
+import io.nereid.merchant.store.ApiKey;
+import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.DeadLetters;
+import io.nereid.merchant.store.Events;
+import io.nereid.merchant.store.Sql;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Receipt;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The reads that the zone answers, verified here, and the server's progress. */
+public record ChannelRoutes(Database database, ChannelViewer viewer, BooleanSupplier isLeader) {
+  record PaymentBody(@JsonUnwrapped HistoryEntry entry, @Nullable Receipt receipt) {}
+
+  record StatusBody(
+      Address address,
+      Genesis.Currency currency,
+      boolean leader,
+      @JsonUnwrapped Events.Cursors cursors,
+      long deadLetterCount) {}
+
+  public void addRoutes(ApiRouter router) {
+    router.addRoute("GET", "/v1/payments/{sequence}", ApiKey.Scope.READ, this::getPayment);
+    router.addRoute("GET", "/v1/balance", ApiKey.Scope.READ, _ -> viewer.getBalance());
+    router.addRoute("GET", "/v1/summaries/{date}", ApiKey.Scope.READ, this::getSummary);
+    router.addRoute("GET", "/v1/status", ApiKey.Scope.READ, _ -> database.call(this::getStatus));
+  }
+
+  static CreditRecord readPayment(ChannelViewer viewer, long sequence) {
+    return viewer.readPage(Chain.CREDITS, sequence, 1).records().stream()
+        .filter(credit -> credit.source() == CreditRecord.Source.PAYMENT)
+        .findFirst()
+        .orElseThrow(() -> RequestException.ofMissing("payment", sequence));
+  }
+
+  private PaymentBody getPayment(ApiRequest request) {
+    CreditRecord credit = readPayment(viewer, request.getPathSequence());
+    return new PaymentBody(
+        HistoryEntry.fromCredit(credit, viewer.getAmounts()), credit.toReceipt());
+  }
+
+  private DailySummary getSummary(ApiRequest request) {
+    String timeZone = request.http().query().getOrDefault("time_zone", "UTC");
+    try {
+      LocalDate date = LocalDate.parse(request.getPathId());
+      return DailySummary.listDays(viewer, date, date, ZoneId.of(timeZone)).getFirst();
+    } catch (DateTimeException e) {
+      throw new MalformedException(
+          "date is '%s' and time_zone is '%s', expected values such as 2027-01-31 and Europe/Paris"
+              .formatted(request.getPathId(), timeZone));
+    }
+  }
+
+  private StatusBody getStatus(Sql sql) {
+    return new StatusBody(
+        viewer.getAddress(),
+        viewer.getAmounts().currency(),
+        isLeader.getAsBoolean(),
+        new Events(sql).readCursors(),
+        new DeadLetters(sql).countLetters());
+  }
+}

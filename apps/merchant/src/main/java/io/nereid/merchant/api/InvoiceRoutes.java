@@ -1,0 +1,104 @@
+package io.nereid.merchant.api;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.nereid.client.References;
+import io.nereid.client.Signer;
+import io.nereid.merchant.RequestException;
+import io.nereid.merchant.store.ApiKey;
+import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.Invoices;
+import io.nereid.merchant.store.StoredInvoice;
+import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.core.Ranges;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and reads invoices. An invoice's reference is its idempotency key. */
+public final class InvoiceRoutes {
+  private static final long DEFAULT_LIFETIME_SECONDS = 900;
+  private static final long MAX_LIFETIME_SECONDS = Duration.ofDays(366).toSeconds();
+
+  record NewInvoice(
+      String reference,
+      long amount,
+      @Nullable String description,
+      @Nullable Long expiresInSeconds) {}
+
+  record InvoiceBody(@JsonUnwrapped StoredInvoice invoice, String uri) {}
+
+  private final Database database;
+  private final Signer signer;
+  private final Batcher<Invoice.Terms, Map<String, StoredInvoice>> insertions;
+
+  public InvoiceRoutes(Database database, Signer signer) {
+    this.database = database;
+    this.signer = signer;
+    this.insertions =
+        new Batcher<>(
+            batch ->
+                database.callInTransaction(
+                    sql -> {
+                      Invoices invoices = new Invoices(sql);
+                      invoices.insertInvoices(batch);
+                      return invoices.findInvoices(
+                          batch.stream().map(Invoice.Terms::reference).toList());
+                    }));
+  }
+
+  public void addRoutes(ApiRouter router) {
+    router.addRoute("POST", "/v1/invoices", ApiKey.Scope.INVOICE, this::createInvoice);
+    router.addRoute("GET", "/v1/invoices", ApiKey.Scope.READ, this::getInvoice);
+  }
+
+  private InvoiceBody createInvoice(ApiRequest request) {
+    NewInvoice body = request.decodeBody(NewInvoice.class);
+    long lifetime =
+        Ranges.require(
+            "expires_in_seconds",
+            Objects.requireNonNullElse(body.expiresInSeconds, DEFAULT_LIFETIME_SECONDS),
+            1,
+            MAX_LIFETIME_SECONDS);
+    Invoice.Terms terms =
+        new Invoice.Terms(
+            signer.networkId(),
+            signer.address(),
+            body.amount,
+            ApiRequest.requirePrintable("reference", References.requireValid(body.reference)),
+            Instant.now().plusSeconds(lifetime).toEpochMilli(),
+            ApiRequest.requirePrintable(
+                "description", Objects.requireNonNullElse(body.description, "")));
+    StoredInvoice stored = Objects.requireNonNull(insertions.call(terms).get(terms.reference()));
+    if (stored.amount() != terms.amount() || !stored.description().equals(terms.description())) {
+      throw new RequestException(
+          RequestException.Code.CONFLICT,
+          "reference '%s' has an invoice with amount %d and description '%s'"
+              .formatted(stored.reference(), stored.amount(), stored.description()));
+    }
+    return signInvoice(stored);
+  }
+
+  private InvoiceBody getInvoice(ApiRequest request) {
+    String reference =
+        References.requireValid(request.http().query().getOrDefault("reference", ""));
+    StoredInvoice stored =
+        database.call(sql -> new Invoices(sql).findInvoices(List.of(reference))).get(reference);
+    if (stored == null) {
+      throw RequestException.ofMissing("invoice", reference);
+    }
+    return signInvoice(stored);
+  }
+
+  /** Ed25519 is deterministic, so the URI need not be stored. */
+  private InvoiceBody signInvoice(StoredInvoice stored) {
+    return new InvoiceBody(
+        stored,
+        signer
+            .signInvoice(
+                stored.amount(), stored.reference(), stored.description(), stored.parseExpiry())
+            .toUri());
+  }
+}

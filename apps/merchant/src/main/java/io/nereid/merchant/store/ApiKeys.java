@@ -1,0 +1,105 @@
+package io.nereid.merchant.store;
+
+import io.nereid.merchant.RequestException;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The table of API keys. A secret has 256 random bits, so its SHA-256 is safe to store. */
+public record ApiKeys(Sql sql) {
+  /** Returns the new key's secret, which is not stored. */
+  public String createKey(String name, Collection<ApiKey.Scope> scopes, @Nullable Long dailyLimit) {
+    if (!name.matches("[\\w.-]{1,64}")) {
+      throw new MalformedException(
+          "name is '" + name + "', expected 1 to 64 letters, digits, '.', '-' or '_'");
+    }
+    Ranges.requirePositive("the scope count", scopes.size());
+    String secret = "nrk_" + Hash.generate(new SecureRandom());
+    String scopeNames =
+        scopes.stream().distinct().sorted().map(Enum::name).collect(Collectors.joining(","));
+    if (sql.update(
+            "INSERT INTO api_keys (name, secret_hash, scopes, daily_limit) VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
+            name,
+            hashSecret(secret),
+            scopeNames,
+            dailyLimit)
+        == 0) {
+      throw new RequestException(
+          RequestException.Code.CONFLICT, "the API key '" + name + "' exists already");
+    }
+    return secret;
+  }
+
+  public void revokeKey(String name) {
+    if (sql.update("UPDATE api_keys SET revoked = TRUE WHERE name = ?", name) == 0) {
+      throw RequestException.ofMissing("API key", name);
+    }
+  }
+
+  public List<ApiKey> listKeys() {
+    return sql.query("SELECT * FROM api_keys ORDER BY name", ApiKeys::readKey);
+  }
+
+  /** Returns the keys that have one of {@code secretHashes} and are not revoked, by that hash. */
+  public Map<String, ApiKey> findValidKeys(List<String> secretHashes) {
+    return sql
+        .queryByKeys(
+            "SELECT * FROM api_keys WHERE secret_hash IN (:keys) AND NOT revoked",
+            row -> Map.entry(row.getString("secret_hash"), readKey(row)),
+            secretHashes)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /**
+   * Counts {@code amount} against the limit of {@code key}, or throws. The day never moves back.
+   */
+  public void chargeKey(ApiKey key, long amount, Instant now) {
+    long day = LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay();
+    if (key.dailyLimit() == null) {
+      return;
+    }
+    sql.update(
+        "UPDATE api_keys SET spent_day = ?, spent_amount = 0 WHERE name = ? AND spent_day < ?",
+        day,
+        key.name(),
+        day);
+    if (sql.update(
+            "UPDATE api_keys SET spent_amount = spent_amount + ? WHERE name = ? AND daily_limit - spent_amount >= ?",
+            amount,
+            key.name(),
+            amount)
+        == 0) {
+      throw new RequestException(
+          RequestException.Code.DAILY_LIMIT_EXCEEDED,
+          "amount %d would take the API key '%s' above its daily limit of %d"
+              .formatted(amount, key.name(), key.dailyLimit()));
+    }
+  }
+
+  public static String hashSecret(String secret) {
+    return Domain.hashEncoded(secret.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  private static ApiKey readKey(ResultSet row) throws SQLException {
+    return new ApiKey(
+        row.getString("name"),
+        Stream.of(row.getString("scopes").split(",")).map(ApiKey.Scope::valueOf).toList(),
+        Sql.readNullableLong(row, "daily_limit"),
+        row.getBoolean("revoked"));
+  }
+}

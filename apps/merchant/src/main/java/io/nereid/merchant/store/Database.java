@@ -1,0 +1,118 @@
+package io.nereid.merchant.store;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.pool.HikariPool;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.function.Function;
+
+/** A pool of connections, and all that differs between SQLite and PostgreSQL. Thread-safe. */
+public final class Database implements AutoCloseable {
+  private static final String SQLITE_PREFIX = "jdbc:sqlite:";
+  private static final String POSTGRES_PREFIX = "jdbc:postgresql:";
+  private static final int POSTGRES_POOL_SIZE = 16;
+  private static final long SCHEMA_LOCK_ID = 0x6e6572656964L;
+
+  private final HikariDataSource pool;
+  private final boolean isPostgres;
+  private final Runnable commitObserver;
+
+  public Database(String url) {
+    this(url, () -> {});
+  }
+
+  /**
+   * {@code commitObserver} runs before and after each commit, where a test can inject a failure.
+   */
+  public Database(String url, Runnable commitObserver) {
+    this.commitObserver = commitObserver;
+    this.isPostgres = url.startsWith(POSTGRES_PREFIX);
+    if (!isPostgres && !url.startsWith(SQLITE_PREFIX)) {
+      // The rest of the URL may hold a password.
+      throw new IllegalArgumentException(
+          "the database URL starts with '%s', expected %s//HOST/DATABASE or %sFILE"
+              .formatted(url.split("[/?@ ]", 2)[0], POSTGRES_PREFIX, SQLITE_PREFIX));
+    }
+    HikariConfig config = new HikariConfig();
+    config.setJdbcUrl(url);
+    config.setConnectionTimeout(5_000);
+    if (isPostgres) {
+      config.setMaximumPoolSize(POSTGRES_POOL_SIZE);
+      config.addDataSourceProperty("socketTimeout", "30");
+      // A plan that was cached while a table was small would keep scanning all of it.
+      config.setConnectionInitSql(
+          "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off");
+    } else {
+      // SQLite has one writer, and a second one would poll for the lock.
+      config.setMaximumPoolSize(1);
+      config.addDataSourceProperty("journal_mode", "WAL");
+      config.addDataSourceProperty("synchronous", "FULL");
+      config.addDataSourceProperty("transaction_mode", "IMMEDIATE");
+      config.addDataSourceProperty("busy_timeout", "30000");
+    }
+    try {
+      this.pool = new HikariDataSource(config);
+    } catch (HikariPool.PoolInitializationException e) {
+      throw new StoreException(e);
+    }
+  }
+
+  public static String toSqliteUrl(Path file) {
+    return SQLITE_PREFIX + file.toUri();
+  }
+
+  /** Runs {@code work} outside a transaction: each statement commits by itself. */
+  public <T> T call(Function<Sql, T> work) {
+    try (Connection connection = pool.getConnection()) {
+      return work.apply(new Sql(connection));
+    } catch (SQLException e) {
+      throw new StoreException(e);
+    }
+  }
+
+  /** Commits {@code work}. If it throws, the pool rolls it back. */
+  public <T> T callInTransaction(Function<Sql, T> work) {
+    try (Connection connection = pool.getConnection()) {
+      connection.setAutoCommit(false);
+      T result = work.apply(new Sql(connection));
+      commitObserver.run();
+      connection.commit();
+      commitObserver.run();
+      return result;
+    } catch (SQLException e) {
+      throw new StoreException(e);
+    }
+  }
+
+  /** Serializes the transactions of servers that start at the same time. */
+  void lockSchema(Sql sql) {
+    if (isPostgres) {
+      sql.query("SELECT pg_advisory_xact_lock(?)", _ -> true, SCHEMA_LOCK_ID);
+    }
+  }
+
+  /**
+   * Ends the transactions of a paused or disconnected leader, whose row lock would block a
+   * takeover.
+   */
+  void abortLeaderTransactions() {
+    if (isPostgres) {
+      call(
+          sql ->
+              sql.query(
+                  """
+          SELECT pg_terminate_backend(pid) FROM pg_locks
+          WHERE relation = 'leader'::regclass AND mode = 'RowExclusiveLock'
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+          """,
+                  _ -> true));
+    }
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

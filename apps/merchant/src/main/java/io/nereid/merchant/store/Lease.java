@@ -1,0 +1,83 @@
+package io.nereid.merchant.store;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The right to act as the leader. Its safety needs no clock: a transaction commits only in the
+ * current epoch.
+ */
+public record Lease(Database database, long epoch) {
+  /** The lease as a standby sees it. It changes as long as the leader is alive. */
+  public record State(long epoch, long heartbeat) {
+    public boolean isFree() {
+      return heartbeat == 0;
+    }
+  }
+
+  /** Another server has become the leader. */
+  public static final class LostException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    LostException(long epoch) {
+      super("the lease of epoch " + epoch + " has ended");
+    }
+  }
+
+  public static State readState(Database database) {
+    return database
+        .call(
+            sql ->
+                sql.query(
+                    "SELECT epoch, heartbeat FROM leader",
+                    row -> new State(row.getLong(1), row.getLong(2))))
+        .getFirst();
+  }
+
+  /** Starts the next epoch, unless the state has changed from {@code observed}. */
+  public static Optional<Lease> tryAcquire(Database database, State observed) {
+    if (!observed.isFree()) {
+      database.abortLeaderTransactions();
+    }
+    int count =
+        database.call(
+            sql ->
+                sql.update(
+                    "UPDATE leader SET epoch = epoch + 1, heartbeat = 1 WHERE epoch = ? AND heartbeat = ?",
+                    observed.epoch,
+                    observed.heartbeat));
+    return count == 0 ? Optional.empty() : Optional.of(new Lease(database, observed.epoch + 1));
+  }
+
+  /**
+   * Renews the lease and commits {@code work} with it, or throws {@link LostException}. These
+   * transactions are serial.
+   */
+  public <T> T callFenced(Function<Sql, T> work) {
+    return database.callInTransaction(
+        sql -> {
+          if (sql.update("UPDATE leader SET heartbeat = heartbeat + 1 WHERE epoch = ?", epoch)
+              == 0) {
+            throw new LostException(epoch);
+          }
+          return work.apply(sql);
+        });
+  }
+
+  public void runFenced(Consumer<Sql> work) {
+    callFenced(
+        sql -> {
+          work.accept(sql);
+          return true;
+        });
+  }
+
+  /** Lets another server take over at once. */
+  public void release() {
+    database.call(
+        sql ->
+            sql.update(
+                "UPDATE leader SET epoch = epoch + 1, heartbeat = 0 WHERE epoch = ?", epoch));
+  }
+}

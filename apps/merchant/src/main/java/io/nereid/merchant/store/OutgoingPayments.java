@@ -1,0 +1,151 @@
+package io.nereid.merchant.store;
+
+import io.nereid.protocol.core.Address;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The durable queue of refunds and payout rows. Any server adds to it, and the leader pays. */
+public record OutgoingPayments(Sql sql) {
+  private static final long IN_FLIGHT = Long.MAX_VALUE;
+
+  /**
+   * A payment that the leader has taken from the queue.
+   *
+   * @param isUncertain a transfer of an earlier leader may still pay it
+   * @param isCancelled its API key was revoked before its first attempt
+   */
+  public record Attempt(OutgoingPayment payment, boolean isUncertain, boolean isCancelled) {}
+
+  /**
+   * Queues those of {@code payments} whose id and reference are unused, and returns their number.
+   */
+  public int insertPayments(List<OutgoingPayment> payments, @Nullable String apiKey) {
+    long now = System.currentTimeMillis();
+    return sql.updateRows(
+        """
+        INSERT INTO outgoing_payments
+          (kind, request_id, row_index, recipient, amount, reference, payment_sequence, api_key, due_at)
+        VALUES :rows ON CONFLICT DO NOTHING
+        """,
+        payments,
+        payment ->
+            new Object[] {
+              payment.kind().name(),
+              payment.id(),
+              payment.rowIndex(),
+              payment.recipient().toString(),
+              payment.amount(),
+              payment.reference(),
+              payment.paymentSequence(),
+              apiKey,
+              now
+            });
+  }
+
+  public Optional<OutgoingPayment> findRefund(String id) {
+    return listPayments(OutgoingPayment.Kind.REFUND, id).stream().findFirst();
+  }
+
+  public List<OutgoingPayment> listPayments(OutgoingPayment.Kind kind, String id) {
+    return sql.query(
+        "SELECT * FROM outgoing_payments WHERE request_id = ? AND kind = ? ORDER BY row_index",
+        OutgoingPayments::readPayment,
+        id,
+        kind.name());
+  }
+
+  /** Queues the refund {@code id} again. Returns false unless it had failed. */
+  public boolean requeueRefund(String id, String apiKey) {
+    return sql.update(
+            """
+        UPDATE outgoing_payments SET status = 'QUEUED', reason = NULL, api_key = ?, due_at = 0
+        WHERE request_id = ? AND kind = 'REFUND' AND status = 'FAILED'
+        """,
+            apiKey,
+            id)
+        == 1;
+  }
+
+  /**
+   * Queues the attempts of earlier leaders again, first in line. One that timed out may have left a
+   * transfer too.
+   */
+  public void recoverAttempts(long uncertainUntil) {
+    sql.update(
+        "UPDATE outgoing_payments SET uncertain_until = ? WHERE due_at IS NOT NULL AND attempt_count > 0",
+        uncertainUntil);
+    sql.update(
+        "UPDATE outgoing_payments SET due_at = 0 WHERE kind IN ('REFUND', 'PAYOUT') AND due_at = ?",
+        IN_FLIGHT);
+  }
+
+  /** Takes up to {@code limit} due payments from the queue. */
+  public List<Attempt> startAttempts(OutgoingPayment.Kind kind, long timeMillis, int limit) {
+    return sql.query(
+        """
+        UPDATE outgoing_payments SET due_at = ?, attempt_count = attempt_count + 1
+        WHERE (request_id, kind, row_index) IN (
+          SELECT request_id, kind, row_index FROM outgoing_payments
+          WHERE kind = ? AND due_at <= ? ORDER BY due_at, row_index LIMIT ?)
+        RETURNING *, (SELECT revoked FROM api_keys WHERE name = api_key) AS revoked
+        """,
+        row ->
+            new Attempt(
+                readPayment(row),
+                row.getLong("uncertain_until") > timeMillis,
+                row.getBoolean("revoked") && row.getInt("attempt_count") == 1),
+        IN_FLIGHT,
+        kind.name(),
+        timeMillis,
+        limit);
+  }
+
+  public boolean hasDuePayment(OutgoingPayment.Kind kind, long timeMillis) {
+    return sql.queryFirst(
+            "SELECT 1 FROM outgoing_payments WHERE kind = ? AND due_at <= ? ORDER BY due_at DESC LIMIT 1",
+            _ -> true,
+            kind.name(),
+            timeMillis)
+        .isPresent();
+  }
+
+  /**
+   * Stores the outcomes of attempts. {@code retryTime} gives the next attempt of an unfinished
+   * payment.
+   */
+  public void finishAttempts(
+      List<OutgoingPayment> payments, ToLongFunction<OutgoingPayment> retryTime) {
+    sql.updateEach(
+        "UPDATE outgoing_payments SET status = ?, reason = ?, transfer_id = ?, due_at = ? WHERE request_id = ? AND kind = ? AND row_index = ?",
+        payments,
+        payment ->
+            new Object[] {
+              payment.status().name(),
+              payment.reason(),
+              payment.transferId(),
+              payment.isFinished() ? null : retryTime.applyAsLong(payment),
+              payment.id(),
+              payment.kind().name(),
+              payment.rowIndex()
+            });
+  }
+
+  private static OutgoingPayment readPayment(ResultSet row) throws SQLException {
+    return new OutgoingPayment(
+        OutgoingPayment.Kind.valueOf(row.getString("kind")),
+        row.getString("request_id"),
+        row.getInt("row_index"),
+        Address.parse(row.getString("recipient")),
+        row.getLong("amount"),
+        row.getString("reference"),
+        Sql.readNullableLong(row, "payment_sequence"),
+        row.getInt("attempt_count"),
+        OutgoingPayment.Status.valueOf(row.getString("status")),
+        row.getString("reason"),
+        row.getString("transfer_id"));
+  }
+}
