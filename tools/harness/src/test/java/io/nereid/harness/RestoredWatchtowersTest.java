@@ -1,5 +1,10 @@
 package io.nereid.harness;
 
+import java.util.Map;
+import java.util.stream.Stream;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.protocol.api.StatePage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.ledger.Claim;
@@ -12,17 +17,42 @@ import org.junit.jupiter.api.Test;
 /** All of a zone's watchtowers return from old backups, while its replicas are intact. */
 class RestoredWatchtowersTest extends ZoneFixture {
   private final Claim staleExit = ledger.signExit(alice);
-  private final List<DiskImage> backups =
-      watchtowers.stream().map(host -> host.getDrive().copyImage()).toList();
+  private final List<DiskImage> backups = copyDisks();
 
   @Test
   void replicasSupplyTheLostBlocks() {
     pay(alice, bob, 700);
     ledger.runForBlocks(8);
 
-    restoreBackups();
+    restoreBackups(backups);
 
     assertZoneIsWhole(700);
+  }
+
+  @Test
+  void serveNoCurrentReadUntilALeaderConfirmsTheirChains() {
+    simulation.runFor(Duration.ofSeconds(3));
+    List<DiskImage> recentBackups = copyDisks();
+    // The ledger's books would expose the restore.
+    network.partition(
+        Stream.concat(replicas.stream(), watchtowers.stream()).toList(),
+        List.of(simulation.getHost(NodeId.LEDGER)));
+    pay(alice, bob, 700);
+    replicas.forEach(Host::pause);
+    restoreBackups(recentBackups);
+    network.heal();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    for (Host watchtower : watchtowers) {
+      assertThat(alice.readAt(watchtower.getNodeId(), "/states", Map.of()).status()).isEqualTo(503);
+    }
+
+    replicas.forEach(Host::resume);
+    simulation.runFor(Duration.ofSeconds(3));
+    for (Host watchtower : watchtowers) {
+      HttpResponse page = alice.readAt(watchtower.getNodeId(), "/states", Map.of());
+      assertThat(page.decodeJson(StatePage.class).headSequence()).isOne();
+    }
   }
 
   @Test
@@ -38,7 +68,7 @@ class RestoredWatchtowersTest extends ZoneFixture {
     }
     replicas.forEach(Host::losePower);
 
-    restoreBackups();
+    restoreBackups(backups);
     replicas.forEach(Host::start);
 
     assertZoneIsWhole(800);
@@ -55,7 +85,7 @@ class RestoredWatchtowersTest extends ZoneFixture {
           .forEach(replica.getDrive()::deleteFile);
     }
 
-    restoreBackups();
+    restoreBackups(backups);
     replicas.forEach(Host::start);
     simulation.runFor(Duration.ofSeconds(15));
 
@@ -89,10 +119,14 @@ class RestoredWatchtowersTest extends ZoneFixture {
                     .isEqualTo(1));
   }
 
-  private void restoreBackups() {
+  private List<DiskImage> copyDisks() {
+    return watchtowers.stream().map(host -> host.getDrive().copyImage()).toList();
+  }
+
+  private void restoreBackups(List<DiskImage> images) {
     watchtowers.forEach(Host::losePower);
     for (int index = 0; index < watchtowers.size(); index++) {
-      watchtowers.get(index).getDrive().restoreImage(backups.get(index));
+      watchtowers.get(index).getDrive().restoreImage(images.get(index));
     }
     watchtowers.forEach(Host::start);
   }

@@ -226,7 +226,7 @@ public final class BlockReleaser {
       target.confirmedRound = startedRound;
     }
     if (sameGeneration
-        && acknowledgement.standing() == Standing.RECOVERING
+        && acknowledgement.needsRecoveryPoint()
         && tickCount >= target.nextRecoveryTick) {
       target.nextRecoveryTick = tickCount + RECOVERY_RETRY_TICKS;
       long incarnation = target.incarnations.get(target.index);

@@ -88,7 +88,8 @@ public final class QueryTopics {
   /**
    * {@link #BLOCK_ID}: the last stored block, released or not. A watchtower gives no answer until
    * it has recovered, since it may lack blocks that it acknowledged, nor until it has seen {@code
-   * generation}, since it may hold blocks that the cut made void.
+   * generation}, since it may hold blocks that the cut made void. Before a seal, it answers a peer
+   * only once a leader has confirmed its recovery.
    */
   @Variant(9)
   public record RecoveredHead(int generation) implements Query {}

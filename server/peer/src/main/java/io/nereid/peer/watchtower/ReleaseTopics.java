@@ -42,6 +42,7 @@ public final class ReleaseTopics {
    *
    * @param generation the zone's key generation in the newest ledger head that the sender knows
    * @param keyGeneration that of the sender's own signing key
+   * @param needsRecoveryPoint whether the sender's process still waits for a {@link RecoveryPoint}
    * @param synced the end of a chain that the sender has synced
    * @param incarnations for each of the zone's watchtowers, the random id of the process that the
    *     sender takes to be running there, or 0 if it knows none
@@ -52,6 +53,7 @@ public final class ReleaseTopics {
       int generation,
       int keyGeneration,
       Standing standing,
+      boolean needsRecoveryPoint,
       BlockId synced,
       List<Long> incarnations,
       long nonce) {}

@@ -108,6 +108,7 @@ public final class LeaderEndpoint {
                 tracker.getGeneration(),
                 context.incarnations().getLocalKeyGeneration(),
                 tracker.getStanding(),
+                tracker.needsRecoveryPoint(),
                 synced,
                 incarnations,
                 nonce));

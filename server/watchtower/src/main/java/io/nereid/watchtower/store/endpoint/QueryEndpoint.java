@@ -114,7 +114,7 @@ public final class QueryEndpoint {
                   responder);
       case QueryTopics.RecoveredHead(int generation) ->
           responder.accept(
-              tracker.isWitness(generation)
+              (sender.isReplicaOf(zone) ? tracker.isWitness(generation) : tracker.isReadWitness())
                   ? new Bytes(QueryTopics.BLOCK_ID.encode(zoneStore.getChain().getLastId()))
                   : null);
       case FindSnapshot(long maxHeight) -> snapshots.findSnapshot(maxHeight, responder);

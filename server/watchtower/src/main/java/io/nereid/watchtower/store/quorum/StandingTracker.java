@@ -133,6 +133,18 @@ public final class StandingTracker {
     return fence != null && fence.getGeneration() >= generation && hasRecovered(Set.of());
   }
 
+  /**
+   * Returns whether this head may show a peer that its reads are current. Watchtowers that were all
+   * restored agree with each other, so only a leader can tell; a sealed zone has none.
+   */
+  public boolean isReadWitness() {
+    return isWitness(0) && (isSealed() || recovery.isConfirmedByLeader(chain.getSyncedHeight()));
+  }
+
+  public boolean needsRecoveryPoint() {
+    return isAccepting() && !recovery.isConfirmedByLeader(chain.getSyncedHeight());
+  }
+
   /** See {@link ZoneArchive#hasRecovered}. */
   boolean hasRecovered(Set<NodeId> lostPeers) {
     return !contradictsLedger

@@ -19,6 +19,7 @@ final class ZoneRecovery {
   private long booksHeight = UNKNOWN;
   private long releasedHeight = UNKNOWN;
   private boolean complete;
+  private boolean confirmedByLeader;
 
   ZoneRecovery(List<NodeId> peers) {
     this.peers = peers;
@@ -52,8 +53,16 @@ final class ZoneRecovery {
 
   boolean isComplete(long syncedHeight) {
     complete =
-        complete || syncedHeight >= leaderHeight || hasCaughtUpWithPeers(syncedHeight, Set.of());
+        complete
+            || isConfirmedByLeader(syncedHeight)
+            || hasCaughtUpWithPeers(syncedHeight, Set.of());
     return complete;
+  }
+
+  /** Unlike the peers' heights, a leader's also exposes a restore of all three disks. */
+  boolean isConfirmedByLeader(long syncedHeight) {
+    confirmedByLeader = confirmedByLeader || syncedHeight >= leaderHeight;
+    return confirmedByLeader;
   }
 
   /**
