@@ -19,11 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives hosts empty, old and corrupt disks within the fault model: one member of each group of
- * three at a time, and never the ledger.
+ * three at a time, and never the ledger, except its snapshot.
  */
 final class DiskLosses {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
-
   private final RunContext context;
   private final Supervisor supervisor;
   private final Wallets wallets;
@@ -70,6 +68,8 @@ final class DiskLosses {
     boolean isWallet = wallets.isWalletHost(host);
     if (isWallet) {
       wallets.recordDiskLoss(host);
+    } else if (host.getNodeId().role() == NodeId.Role.GATEWAY) {
+      return;
     } else {
       recoveringHosts.add(host);
       hasLostServerDisk = true;
@@ -95,20 +95,35 @@ final class DiskLosses {
             context.listServers().stream()
                 .filter(it -> !it.equals(server) && it.getNodeId().role() == node.role())
                 .toList());
+    damageOneOf(server.getDrive().listPaths(), server, other);
+    markCorrupt(server);
+  }
+
+  /** Stops the ledger, which must then recover from its log alone. */
+  void damageLedgerSnapshot() {
+    Host ledger = context.getLedgerHost();
+    ledger.losePower();
+    damageOneOf(
+        ledger.getDrive().listPaths().stream().filter(it -> it.contains("snapshot")).toList(),
+        ledger,
+        ledger);
+  }
+
+  private void damageOneOf(List<String> paths, Host server, Host other) {
     FileFault fault = context.drawElement(List.of(FileFault.values()));
     SimulatedDrive drive = server.getDrive();
-    FileFault.drawPath(drive.listPaths(), context.getRandom())
+    FileFault.drawPath(paths, context.getRandom())
         .ifPresent(
             path -> {
               context.traceEvent(fault + " " + server + ":" + path);
               context.coverage().increment("file_fault", fault);
+              context.coverage().increment("damaged_file", server.getNodeId().role());
               drive.injectFault(
                   fault,
                   path,
                   backups.getOrDefault(server, drive.copyImage()),
                   other.getDrive().copyImage());
             });
-    markCorrupt(server);
   }
 
   /** A watchtower must never stop for a damaged file. */
@@ -131,10 +146,7 @@ final class DiskLosses {
     return isAllowed;
   }
 
-  /**
-   * The watchtower stays away to the end of the run, unless a rebuild or a restarted peer needs its
-   * replacement.
-   */
+  /** The watchtower stays away to the end of the run, unless a zone cannot go on without it. */
   void loseWatchtower(Host watchtower) {
     if (isLossAllowed(watchtower) && supervisor.tryHold(watchtower)) {
       context.traceEvent(watchtower + " is lost");
@@ -142,21 +154,6 @@ final class DiskLosses {
       watchtower.losePower();
       loseDisk(watchtower, Fault.EMPTY_DISK);
       lostWatchtower = watchtower;
-      replaceIfPeerCannotRecover(watchtower, List.of());
-    }
-  }
-
-  /** Without its third peer, a restarted watchtower recovers only from a leader that serves. */
-  private void replaceIfPeerCannotRecover(Host lost, List<Host> priorUnrecovered) {
-    List<Host> unrecovered =
-        context.listServers().stream()
-            .filter(host -> !host.equals(lost) && shareGroup(host, lost))
-            .filter(supervisor::isRecoveringWatchtower)
-            .toList();
-    if (!Collections.disjoint(unrecovered, priorUnrecovered)) {
-      replaceWatchtower();
-    } else if (lost.equals(lostWatchtower)) {
-      context.schedule(RECOVERY_TIMEOUT, () -> replaceIfPeerCannotRecover(lost, unrecovered));
     }
   }
 
@@ -169,6 +166,8 @@ final class DiskLosses {
   void replaceWatchtower() {
     if (lostWatchtower != null) {
       context.traceEvent(lostWatchtower + " is replaced");
+      context.cluster().replaceWatchtowerKey(lostWatchtower.getNodeId());
+      context.coverage().increment("incident.watchtower_replacement");
       supervisor.release(lostWatchtower);
       lostWatchtower = null;
     }

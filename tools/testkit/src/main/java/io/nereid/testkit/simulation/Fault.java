@@ -30,6 +30,9 @@ public enum Fault {
   BAD_FILE,
   BAD_FILE_WHILE_RUNNING,
 
+  /** The ledger's snapshot, which is derived from its log, has such a fault. */
+  BAD_LEDGER_SNAPSHOT,
+
   /** Every watchtower returns from its backup at once, while the replicas are intact. */
   RESTORED_WATCHTOWERS,
 

@@ -30,6 +30,7 @@ final class FaultInjector {
           Fault.DISK_LOSS_IN_QUORUM,
           Fault.BAD_FILE,
           Fault.BAD_FILE_WHILE_RUNNING,
+          Fault.BAD_LEDGER_SNAPSHOT,
           Fault.RESTORED_WATCHTOWERS);
 
   private final RunContext context;
@@ -97,6 +98,8 @@ final class FaultInjector {
       case FULL_DISK -> fillDisk(host);
       case EMPTY_DISK, OLD_DISK, CORRUPT_DISK, BAD_FILE -> loseDisk(fault, host);
       case BAD_FILE_WHILE_RUNNING -> damageRunningServer(context.drawElement(drawGroup(zone)));
+      case BAD_LEDGER_SNAPSHOT ->
+          holdHost(fault, context.getLedgerHost(), disks::damageLedgerSnapshot);
       case RESTORED_WATCHTOWERS -> restoreWatchtowers();
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(drawGroup(zone));
       case CLOCK_SKEW ->
@@ -263,12 +266,6 @@ final class FaultInjector {
             .toList();
     if (watchtowers.stream().allMatch(it -> it.isRunning() && !supervisor.isHeld(it))
         && disks.tryReserveForRestore()) {
-      // Until they hear from the zone, three old disks look like three restarts, so the restore
-      // procedure keeps readers away.
-      List<Host> clients = new ArrayList<>(context.getSimulation().listHosts());
-      clients.removeAll(context.listServers());
-      cancelOnceCaughtUp(
-          supervisor.listHighestSyncedHeights(), partitions.block(clients, watchtowers));
       for (Host watchtower : watchtowers) {
         holdHost(
             Fault.RESTORED_WATCHTOWERS,
@@ -279,18 +276,6 @@ final class FaultInjector {
             });
       }
     }
-  }
-
-  private void cancelOnceCaughtUp(List<Long> priorHeights, Cancellable partition) {
-    context.schedule(
-        ELECTION_TIME,
-        () -> {
-          if (supervisor.haveAllWatchtowersSynced(priorHeights)) {
-            partition.cancel();
-          } else {
-            cancelOnceCaughtUp(priorHeights, partition);
-          }
-        });
   }
 
   private void loseDiskInQuorum(List<Host> group) {

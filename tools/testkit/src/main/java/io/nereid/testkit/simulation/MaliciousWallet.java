@@ -272,7 +272,7 @@ final class MaliciousWallet {
   }
 
   private void submit(Submission submission) {
-    submit(submission, network.getZone(submission.terms().sender().zone()).getReplicas(), TIMEOUT);
+    submit(submission, network.getZone(submission.terms().sender().zone()).getServers(), TIMEOUT);
   }
 
   private void submit(Submission submission, ServerGroup servers, Duration timeout) {

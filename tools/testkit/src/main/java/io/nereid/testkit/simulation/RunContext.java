@@ -48,6 +48,15 @@ record RunContext(
         host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology());
   }
 
+  boolean isGaugeSet(Host host, String name) {
+    return host.isRunning() && host.getMetrics().getValue(name) == 1;
+  }
+
+  boolean isGaugeSet(Host host, String name, int zone) {
+    return host.isRunning()
+        && host.getMetrics().getValue(name, "zone", Integer.toString(zone)) == 1;
+  }
+
   <T> T drawElement(List<T> elements) {
     return Draws.drawElement(getRandom(), elements);
   }

@@ -73,6 +73,7 @@ public record Scenario(
     SimulatedCluster.Options cluster =
         SimulatedCluster.Options.ofZones(Draws.drawElement(random, List.of(1, 2, 2, 2, 2, 3)))
             .withWatchtowers(Draws.drawElement(random, List.of(3, 3, 3, 4, 6)))
+            .withGateways(Draws.drawElement(random, List.of(0, 0, 1, 2)))
             .withBlockIntervalMillis(blockIntervalMillis)
             .withChallengeWindow(Genesis.MIN_CHALLENGE_WINDOW + random.nextInt(3))
             .withBond(random.nextInt(5) == 0 ? 3 * Wallets.DEPOSIT / 10 : 100 * Wallets.DEPOSIT);

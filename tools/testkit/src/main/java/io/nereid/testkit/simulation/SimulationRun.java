@@ -140,6 +140,7 @@ public final class SimulationRun {
     for (int zone = 0; zone < incidents.size(); zone++) {
       incidents.get(zone).start(roundLength);
       new SealMonitor(context, zone, this::hasFault).start();
+      new LostWatchtowerMonitor(context, disks, zone).start();
     }
     if (context.scenario().losesWatchtower()) {
       Host watchtower = context.drawElement(context.cluster().listWatchtowers(0));

@@ -71,36 +71,6 @@ final class Supervisor {
             .allMatch(active -> active == 1);
   }
 
-  boolean isRecoveringWatchtower(Host watchtower) {
-    return watchtower.isRunning()
-        && listZoneValues(
-                watchtower.getNodeId(), watchtower.getMetrics(), "nereid_watchtower_recovering")
-            .contains(1L);
-  }
-
-  /** Returns, by zone, the highest block that a running watchtower has synced. */
-  List<Long> listHighestSyncedHeights() {
-    return IntStream.range(0, context.getZoneCount())
-        .mapToObj(zone -> summarizeSyncedHeights(zone).getMax())
-        .toList();
-  }
-
-  boolean haveAllWatchtowersSynced(List<Long> heights) {
-    return IntStream.range(0, heights.size())
-        .allMatch(zone -> summarizeSyncedHeights(zone).getMin() >= heights.get(zone));
-  }
-
-  private LongSummaryStatistics summarizeSyncedHeights(int zone) {
-    return context.cluster().listWatchtowers(zone).stream()
-        .mapToLong(
-            host ->
-                host.isRunning()
-                    ? host.getMetrics()
-                        .getValue("nereid_watchtower_synced_height", "zone", Integer.toString(zone))
-                    : 0)
-        .summaryStatistics();
-  }
-
   /** Adds every process's counters to the coverage, and reports the stops that had no cause. */
   void finish() {
     Coverage coverage = context.coverage();

@@ -31,7 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Sees every signature at the moment when it leaves a replica, whether or not it arrives, and
+ * Sees every signature at the moment when it leaves a replica or a gateway, whether or not it arrives, and
  * passes it to the checks.
  */
 final class TrafficObserver {
@@ -119,9 +119,11 @@ final class TrafficObserver {
   }
 
   private void observeResponse(SentResponse response) {
-    if (response.status() != 200 || response.server().getNodeId().role() != NodeId.Role.ZONE) {
+    NodeId.Role role = response.server().getNodeId().role();
+    if (response.status() != 200 || (role != NodeId.Role.ZONE && role != NodeId.Role.GATEWAY)) {
       return;
     }
+    context.coverage().increment("response", role);
     String path = response.request().path();
     byte[] request = response.request().body().array();
     byte[] body = response.body().array();

@@ -101,15 +101,10 @@ final class ZoneIncident {
     return isCommandRunning
         && lost != null
         && (incident != Scenario.Incident.KEY_ROTATION
-            || isGaugeSet(context.getLedgerHost(), "nereid_ledger_zone_key_retired"))
+            || context.isGaugeSet(context.getLedgerHost(), "nereid_ledger_zone_key_retired", zone))
         && (!isLossDeclared
             || context.cluster().listWatchtowers(zone).stream()
-                .anyMatch(host -> isGaugeSet(host, "nereid_watchtower_recovering")));
-  }
-
-  private boolean isGaugeSet(Host host, String name) {
-    return host.isRunning()
-        && host.getMetrics().getValue(name, "zone", Integer.toString(zone)) == 1;
+                .anyMatch(host -> context.isGaugeSet(host, "nereid_watchtower_recovering", zone)));
   }
 
   /** Retires the key of a lost zone that owes nothing, since no exit would ever seal it. */
@@ -218,7 +213,7 @@ final class ZoneIncident {
   }
 
   private void runAfterFallback(Runnable step) {
-    if (isGaugeSet(context.getLedgerHost(), "nereid_ledger_zone_in_fallback")) {
+    if (context.isGaugeSet(context.getLedgerHost(), "nereid_ledger_zone_in_fallback", zone)) {
       scheduleStep(context.drawDuration(MAX_REACTION_TIME), step);
       return;
     }

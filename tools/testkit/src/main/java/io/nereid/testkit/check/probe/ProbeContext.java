@@ -46,7 +46,7 @@ public record ProbeContext(
   }
 
   ChannelReader createReader(Address channel) {
-    return createReader(channel, network.getZone(channel.zone()).getReplicas());
+    return createReader(channel, network.getZone(channel.zone()).getServers());
   }
 
   ChannelReader createReader(Address channel, ServerGroup servers) {

@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Reads busy channels from random replicas and watchtowers. It does not look for the leader, so a
+ * Reads busy channels from random replicas, watchtowers and gateways. It does not look for the leader, so a
  * deposed replica or a lagging watchtower that answers is caught.
  */
 public final class ReadProbe {
@@ -62,15 +62,19 @@ public final class ReadProbe {
 
   private CompletableFuture<Void> readChannel(Address channel) {
     int index = random.nextInt(NodeId.REPLICAS_PER_ZONE);
-    NodeId replica = NodeId.ofReplica(channel.zone(), index);
+    List<NodeId> gateways = context.network().getTopology().listNames(NodeId.Role.GATEWAY);
+    NodeId zoneServer =
+        gateways.isEmpty() || random.nextInt(3) > 0
+            ? NodeId.ofReplica(channel.zone(), index)
+            : gateways.get(random.nextInt(gateways.size()));
     NodeId watchtower = context.network().getTopology().getWatchtowers(channel.zone()).get(index);
     ReadStart start = checker.beginRead(channel);
     long state = chooseSequence(start.sequence());
     long credit = chooseSequence(start.creditSequence());
-    NodeId node = random.nextBoolean() ? replica : watchtower;
+    NodeId node = random.nextBoolean() ? zoneServer : watchtower;
     return switch (random.nextInt(10)) {
       case 0, 1, 2, 3 ->
-          fetch(replica, channel, "", 0)
+          fetch(zoneServer, channel, "", 0)
               .thenAccept(
                   response -> checker.recordView(start, response.decodeJson(ChannelView.class)));
       case 4, 5 ->
