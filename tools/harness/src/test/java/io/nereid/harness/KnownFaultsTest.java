@@ -129,7 +129,8 @@ class KnownFaultsTest extends ZoneFixture {
     failing.forEach(host -> host.getDrive().setFull(false));
     watchtowers.forEach(Host::start);
     ledger.runForBlocks(4);
-    HttpRequest read = alice.createRead("/states", Map.of(), alice.key, null);
+    // No leader runs to confirm the chain. A stale answer can only be shorter.
+    HttpRequest read = alice.createRead("/states", Map.of("consistency", "stale"), alice.key, null);
     StatePage stored =
         cluster.fetch(failing.getFirst().getNodeId(), read).decodeJson(StatePage.class);
     assertThat(stored.headSequence()).isGreaterThanOrEqualTo(payment.terms().sequence() - 1);

@@ -273,6 +273,11 @@ public final class HistoryChecker {
     return history.conservation.listPendingRecipients(zone);
   }
 
+  /** Returns whether {@code channel} got a delivery whose countersignature no client has seen. */
+  public synchronized boolean hasUnmatchedDelivery(Address channel) {
+    return history.getChannel(channel).deliveredIncome.signum() > 0;
+  }
+
   /** Suspends the 30 s bound of P4 until {@link #recordHeal}. */
   public synchronized void recordFault() {
     history.notifyInvariants(Invariant::onFaultStarted);

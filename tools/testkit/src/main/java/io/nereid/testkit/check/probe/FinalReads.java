@@ -140,7 +140,10 @@ public final class FinalReads {
     return context
         .createReader(channel, servers)
         .getEvidence(TIMEOUT)
-        .thenAccept(evidence -> checker.recordStoredEvidence(channel, evidence));
+        .thenAccept(evidence -> checker.recordStoredEvidence(channel, evidence))
+        // The ledger also delivers what the zone credited above its frozen books.
+        .thenCompose(
+            _ -> checker.hasUnmatchedDelivery(channel) ? readCredits(channel, servers, 1) : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Void> readMissingStates(Address channel, ServerGroup servers) {
