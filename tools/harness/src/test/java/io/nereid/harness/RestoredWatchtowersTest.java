@@ -1,17 +1,17 @@
 package io.nereid.harness;
 
-import java.util.Map;
-import java.util.stream.Stream;
-import io.nereid.runtime.net.NodeId;
-import io.nereid.runtime.http.HttpResponse;
-import io.nereid.protocol.api.StatePage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All of a zone's watchtowers return from old backups, while its replicas are intact. */

@@ -5,8 +5,6 @@ import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.FileFault;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

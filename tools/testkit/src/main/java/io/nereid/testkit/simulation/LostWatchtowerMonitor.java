@@ -1,7 +1,7 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.client.rpc.Futures;
+import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;

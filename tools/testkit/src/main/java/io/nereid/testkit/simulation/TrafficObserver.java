@@ -31,8 +31,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Sees every signature at the moment when it leaves a replica or a gateway, whether or not it arrives, and
- * passes it to the checks.
+ * Sees every signature at the moment when it leaves a replica or a gateway, whether or not it
+ * arrives, and passes it to the checks.
  */
 final class TrafficObserver {
   private final RunContext context;

@@ -143,7 +143,10 @@ public final class FinalReads {
         .thenAccept(evidence -> checker.recordStoredEvidence(channel, evidence))
         // The ledger also delivers what the zone credited above its frozen books.
         .thenCompose(
-            _ -> checker.hasUnmatchedDelivery(channel) ? readCredits(channel, servers, 1) : CompletableFuture.completedFuture(null));
+            _ ->
+                checker.hasUnmatchedDelivery(channel)
+                    ? readCredits(channel, servers, 1)
+                    : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Void> readMissingStates(Address channel, ServerGroup servers) {

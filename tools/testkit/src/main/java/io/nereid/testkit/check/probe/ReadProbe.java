@@ -23,8 +23,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Reads busy channels from random replicas, watchtowers and gateways. It does not look for the leader, so a
- * deposed replica or a lagging watchtower that answers is caught.
+ * Reads busy channels from random replicas, watchtowers and gateways. It does not look for the
+ * leader, so a deposed replica or a lagging watchtower that answers is caught.
  */
 public final class ReadProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
