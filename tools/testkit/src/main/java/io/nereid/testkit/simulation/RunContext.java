@@ -40,7 +40,7 @@ record RunContext(
   }
 
   List<Host> listServers() {
-    return cluster.getTopology().listNames().stream().map(getSimulation()::getHost).toList();
+    return cluster.getTopology().listNames().stream().map(getSimulation()::getHost).distinct().toList();
   }
 
   NetworkClient createClient(Host host) {

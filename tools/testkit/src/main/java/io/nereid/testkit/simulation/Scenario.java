@@ -1,5 +1,6 @@
 package io.nereid.testkit.simulation;
 
+import java.util.stream.Gatherers;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.replication.SnapshotPolicy;
@@ -62,7 +63,11 @@ public record Scenario(
     /** The zone and all its watchtowers stop. The watchtowers return after the fallback begins. */
     ALL_WATCHTOWERS_LOST;
 
-    /** Returns whether the zone needs watchtowers that no other zone depends on. */
+    boolean destroysReplicas() {
+  return this == REBUILD || this == DESTRUCTION || this == LONE_WATCHTOWER || losesWatchtowerQuorum();
+}
+
+/** Returns whether the zone needs watchtowers that no other zone depends on. */
     boolean losesWatchtowerQuorum() {
       return this == TWO_WATCHTOWERS_LOST || this == ALL_WATCHTOWERS_LOST;
     }
@@ -71,7 +76,8 @@ public record Scenario(
   static Scenario draw(RandomGenerator random) {
     int blockIntervalMillis = Draws.drawElement(random, List.of(250, 330, 400));
     SimulatedCluster.Options cluster =
-        SimulatedCluster.Options.ofZones(Draws.drawElement(random, List.of(1, 2, 2, 2, 2, 3)))
+        SimulatedCluster.Options.ofZones(Draws.drawElement(random, List.of(1, 2, 2, 2, 3, 3)))
+.withGroupSize(Draws.drawElement(random, List.of(1, 1, 2, 3)))
             .withWatchtowers(Draws.drawElement(random, List.of(3, 3, 3, 4, 6)))
             .withGateways(Draws.drawElement(random, List.of(0, 0, 1, 2)))
             .withBlockIntervalMillis(blockIntervalMillis)
@@ -80,7 +86,7 @@ public record Scenario(
     boolean isSmall = random.nextInt(4) > 0;
     List<Fault> faults = Stream.of(Fault.values()).filter(_ -> random.nextInt(5) < 2).toList();
     List<Incident> incidents =
-        Stream.generate(() -> drawIncident(random)).limit(cluster.zoneCount()).toList();
+        Stream.generate(() -> drawIncident(random)).limit(cluster.zoneCount()).gather(Gatherers.windowFixed(cluster.groupSize())).flatMap(Scenario::shareReplicaLoss).toList();
     return new Scenario(
         incidents.stream().anyMatch(Incident::losesWatchtowerQuorum)
             ? cluster.withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount())
@@ -113,7 +119,16 @@ public record Scenario(
         : Incident.values()[random.nextInt(1, Incident.values().length)];
   }
 
-  private static ZoneOptions drawZoneOptions(RandomGenerator random) {
+  /** The zones of a group lose their replicas together. The operator may rebuild only some. */
+private static Stream<Incident> shareReplicaLoss(List<Incident> group) {
+  if (group.contains(Incident.REBUILD)) {
+    return group.stream().map(it -> it.destroysReplicas() && it != Incident.REBUILD ? Incident.DESTRUCTION : Incident.REBUILD);
+  }
+  boolean isLost = group.stream().anyMatch(Incident::destroysReplicas);
+  return group.stream().map(it -> isLost && !it.destroysReplicas() ? Incident.DESTRUCTION : it);
+}
+
+private static ZoneOptions drawZoneOptions(RandomGenerator random) {
     SnapshotPolicy snapshots =
         new SnapshotPolicy(random.nextInt(8, 80), random.nextInt(8 << 10, 64 << 10));
     int entriesPerUpload = random.nextInt(20, 150);

@@ -1,5 +1,7 @@
 package io.nereid.testkit.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -66,9 +68,11 @@ public final class SimulationRun {
     disks = new DiskLosses(context, supervisor, wallets);
     faults =
         new FaultInjector(context, supervisor, partitions, disks, traffic, wallets.listHosts());
-    for (int zone = 0; zone < context.getZoneCount(); zone++) {
-      incidents.add(new ZoneIncident(context, supervisor, partitions, disks, wallets, zone));
-    }
+    Map<List<Integer>, GroupLoss> losses = new HashMap<>();
+for (int zone = 0; zone < context.getZoneCount(); zone++) {
+ GroupLoss loss = losses.computeIfAbsent(cluster.getTopology().getGroup(zone), zones -> new GroupLoss(context, supervisor, disks, zones));
+ incidents.add(new ZoneIncident(context, supervisor, partitions, disks, wallets, loss, zone));
+}
     probes =
         new ProbeContext(context.createClient(cluster.getClientHost()), checker, wallets::getKey);
     ledger = new LedgerProbe(probes);

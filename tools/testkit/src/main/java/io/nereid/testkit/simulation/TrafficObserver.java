@@ -127,9 +127,9 @@ final class TrafficObserver {
     String path = response.request().path();
     byte[] request = response.request().body().array();
     byte[] body = response.body().array();
-    if (path.equals("/v1/transfers")) {
+    if (path.endsWith("/v1/transfers")) {
       observeOutcome(Json.decode(request, Submission.class), Json.decode(body, Outcome.class));
-    } else if (path.equals("/v1/transfers/batch")) {
+    } else if (path.endsWith("/v1/transfers/batch")) {
       List<Submission> batch = BatchFormat.SUBMISSIONS.decode(request);
       for (Decoder frames = new Decoder(body); frames.position() < body.length; ) {
         BatchFormat.IndexedOutcome item =

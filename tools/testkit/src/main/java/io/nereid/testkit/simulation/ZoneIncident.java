@@ -1,5 +1,6 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.zone.replica.ReplicaKey;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.ClusterException;
@@ -33,7 +34,7 @@ final class ZoneIncident {
   private final Supervisor supervisor;
   private final Partitions partitions;
   private final DiskLosses disks;
-  private final Wallets wallets;
+  private final Wallets wallets; private final GroupLoss groupLoss;
   private final int zone;
   private final Scenario.Incident incident;
   private final List<Host> replicas;
@@ -59,13 +60,12 @@ final class ZoneIncident {
       Supervisor supervisor,
       Partitions partitions,
       DiskLosses disks,
-      Wallets wallets,
-      int zone) {
+      Wallets wallets, GroupLoss groupLoss, int zone) {
     this.context = context;
     this.supervisor = supervisor;
     this.partitions = partitions;
     this.disks = disks;
-    this.wallets = wallets;
+    this.wallets = wallets; this.groupLoss = groupLoss;
     this.zone = zone;
     this.incident = context.scenario().incidents().get(zone);
     this.replicas = context.cluster().listReplicas(zone);
@@ -88,7 +88,8 @@ final class ZoneIncident {
 
   /** Returns whether this incident may now keep {@code anyZone} from answering the ledger. */
   boolean disrupts(int anyZone) {
-    return (anyZone == zone && (outageCount > 0 || isRebuildBlocked()))
+    boolean isAbandoned = incident.destroysReplicas() && incident != Scenario.Incident.REBUILD;
+return (anyZone == zone && (outageCount > 0 || isRebuildBlocked())) || (outageCount > 0 && !isAbandoned && context.cluster().listReplicas(anyZone).equals(replicas))
         || context.cluster().listWatchtowers(anyZone).stream().anyMatch(cutOffHosts::contains);
   }
 
@@ -131,22 +132,9 @@ final class ZoneIncident {
     }
   }
 
-  /** Waits for the faults that hold replicas, since their end would start them again. */
   private void destroyZone(Runnable onDestroyed) {
-    if (replicas.stream().anyMatch(supervisor::isHeld)) {
-      scheduleStep(POLL_PERIOD, () -> destroyZone(onDestroyed));
-      return;
-    }
-    context.traceEvent("zone " + zone + " is destroyed");
-    outageCount++;
-    for (Host replica : replicas) {
-      supervisor.tryHold(replica);
-      replica.losePower();
-      replica.getDrive().wipe();
-    }
-    disks.recordZoneLoss(zone);
-    onDestroyed.run();
-  }
+ if (groupLoss.tryDestroy(zone)) { outageCount++; onDestroyed.run(); } else { scheduleStep(POLL_PERIOD, () -> destroyZone(onDestroyed)); }
+}
 
   /** The holder of the last blocks reaches no peer until its disk is lost, after the seal. */
   private void destroyZoneWithOneCopy() {
@@ -256,7 +244,7 @@ final class ZoneIncident {
   private void rebuildZone() {
     outageCount--;
     for (Host replica : replicas) {
-      scheduleRepair(context.drawDuration(MAX_REACTION_TIME), () -> supervisor.release(replica));
+      scheduleRepair(context.drawDuration(MAX_REACTION_TIME), () -> groupLoss.replaceReplica(replica));
     }
     scheduleRepair(
         context.drawDuration(MAX_REACTION_TIME.multipliedBy(3)),
@@ -364,7 +352,9 @@ final class ZoneIncident {
       newKeys.add(SigningKey.generate(context.getRandom()));
     }
     SigningKey key = newKeys.get(generation - 1);
-    context.cluster().installZoneKey(zone, generation, key);
+    if (incident == Scenario.Incident.REBUILD && generation == 1) {
+ context.cluster().installZoneKey(zone, generation, new ReplicaKey(key, 1));
+} else { context.cluster().installZoneKey(zone, generation, key); }
     return key.getPublicKey();
   }
 
