@@ -169,11 +169,6 @@
         <version>3.3.0</version>
       </dependency>
       <dependency>
-        <groupId>io.microraft</groupId>
-        <artifactId>microraft</artifactId>
-        <version>0.9</version>
-      </dependency>
-      <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>

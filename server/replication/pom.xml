@@ -12,16 +12,12 @@
   </parent>
 
   <artifactId>nereid-replication</artifactId>
-  <description>A replicated log on MicroRaft, with the start-up guard.</description>
+  <description>A Raft log, with the start-up guard.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
       <artifactId>nereid-runtime</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>

@@ -20,6 +20,11 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time, for timeouts. */
   long nanoTime();
 
+  /** Returns the CPU time that the loop's thread, which must be the caller, has used; or 0. */
+  default long getCpuNanos() {
+    return 0;
+  }
+
   /** Returns a generator that is cryptographically strong outside simulation. */
   RandomGenerator getRandom();
 

@@ -1,5 +1,6 @@
 package io.nereid.replication;
 
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** A replica's work as the leader of one term: proposals, replication and the handover. */
+/** A replica's work as the leader of one term: proposals, commits and the handover. */
 final class Leadership {
   static final int MAX_PENDING_PROPOSALS = 1024;
 
@@ -27,32 +28,39 @@ final class Leadership {
   private final int term;
   private final long firstIndex;
   private final LogStore store;
-  private final MicroRaftCore core;
+  private final Election election;
+  private final Runnable onSynced;
   private final PeerSessions sessions;
   private final LeaderTimeout timeout;
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
   private final Deque<byte[]> waitingProposals = new ArrayDeque<>();
   private final Deque<byte[]> unappliedProposals = new ArrayDeque<>();
+  private final Map<NodeId, Long> lastSlowTicks = new LinkedHashMap<>();
+  private long tickCount;
   private List<NodeId> successors = List.of();
   private boolean timeoutNowSent;
 
+  /** Appends the term's first entry. {@code onSynced} runs after each sync of this leader's log. */
   Leadership(
       List<NodeId> peers,
       LogStore store,
-      MicroRaftCore core,
+      Election election,
       PeerSessions sessions,
-      LeaderTimeout timeout) {
+      LeaderTimeout timeout,
+      Runnable onSynced) {
     this.term = store.getTerm();
-    this.firstIndex = store.getLastIndex();
+    this.firstIndex = store.getLastIndex() + 1;
     this.store = store;
-    this.core = core;
+    this.election = election;
+    this.onSynced = onSynced;
     this.sessions = sessions;
     this.timeout = timeout;
+    appendEntry(Bytes.EMPTY);
     peers.forEach(peer -> replicators.put(peer, new Replicator(peer, store, sessions)));
   }
 
   boolean isCurrent() {
-    return core.isLeader() && store.getTerm() == term;
+    return election.isLeader() && store.getTerm() == term;
   }
 
   /** Returns the index of the empty entry that starts the term. Proposals follow it. */
@@ -82,12 +90,13 @@ final class Leadership {
         || (store.isSyncStalled() && store.getCommitIndex() > durableIndex);
   }
 
-  /** Appends and sends whatever can go now. */
+  /** Commits, appends and sends whatever can go now. */
   void advance() {
+    advanceCommitIndex();
     while (successors.isEmpty()
         && !waitingProposals.isEmpty()
         && store.getUnsyncedBytes() < MAX_UNSYNCED_BYTES) {
-      core.propose(waitingProposals.remove());
+      appendEntry(new Bytes(waitingProposals.remove()));
     }
     for (Replicator replicator : replicators.values()) {
       replicator.sendEntries();
@@ -115,7 +124,18 @@ final class Leadership {
   /** Returns whether {@code follower} has kept up for long enough to be trusted with leading. */
   boolean isStable(NodeId follower, int minReadiness) {
     Replicator replicator = getReplicator(follower);
-    return replicator.isReady(minReadiness) && replicator.getStableTickCount() >= MIN_STABLE_TICKS;
+    return replicator.isReady(minReadiness)
+        && replicator.getStableTickCount() >= MIN_STABLE_TICKS
+        && tickCount - lastSlowTicks.getOrDefault(follower, 0L) >= MIN_STABLE_TICKS;
+  }
+
+  void markSlow(NodeId follower) {
+    lastSlowTicks.put(follower, tickCount);
+  }
+
+  boolean isReady(NodeId follower, int minReadiness) {
+    Replicator replicator = getReplicator(follower);
+    return replicator.isReady(minReadiness) && replicator.isResponsive();
   }
 
   /** Returns the followers that could serve now, and for longer than a report can be delayed. */
@@ -127,8 +147,13 @@ final class Leadership {
   }
 
   void tick() {
+    tickCount++;
     timeoutNowSent = false;
     replicators.values().forEach(Replicator::tick);
+    if (replicators.values().stream()
+        .allMatch(it -> it.getSilentTickCount() >= timeout.getTicks())) {
+      election.stepDown();
+    }
   }
 
   void receive(NodeId follower, Message message) {
@@ -136,13 +161,10 @@ final class Leadership {
     switch (message) {
       case Message.Ack ack when ack.term() == term -> {
         timeout.onSilenceEnded(replicator.getSilentTickCount());
-        core.receive(follower, ack);
+
         replicator.onAck(ack.index());
       }
-      case Message.Reject reject when reject.term() == term -> {
-        core.recordResponse(follower);
-        replicator.onReject(reject);
-      }
+      case Message.Reject reject when reject.term() == term -> replicator.onReject(reject);
       case Message.ChunkRequest request -> replicator.onChunkRequest(request);
       case Message.ReadyToLead(int readiness) -> replicator.onReadyToLead(readiness);
       default -> {} // A response from an earlier term.
@@ -150,7 +172,7 @@ final class Leadership {
   }
 
   void discardAcknowledgements(NodeId follower) {
-    core.discardAcknowledgements(follower);
+
     getReplicator(follower).reset();
   }
 
@@ -160,6 +182,24 @@ final class Leadership {
 
   void stop() {
     replicators.values().forEach(Replicator::stop);
+  }
+
+  private void appendEntry(Bytes command) {
+    store.putEntry(store.getLastIndex() + 1, term, command);
+    store.flush(onSynced);
+  }
+
+  /** An entry of this term commits, with all before it, once any two replicas have synced it. */
+  private void advanceCommitIndex() {
+    long highestIndex = store.getDurableIndex();
+    long quorumIndex = 0;
+    for (Replicator replicator : replicators.values()) {
+      quorumIndex = Math.max(quorumIndex, Math.min(highestIndex, replicator.getMatchIndex()));
+      highestIndex = Math.max(highestIndex, replicator.getMatchIndex());
+    }
+    if (quorumIndex >= firstIndex && quorumIndex > store.getCommitIndex()) {
+      store.setCommitIndex(quorumIndex);
+    }
   }
 
   private Replicator getReplicator(NodeId follower) {

@@ -143,6 +143,30 @@ final class LogStore {
     entries.cacheLastCommand(command, commitIndex);
   }
 
+  /**
+   * Stores a leader's entries and its commit index. Returns the index up to which the log now
+   * matches the leader's, durable or not; or -1 if it lacks the previous entry.
+   */
+  long mergeEntries(Message.Append append) {
+    long index = append.previous().index();
+    if (!containsEntry(index, append.previous().term())) {
+      return -1;
+    }
+    for (Message.Entry entry : append.entries()) {
+      if (!containsEntry(++index, entry.term())) {
+        putEntry(index, entry.term(), entry.command());
+      }
+    }
+    commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), index));
+    return index;
+  }
+
+  /** The entries before the base are committed, so every current leader has the same ones. */
+  private boolean containsEntry(long index, int entryTerm) {
+    return index < getBaseIndex()
+        || (index <= getLastIndex() && getPosition(index).term() == entryTerm);
+  }
+
   private void invalidateFrom(long index) {
     if (index <= getLastIndex()) {
       truncationCount++;

@@ -74,10 +74,15 @@ sealed interface Message {
    * @param timeMillis the sender's wall clock
    * @param samples its latest state digests, newest first
    * @param agreesWithOtherPeer whether its state equals that of the third replica
+   * @param serviceNanos see {@link ServiceTimes}
    */
   @Variant(14)
   record Status(
-      long timeMillis, long appliedIndex, List<Sample> samples, boolean agreesWithOtherPeer)
+      long timeMillis,
+      long appliedIndex,
+      List<Sample> samples,
+      boolean agreesWithOtherPeer,
+      long serviceNanos)
       implements Message {}
 
   /** The digest of the state after the entry at {@code index}. */

@@ -6,6 +6,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * one. The leader syncs an entry while its followers do.
  */
 public final class RaftLog implements ReplicatedLog {
+  static final Duration TICK = Duration.ofMillis(50);
+
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   private static final int PROBE_INTERVAL_TICKS = 4;
   private static final int TRANSFER_TIMEOUT_TICKS = 20;
@@ -43,12 +46,13 @@ public final class RaftLog implements ReplicatedLog {
   private final Scrubber scrubber;
   private final StateMachine machine;
   private final GroupClock clock;
+  private final ServiceTimes serviceTimes;
   private final StateComparison comparison = new StateComparison();
   private final Cancellable ticker;
   private final List<Runnable> transferCallbacks = new ArrayList<>();
 
   /** Null until both peers have answered the start-up probe. */
-  private @Nullable MicroRaftCore core;
+  private @Nullable Election election;
 
   private @Nullable Leadership leadership;
   private @Nullable NodeId preferredLeader;
@@ -79,6 +83,7 @@ public final class RaftLog implements ReplicatedLog {
     this.machine = machine;
     loop = env.loop();
     clock = new GroupClock(loop);
+    serviceTimes = new ServiceTimes(loop);
     localNode = env.network().getLocalNode();
     peers =
         NodeId.listReplicas(localNode.zone()).stream().filter(n -> !n.equals(localNode)).toList();
@@ -87,7 +92,12 @@ public final class RaftLog implements ReplicatedLog {
             .registerTimer("nereid_raft_sync_seconds", "Time from a log append to its sync.");
     store =
         new LogStore(
-            loop, env.disk(), logId, policy.getSegmentBytes(), syncTimer, this::repairDamage);
+            loop,
+            env.disk(),
+            logId,
+            policy.getSegmentBytes(),
+            syncTimer.andThen(serviceTimes::recordSync),
+            this::repairDamage);
     supportedVersion = machine.getSupportedVersion();
     guard = new StartupGuard(peers);
     sessions = new PeerSessions(env, peers, logId, supportedVersion, store, events);
@@ -96,7 +106,7 @@ public final class RaftLog implements ReplicatedLog {
     applier = new Applier(loop, store, machine, snapshotter, comparison, this::discard);
     scrubber = new Scrubber(store);
     lastTickNanos = loop.nanoTime();
-    ticker = loop.scheduleRepeating(MicroRaftCore.TICK, this::tick);
+    ticker = loop.scheduleRepeating(TICK, this::tick);
     registerMetrics(env.metrics());
     peers.forEach(sessions::sendProbe);
     loop.execute(applier::applyCommitted);
@@ -115,7 +125,7 @@ public final class RaftLog implements ReplicatedLog {
     metrics.registerGauge(
         "nereid_raft_leader_timeout_milliseconds",
         "Silence after which this replica suspects the leader. It rises when replicas stall.",
-        () -> leaderTimeout.getTicks() * MicroRaftCore.TICK.toMillis());
+        () -> leaderTimeout.getTicks() * TICK.toMillis());
     metrics.registerCounter(
         "nereid_raft_snapshots_total", "Snapshots taken.", snapshotter::getSnapshotCount);
     metrics.registerCounter(
@@ -152,7 +162,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public @Nullable NodeId getLeader() {
-    return core == null || stopped ? null : core.getLeader();
+    return election == null || stopped ? null : election.getLeader();
   }
 
   @Override
@@ -249,36 +259,54 @@ public final class RaftLog implements ReplicatedLog {
     applier.stop();
     endLeadership();
     finishTransfer();
-    if (core != null) {
-      core.stop();
+    if (election != null) {
+      election.endCampaign();
     }
     store.close(onClosed);
   }
 
   private void tick() {
     long now = loop.nanoTime();
-    leaderTimeout.tick((now - lastTickNanos) / MicroRaftCore.TICK.toNanos() - 1);
+    leaderTimeout.tick((now - lastTickNanos) / TICK.toNanos() - 1);
+    serviceTimes.recordTick(Math.max(0, now - lastTickNanos - TICK.toNanos()));
     lastTickNanos = now;
     if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !guard.isCaughtUp()) {
       peers.forEach(sessions::sendProbe);
     }
-    if (core == null) {
+    if (election == null) {
       return;
     }
-    core.tick(leaderTimeout.getTicks());
+    election.tick(leaderTimeout.getTicks());
     checkState();
     download.tick();
     if (leadership != null && leadership.isCurrent()) {
       leadership.tick();
-      if (leadership.isDiskLagging()) {
-        transferLeadership(() -> {});
-      } else if (preferredLeader != null
-          && transferCallbacks.isEmpty()
-          && leadership.isStable(preferredLeader, readiness)) {
-        transferLeadership(List.of(preferredLeader), () -> {});
-      }
+      handOverIfDue(leadership);
     }
     advance();
+  }
+
+  private void handOverIfDue(Leadership current) {
+    if (!transferCallbacks.isEmpty()) {
+      return;
+    }
+    List<NodeId> fasterFollowers =
+        peers.stream()
+            .filter(peer -> serviceTimes.shouldHandOverTo(peer) && current.isReady(peer, readiness))
+            .toList();
+    if (current.isDiskLagging()) {
+      transferLeadership(() -> {});
+    } else if (!fasterFollowers.isEmpty()) {
+      LOG.warn(
+          "{} stays slow, with a service time of {} ms, and hands over to one of {}",
+          localNode,
+          Duration.ofNanos(serviceTimes.getReportedNanos()).toMillis(),
+          fasterFollowers);
+      serviceTimes.startBackoff();
+      transferLeadership(fasterFollowers, () -> {});
+    } else if (preferredLeader != null && current.isStable(preferredLeader, readiness)) {
+      transferLeadership(List.of(preferredLeader), () -> {});
+    }
   }
 
   private void checkState() {
@@ -297,7 +325,8 @@ public final class RaftLog implements ReplicatedLog {
                 loop.currentTimeMillis(),
                 appliedIndex,
                 samples,
-                comparison.agreesWithOtherPeer(peer)));
+                comparison.agreesWithOtherPeer(peer),
+                serviceTimes.getReportedNanos()));
       }
     }
   }
@@ -305,12 +334,16 @@ public final class RaftLog implements ReplicatedLog {
   private void receiveStatus(NodeId peer, Message.Status status) {
     clock.recordReport(peer, status.timeMillis());
     comparison.recordReport(peer, status);
+    serviceTimes.recordReport(peer, status.serviceNanos());
+    if (leadership != null && serviceTimes.isPeerSlow(peer)) {
+      leadership.markSlow(peer);
+    }
     if (comparison.isOutvoted()) {
       discard(comparison.describeDivergence());
     }
   }
 
-  private void receive(MicroRaftCore raft, NodeId peer, Message message) {
+  private void receive(Election raft, NodeId peer, Message message) {
     switch (message) {
       case Message.Append append -> appendEntries(raft, peer, append);
       case Message.SnapshotOffer offer -> {
@@ -322,8 +355,9 @@ public final class RaftLog implements ReplicatedLog {
       }
       case Message.ChunkReply reply -> download.onChunks(reply);
       case Message.RequestVote request when !guard.isElectable(request.last()) -> {}
-      case Message.RequestVote _, Message.Vote _, Message.TimeoutNow _ ->
-          raft.receive(peer, message);
+      case Message.RequestVote request -> raft.onVoteRequest(peer, request);
+      case Message.Vote vote -> raft.onVote(vote);
+      case Message.TimeoutNow request -> raft.onTimeoutNow(request);
       case Message.Reject reject when reject.term() > store.getTerm() ->
           raft.observeTerm(reject.term());
       default -> {
@@ -335,10 +369,10 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   /** Answers the leader, and returns whether the log matched. */
-  private boolean appendEntries(MicroRaftCore raft, NodeId leader, Message.Append append) {
+  private boolean appendEntries(Election raft, NodeId leader, Message.Append append) {
     leaderTimeout.onLeaderMessage(append.term());
     leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
-    long matchIndex = raft.append(leader, append);
+    long matchIndex = raft.acceptLeader(leader, append.term()) ? store.mergeEntries(append) : -1;
     if (matchIndex < 0) {
       long previousIndex = append.previous().index();
       long hintIndex =
@@ -352,7 +386,11 @@ public final class RaftLog implements ReplicatedLog {
       sessions.send(leader, new Message.Ack(append.term(), durableIndex));
     } else {
       Message ack = new Message.Ack(append.term(), matchIndex);
-      store.flush(() -> sessions.send(leader, ack));
+      store.flush(
+          () -> {
+            sessions.send(leader, ack);
+            checkCaughtUp();
+          });
     }
     return true;
   }
@@ -368,27 +406,26 @@ public final class RaftLog implements ReplicatedLog {
     LOG.info("{} installs a snapshot at index {}", localNode, last.index());
     store.installSnapshot(file);
     installCount++;
-    restartCore();
+    Objects.requireNonNull(election).endCampaign();
     advance();
   }
 
-  private void restartCore() {
-    if (core != null) {
-      core.stop();
+  private void sendElectionMessage(NodeId peer, Message message) {
+    if (!(message instanceof Message.RequestVote request) || guard.isElectable(request.last())) {
+      store.flush(() -> sessions.send(peer, message));
     }
-    core = new MicroRaftCore(loop, localNode, store, events);
   }
 
   /** Acts on what the last event changed. Any call to the state machine may stop this log. */
   private void advance() {
-    MicroRaftCore raft = Objects.requireNonNull(core);
+    Election raft = Objects.requireNonNull(election);
     if (leadership != null && !leadership.isCurrent()) {
       LOG.info("{} no longer leads, in term {}", localNode, store.getTerm());
       endLeadership();
     }
     if (leadership == null && raft.isLeader() && !stopped) {
       LOG.info("{} leads in term {}", localNode, store.getTerm());
-      leadership = new Leadership(peers, store, raft, sessions, leaderTimeout);
+      leadership = new Leadership(peers, store, raft, sessions, leaderTimeout, this::advance);
       applier.setLeadership(leadership);
     }
     if (!transferCallbacks.isEmpty()
@@ -435,7 +472,7 @@ public final class RaftLog implements ReplicatedLog {
     return leadership == null ? List.of() : leadership.getReplicators();
   }
 
-  private final class Events implements PeerSessions.Listener, MicroRaftCore.Listener {
+  private final class Events implements PeerSessions.Listener {
     @Override
     public void onPeerRestarted(NodeId peer) {
       comparison.forgetPeer(peer);
@@ -448,10 +485,10 @@ public final class RaftLog implements ReplicatedLog {
     public void onProbeReply(NodeId peer, Message.ProbeReply reply) {
       guard.recordReply(peer, reply);
       clock.recordReport(peer, reply.timeMillis());
-      if (core == null && guard.hasAllReplies()) {
+      if (election == null && guard.hasAllReplies()) {
         // A vote for itself excludes any other vote in this term.
         store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
-        restartCore();
+        election = new Election(loop, localNode, peers, store, RaftLog.this::sendElectionMessage);
       }
     }
 
@@ -459,22 +496,10 @@ public final class RaftLog implements ReplicatedLog {
     public void onMessage(NodeId peer, Message message) {
       if (message instanceof Message.Status status) {
         receiveStatus(peer, status);
-      } else if (core != null) {
-        receive(core, peer, message);
+      } else if (election != null) {
+        receive(election, peer, message);
         advance();
       }
-    }
-
-    @Override
-    public void sendElectionMessage(NodeId peer, Message message) {
-      if (!(message instanceof Message.RequestVote request) || guard.isElectable(request.last())) {
-        store.flush(() -> sessions.send(peer, message));
-      }
-    }
-
-    @Override
-    public void onStateChanged() {
-      advance();
     }
   }
 }

@@ -113,6 +113,6 @@ final class StateComparison {
 
   /** Returns for how long an entry that a peer has applied has been missing here. */
   long getLagMillis() {
-    return lagTicks * MicroRaftCore.TICK.toMillis();
+    return lagTicks * RaftLog.TICK.toMillis();
   }
 }

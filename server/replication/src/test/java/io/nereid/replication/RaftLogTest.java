@@ -263,6 +263,65 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
+  void movesOffALeaderWithSlowSyncsUntilTheyAreFastAgain() {
+    preferCurrentLeader();
+    long term = getMetric(leader, "term");
+    leader.getDrive().setLatency(Duration.ofMillis(100));
+    runMillis(4_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+
+    runMillis(100_000);
+    assertThat(getMetric(leader, "term")).isEqualTo(term + 1);
+
+    leader.getDrive().setLatency(Duration.ofMillis(1));
+    runMillis(35_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+  }
+
+  @Test
+  void movesOffAStarvedLeaderAndWaitsLongerBeforeEachReturn() {
+    preferCurrentLeader();
+    starveLeader(4_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+    runMillis(95_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    starveLeader(4_000);
+    runMillis(150_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void keepsALeaderThatIsSlowBrieflyOrWithItsPeers() {
+    preferCurrentLeader();
+    long term = getMetric(leader, "term");
+    starveLeader(1_500);
+    runMillis(3_000);
+    group.hosts.forEach(host -> host.getDrive().setLatency(Duration.ofMillis(100)));
+    runMillis(30_000);
+
+    assertThat(getMetric(leader, "term")).isEqualTo(term);
+  }
+
+  private void preferCurrentLeader() {
+    group.readyToLead = true;
+    group
+        .listOthers(leader)
+        .forEach(host -> group.getReplica(host).log.setPreferredLeader(leader.getNodeId()));
+    runMillis(2_000);
+  }
+
+  /** Takes 80% of the leader's CPU. */
+  private void starveLeader(int millis) {
+    for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 100) {
+      leader.pause();
+      runMillis(80);
+      leader.resume();
+      runMillis(20);
+    }
+  }
+
+  @Test
   void doesNotVoteBeforeTheVoteIsSynced() {
     group.stopLoad();
     otherFollower.getDrive().setLatency(STALLED);

@@ -28,7 +28,7 @@ class SnapshotTest extends RunningGroupFixture {
   }
 
   @Test
-  void runsPastSeveralOfMicroRaftsInMemoryWindows() {
+  void replaysLongLogsAfterPowerLosses() {
     startGroup(1, SnapshotPolicy.DEFAULT);
     group.proposalInterval = Duration.ofNanos(500_000);
     for (int round = 0; round < 3; round++) {

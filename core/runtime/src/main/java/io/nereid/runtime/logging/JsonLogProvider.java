@@ -44,17 +44,11 @@ public final class JsonLogProvider implements SLF4JServiceProvider {
                     "log level is '" + name + "', expected error, warn, info, debug or trace"));
   }
 
-  /** MicroRaft logs routine events as warnings, so it is quiet unless the level is debug. */
-  private Level getLevel(String loggerName) {
-    boolean isQuiet = loggerName.startsWith("io.microraft.") && level.toInt() > Level.DEBUG.toInt();
-    return isQuiet ? Level.ERROR : level;
-  }
-
   @Override
   public ILoggerFactory getLoggerFactory() {
     return name ->
         loggers.computeIfAbsent(
-            name, _ -> new JsonLogger(name, getLevel(name), LogWriter.STANDARD_ERROR::write));
+            name, _ -> new JsonLogger(name, level, LogWriter.STANDARD_ERROR::write));
   }
 
   @Override
