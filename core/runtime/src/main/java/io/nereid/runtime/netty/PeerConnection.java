@@ -40,6 +40,8 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   static final int MAX_QUEUED_BYTES = 2 * Network.MAX_MESSAGE_BYTES;
 
+  private static final int WRITE_BUFFER_BYTES = 16 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final long HEARTBEAT_DELAY_NANOS = Duration.ofMillis(400).toNanos();
   private static final long UNRESPONSIVE_AFTER_NANOS = Duration.ofMillis(1200).toNanos();
@@ -52,6 +54,9 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   /** The other end's greeting, once it has arrived. */
   private @Nullable Greeting greeting;
+
+  /** The frames of this loop iteration, which pass through the pipeline as one write. */
+  private @Nullable ByteBuf unwrittenFrames;
 
   private boolean isRefused;
   private boolean closed;
@@ -88,8 +93,7 @@ final class PeerConnection extends ByteToMessageDecoder {
       return false;
     }
     int length = FrameHeader.BYTES + payload.length;
-    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + length);
-    write(header.writeTo(frame.writeInt(length)).writeBytes(payload));
+    header.writeTo(reserveFrame(length)).writeBytes(payload);
     return true;
   }
 
@@ -114,14 +118,29 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   void sendHeartbeatIfDue(long now) {
     if (owesReply && now - owesReplySince >= HEARTBEAT_DELAY_NANOS) {
-      write(channel.alloc().directBuffer(Integer.BYTES).writeInt(0));
+      reserveFrame(0);
     }
   }
 
-  private void write(ByteBuf frame) {
+  /** Starts a frame, and returns the buffer to which its {@code length} bytes must be added. */
+  private ByteBuf reserveFrame(int length) {
     owesReply = false;
-    channel.write(frame, channel.voidPromise());
-    loop.scheduleFlush(channel);
+    if (unwrittenFrames == null) {
+      loop.execute(this::flushFrames);
+    } else if (unwrittenFrames.writableBytes() >= Integer.BYTES + length) {
+      return unwrittenFrames.writeInt(length);
+    } else {
+      channel.write(unwrittenFrames, channel.voidPromise());
+    }
+    unwrittenFrames =
+        channel.alloc().directBuffer(Math.max(WRITE_BUFFER_BYTES, Integer.BYTES + length));
+    return unwrittenFrames.writeInt(length);
+  }
+
+  private void flushFrames() {
+    ByteBuf frames = unwrittenFrames;
+    unwrittenFrames = null;
+    channel.writeAndFlush(frames, channel.voidPromise());
   }
 
   /** Returns true if nothing has arrived although a reply or a heartbeat is overdue. */

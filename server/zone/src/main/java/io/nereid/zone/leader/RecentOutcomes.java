@@ -2,6 +2,7 @@ package io.nereid.zone.leader;
 
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
@@ -17,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class RecentOutcomes {
   static final int MAX_SIZE = 16_384;
 
-  private final SequencedMap<Hash, Outcome> byTransferId = new LinkedHashMap<>();
+  private static final Codec<Outcome> CODEC = Codec.of(Outcome.class);
+
+  /** Encoded, because the collector would copy each of an outcome's objects several times. */
+  private final SequencedMap<Hash, byte[]> byTransferId = new LinkedHashMap<>();
 
   /** Records a final or withdrawal outcome, and ignores any other. */
   void recordOutcome(Outcome outcome) {
     DebitEvidence debit = findDebit(outcome);
     if (debit != null) {
-      byTransferId.put(debit.transfer().id(), outcome);
+      byTransferId.put(debit.transfer().id(), CODEC.encode(outcome));
       if (byTransferId.size() > MAX_SIZE) {
         byTransferId.pollFirstEntry();
       }
@@ -32,7 +36,8 @@ final class RecentOutcomes {
 
   /** Finds only a copy with the signature that was verified, so the caller need not verify it. */
   @Nullable Outcome findOutcome(SignedTransfer transfer) {
-    Outcome outcome = byTransferId.get(transfer.id());
+    byte[] encoded = byTransferId.get(transfer.id());
+    Outcome outcome = encoded == null ? null : CODEC.decode(encoded);
     DebitEvidence debit = findDebit(outcome);
     return debit != null && debit.transfer().equals(transfer) ? outcome : null;
   }
