@@ -71,19 +71,29 @@ public final class RaftLog implements ReplicatedLog {
    * @throws ForeignDataException if a file belongs to another network
    */
   public static ReplicatedLog start(
-      Environment env, int zone, LogId logId, StateMachine machine, SnapshotPolicy policy) {
+      Environment env,
+      int zone,
+      LogId logId,
+      StateMachine machine,
+      SnapshotPolicy policy,
+      ServerLatency server) {
     NodeId localNode = env.network().getLocalNode();
     if (!localNode.isReplicaOf(zone)) {
       throw new IllegalArgumentException(localNode + " is not a replica of zone " + zone);
     }
-    return new RaftLog(env, logId, machine, policy);
+    return new RaftLog(env, logId, machine, policy, server);
   }
 
-  private RaftLog(Environment env, LogId logId, StateMachine machine, SnapshotPolicy policy) {
+  private RaftLog(
+      Environment env,
+      LogId logId,
+      StateMachine machine,
+      SnapshotPolicy policy,
+      ServerLatency server) {
     this.machine = machine;
     loop = env.loop();
     clock = new GroupClock(loop);
-    serviceTimes = new ServiceTimes(loop);
+    serviceTimes = new ServiceTimes(loop, env.network().getLocalNode(), server);
     localNode = env.network().getLocalNode();
     peers =
         NodeId.listReplicas(localNode.zone()).stream().filter(n -> !n.equals(localNode)).toList();
@@ -126,6 +136,10 @@ public final class RaftLog implements ReplicatedLog {
         "nereid_raft_leader_timeout_milliseconds",
         "Silence after which this replica suspects the leader. It rises when replicas stall.",
         () -> leaderTimeout.getTicks() * TICK.toMillis());
+    metrics.registerGauge(
+        "nereid_raft_service_time_microseconds",
+        "The sync or event loop delay of this server, which a leader compares with its followers'.",
+        () -> serviceTimes.getReportedNanos() / 1_000);
     metrics.registerCounter(
         "nereid_raft_snapshots_total", "Snapshots taken.", snapshotter::getSnapshotCount);
     metrics.registerCounter(

@@ -26,6 +26,8 @@ final class ServiceTimes {
   private static final int BACKOFF_FACTOR = 8;
 
   private final EventLoop loop;
+  private final NodeId localNode;
+  private final ServerLatency server;
   private final Map<NodeId, Long> nanosByPeer = new HashMap<>();
 
   private LongSummaryStatistics syncNanos = new LongSummaryStatistics();
@@ -41,7 +43,9 @@ final class ServiceTimes {
   private long backoffNanos;
   private long backoffEndNanos;
 
-  ServiceTimes(EventLoop loop) {
+  ServiceTimes(EventLoop loop, NodeId localNode, ServerLatency server) {
+    this.localNode = localNode;
+    this.server = server;
     this.loop = loop;
     windowStartNanos = loop.nanoTime();
     windowStartCpuNanos = loop.getCpuNanos();
@@ -64,7 +68,7 @@ final class ServiceTimes {
   }
 
   long getReportedNanos() {
-    return isBackingOff() ? Math.max(serviceNanos, lastSlowServiceNanos) : serviceNanos;
+    return Math.max(server.getMaxNanos(), isBackingOff() ? lastSlowServiceNanos : 0);
   }
 
   /** Returns whether this replica has stayed much slower than {@code peer}. */
@@ -74,7 +78,7 @@ final class ServiceTimes {
   }
 
   boolean isPeerSlow(NodeId peer) {
-    long fastestNanos = nanosByPeer.values().stream().reduce(serviceNanos, Math::min);
+    long fastestNanos = nanosByPeer.values().stream().reduce(server.getMaxNanos(), Math::min);
     return isMuchSlower(nanosByPeer.getOrDefault(peer, 0L), fastestNanos);
   }
 
@@ -96,6 +100,7 @@ final class ServiceTimes {
     long now = loop.nanoTime();
     long cpuNanos = loop.getCpuNanos();
     serviceNanos = (long) Math.max(syncNanos.getAverage(), latenessNanos.getAverage());
+    server.recordServiceTime(localNode, serviceNanos);
     // A loop that gets most of a core is slow from its load, which would follow the leadership.
     boolean isBusy = cpuNanos - windowStartCpuNanos > (now - windowStartNanos) / 2;
     boolean isSlow =

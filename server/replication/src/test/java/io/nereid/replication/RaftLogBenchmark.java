@@ -157,7 +157,16 @@ public final class RaftLogBenchmark {
     }
 
     void startLog() {
-      log = loop.call(() -> RaftLog.start(env, 0, new LogId(Hash.ZERO, "benchmark"), this, policy));
+      log =
+          loop.call(
+              () ->
+                  RaftLog.start(
+                      env,
+                      0,
+                      new LogId(Hash.ZERO, "benchmark"),
+                      this,
+                      policy,
+                      new ServerLatency()));
     }
 
     @Override

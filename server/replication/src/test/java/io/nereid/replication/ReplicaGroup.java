@@ -136,7 +136,13 @@ final class ReplicaGroup {
       Disk disk = env.disk().openDirectory("generation-" + generation);
       var logEnv = new Environment(env.loop(), env.network(), disk, env.router(), env.metrics());
       log =
-          RaftLog.start(logEnv, 0, new LogId(networkId, "generation-" + generation), this, policy);
+          RaftLog.start(
+              logEnv,
+              0,
+              new LogId(networkId, "generation-" + generation),
+              this,
+              policy,
+              new ServerLatency());
       scheduleProposal(env.loop());
       env.loop()
           .scheduleRepeating(

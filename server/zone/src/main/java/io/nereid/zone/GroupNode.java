@@ -4,6 +4,7 @@ import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.AtomicFile;
@@ -58,8 +59,13 @@ public final class GroupNode {
    * Starts the replica on the event loop's thread. {@code env} is that of the group's first zone.
    */
   public static GroupNode start(
-      Environment env, Genesis genesis, Topology topology, ZoneOptions options, ZoneKeys keys) {
-    GroupContext group = GroupContext.create(env, genesis, topology, options, keys);
+      Environment env,
+      Genesis genesis,
+      Topology topology,
+      ZoneOptions options,
+      ZoneKeys keys,
+      ServerLatency server) {
+    GroupContext group = GroupContext.create(env, genesis, topology, options, keys, server);
     GroupNode node = new GroupNode(group);
     group.zones().forEach(zone -> node.serveZone(zone, keys));
     ReadinessProbe.start(group, () -> node.replica);

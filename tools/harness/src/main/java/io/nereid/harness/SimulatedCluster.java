@@ -16,6 +16,7 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
+import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
@@ -187,7 +188,8 @@ public final class SimulatedCluster {
                       genesis,
                       topology,
                       zoneOptions,
-                      (zone, generation) -> zoneKeys.get(zone).get(generation));
+                      (zone, generation) -> zoneKeys.get(zone).get(generation),
+                      new ServerLatency());
             }
           });
     }

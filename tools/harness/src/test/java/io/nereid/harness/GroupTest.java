@@ -9,6 +9,7 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.replication.ServerLatency;
 import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
@@ -150,7 +151,8 @@ class GroupTest {
                     cluster.getGenesis(),
                     regrouped,
                     ZoneOptions.DEFAULT,
-                    (_, _) -> null))
+                    (_, _) -> null,
+                    new ServerLatency()))
         .hasMessageContaining(
             "holds the zones [0, 1, 2], but the topology's group has the zones [0, 1]");
   }

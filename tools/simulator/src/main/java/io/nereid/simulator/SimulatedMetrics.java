@@ -49,8 +49,12 @@ public final class SimulatedMetrics implements Metrics {
     return value.getAsLong();
   }
 
-/** Returns the sum of every series named {@code name}, of which there must be one. */
-public long sumValues(String name) {
- return values.entrySet().stream().filter(it -> it.getKey().name().equals(name)).mapToLong(it -> it.getValue().getAsLong()).reduce(Long::sum).orElseGet(() -> getValue(name));
-}
+  /** Returns the sum of every series named {@code name}, of which there must be one. */
+  public long sumValues(String name) {
+    return values.entrySet().stream()
+        .filter(it -> it.getKey().name().equals(name))
+        .mapToLong(it -> it.getValue().getAsLong())
+        .reduce(Long::sum)
+        .orElseGet(() -> getValue(name));
+  }
 }

@@ -4,6 +4,7 @@ import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.cluster.deploy.Placement;
 import io.nereid.protocol.core.Hash;
+import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
@@ -56,7 +57,8 @@ final class HostedNode {
   private List<FileTime> loadedVersion;
 
   /** Starts node {@code index} of the {@code nodeCount} that share this process. */
-  HostedNode(Directories directories, int index, int nodeCount) throws IOException {
+  HostedNode(Directories directories, int index, int nodeCount, ServerLatency latency)
+      throws IOException {
     config = directories.config;
     Path dataDirectory = directories.data;
     NodeDirectory.Settings settings = config.readSettings();
@@ -104,7 +106,7 @@ final class HostedNode {
             ? new GatewayListeners(
                 loop, environment, description, config, credentials, NodeProcess::halt)
             : HttpListeners.ofNode(loop, environment, self, credentials, nodeCount);
-    server = loop.call(() -> Servers.start(environment, description, config));
+    server = loop.call(() -> Servers.start(environment, description, config, latency));
     loop.runAndWait(
         () -> ProcessHealth.start(environment, disk, credentials.certificate(), dataDirectory));
     String bindAddress =

@@ -3,6 +3,7 @@ package io.nereid.cluster.node;
 import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.crypto.Ed25519;
+import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.logging.LogWriter;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -47,6 +48,7 @@ final class NodeProcess {
   /** Starts them in parallel, since each reads its own snapshot and log. */
   private static List<HostedNode> startNodes(List<HostedNode.Directories> directories) {
     Executor threads = task -> Thread.ofPlatform().daemon().name("node-start").start(task);
+    ServerLatency latency = new ServerLatency();
     int count = directories.size();
     List<CompletableFuture<HostedNode>> starts =
         IntStream.range(0, count)
@@ -55,7 +57,7 @@ final class NodeProcess {
                     CompletableFuture.supplyAsync(
                         () -> {
                           try {
-                            return new HostedNode(directories.get(index), index, count);
+                            return new HostedNode(directories.get(index), index, count, latency);
                           } catch (IOException e) {
                             throw new UncheckedIOException(e);
                           }

@@ -5,6 +5,7 @@ import io.nereid.ledger.LedgerNode;
 import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.DisputeSummary;
+import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
@@ -24,7 +25,8 @@ final class Servers {
   private Servers() {}
 
   /** Runs on the event loop. */
-  static Server start(Environment environment, ClientConfig network, NodeDirectory config) {
+  static Server start(
+      Environment environment, ClientConfig network, NodeDirectory config, ServerLatency latency) {
     Genesis genesis = network.genesis();
     Topology topology = network.topology();
     NodeDirectory.Settings settings = config.readSettings();
@@ -57,7 +59,8 @@ final class Servers {
                   genesis,
                   topology,
                   settings.resolveZoneOptions(),
-                  config::findZoneKey)
+                  config::findZoneKey,
+                  latency)
               ::prepareShutdown;
     };
   }

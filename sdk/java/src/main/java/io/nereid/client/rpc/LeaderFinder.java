@@ -15,7 +15,7 @@ import java.util.Set;
  */
 public final class LeaderFinder extends ServerSelector {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
 
   private final EventLoop loop;
   private final HttpClient http;

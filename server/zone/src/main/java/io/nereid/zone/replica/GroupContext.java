@@ -4,6 +4,7 @@ import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.ReleaseJournal;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.LabeledMetrics;
@@ -26,10 +27,16 @@ public record GroupContext(
     ZoneOptions options,
     LedgerClient ledger,
     Keyring keyring,
+    ServerLatency server,
     List<ZoneContext> zones) {
 
   public static GroupContext create(
-      Environment env, Genesis genesis, Topology topology, ZoneOptions options, ZoneKeys keys) {
+      Environment env,
+      Genesis genesis,
+      Topology topology,
+      ZoneOptions options,
+      ZoneKeys keys,
+      ServerLatency server) {
     List<Integer> zones = topology.getGroup(env.network().getLocalNode().zone());
     LedgerClient ledger = new LedgerClient(env, genesis);
     Map<Integer, NodeId> peerLeaders = new HashMap<>();
@@ -51,7 +58,7 @@ public record GroupContext(
               gateways));
     }
     Keyring keyring = new Keyring(genesis, zones, keys);
-    return new GroupContext(env, genesis, topology, options, ledger, keyring, contexts);
+    return new GroupContext(env, genesis, topology, options, ledger, keyring, server, contexts);
   }
 
   public int getFirstZone() {

@@ -67,7 +67,8 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
             new LogId(
                 group.genesis().computeNetworkId(), "zone-" + zoneNames + "/" + directoryName),
             this,
-            group.options().snapshots());
+            group.options().snapshots(),
+            group.server());
     NodeId preferredLeader = group.topology().findPreferredLeader(env.network().getLocalNode());
     if (preferredLeader != null) {
       log.setPreferredLeader(preferredLeader);

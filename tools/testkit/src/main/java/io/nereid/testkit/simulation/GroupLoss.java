@@ -29,7 +29,9 @@ final class GroupLoss {
   boolean tryDestroy(int zone) {
     readyZones.add(zone);
     List<Host> replicas = context.cluster().listReplicas(zone);
-    if (!isDestroyed && readyZones.containsAll(zones) && replicas.stream().noneMatch(supervisor::isHeld)) {
+    if (!isDestroyed
+        && readyZones.containsAll(zones)
+        && replicas.stream().noneMatch(supervisor::isHeld)) {
       isDestroyed = true;
       context.traceEvent("the replicas of the zones " + zones + " are destroyed");
       context.coverage().add("incident.group_loss", zones.size() > 1 ? 1 : 0);

@@ -40,7 +40,10 @@ record RunContext(
   }
 
   List<Host> listServers() {
-    return cluster.getTopology().listNames().stream().map(getSimulation()::getHost).distinct().toList();
+    return cluster.getTopology().listNames().stream()
+        .map(getSimulation()::getHost)
+        .distinct()
+        .toList();
   }
 
   NetworkClient createClient(Host host) {

@@ -1,6 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import java.util.stream.Gatherers;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.replication.SnapshotPolicy;
@@ -12,6 +11,7 @@ import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -64,10 +64,13 @@ public record Scenario(
     ALL_WATCHTOWERS_LOST;
 
     boolean destroysReplicas() {
-  return this == REBUILD || this == DESTRUCTION || this == LONE_WATCHTOWER || losesWatchtowerQuorum();
-}
+      return this == REBUILD
+          || this == DESTRUCTION
+          || this == LONE_WATCHTOWER
+          || losesWatchtowerQuorum();
+    }
 
-/** Returns whether the zone needs watchtowers that no other zone depends on. */
+    /** Returns whether the zone needs watchtowers that no other zone depends on. */
     boolean losesWatchtowerQuorum() {
       return this == TWO_WATCHTOWERS_LOST || this == ALL_WATCHTOWERS_LOST;
     }
@@ -77,7 +80,7 @@ public record Scenario(
     int blockIntervalMillis = Draws.drawElement(random, List.of(250, 330, 400));
     SimulatedCluster.Options cluster =
         SimulatedCluster.Options.ofZones(Draws.drawElement(random, List.of(1, 2, 2, 2, 3, 3)))
-.withGroupSize(Draws.drawElement(random, List.of(1, 1, 2, 3)))
+            .withGroupSize(Draws.drawElement(random, List.of(1, 1, 2, 3)))
             .withWatchtowers(Draws.drawElement(random, List.of(3, 3, 3, 4, 6)))
             .withGateways(Draws.drawElement(random, List.of(0, 0, 1, 2)))
             .withBlockIntervalMillis(blockIntervalMillis)
@@ -86,7 +89,11 @@ public record Scenario(
     boolean isSmall = random.nextInt(4) > 0;
     List<Fault> faults = Stream.of(Fault.values()).filter(_ -> random.nextInt(5) < 2).toList();
     List<Incident> incidents =
-        Stream.generate(() -> drawIncident(random)).limit(cluster.zoneCount()).gather(Gatherers.windowFixed(cluster.groupSize())).flatMap(Scenario::shareReplicaLoss).toList();
+        Stream.generate(() -> drawIncident(random))
+            .limit(cluster.zoneCount())
+            .gather(Gatherers.windowFixed(cluster.groupSize()))
+            .flatMap(Scenario::shareReplicaLoss)
+            .toList();
     return new Scenario(
         incidents.stream().anyMatch(Incident::losesWatchtowerQuorum)
             ? cluster.withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount())
@@ -120,15 +127,20 @@ public record Scenario(
   }
 
   /** The zones of a group lose their replicas together. The operator may rebuild only some. */
-private static Stream<Incident> shareReplicaLoss(List<Incident> group) {
-  if (group.contains(Incident.REBUILD)) {
-    return group.stream().map(it -> it.destroysReplicas() && it != Incident.REBUILD ? Incident.DESTRUCTION : Incident.REBUILD);
+  private static Stream<Incident> shareReplicaLoss(List<Incident> group) {
+    if (group.contains(Incident.REBUILD)) {
+      return group.stream()
+          .map(
+              it ->
+                  it.destroysReplicas() && it != Incident.REBUILD
+                      ? Incident.DESTRUCTION
+                      : Incident.REBUILD);
+    }
+    boolean isLost = group.stream().anyMatch(Incident::destroysReplicas);
+    return group.stream().map(it -> isLost && !it.destroysReplicas() ? Incident.DESTRUCTION : it);
   }
-  boolean isLost = group.stream().anyMatch(Incident::destroysReplicas);
-  return group.stream().map(it -> isLost && !it.destroysReplicas() ? Incident.DESTRUCTION : it);
-}
 
-private static ZoneOptions drawZoneOptions(RandomGenerator random) {
+  private static ZoneOptions drawZoneOptions(RandomGenerator random) {
     SnapshotPolicy snapshots =
         new SnapshotPolicy(random.nextInt(8, 80), random.nextInt(8 << 10, 64 << 10));
     int entriesPerUpload = random.nextInt(20, 150);

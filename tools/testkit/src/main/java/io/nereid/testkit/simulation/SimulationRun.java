@@ -1,7 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -25,7 +23,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** One seed: a start, rounds of faults under a workload, and a healed phase. */
@@ -69,10 +69,13 @@ public final class SimulationRun {
     faults =
         new FaultInjector(context, supervisor, partitions, disks, traffic, wallets.listHosts());
     Map<List<Integer>, GroupLoss> losses = new HashMap<>();
-for (int zone = 0; zone < context.getZoneCount(); zone++) {
- GroupLoss loss = losses.computeIfAbsent(cluster.getTopology().getGroup(zone), zones -> new GroupLoss(context, supervisor, disks, zones));
- incidents.add(new ZoneIncident(context, supervisor, partitions, disks, wallets, loss, zone));
-}
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      GroupLoss loss =
+          losses.computeIfAbsent(
+              cluster.getTopology().getGroup(zone),
+              zones -> new GroupLoss(context, supervisor, disks, zones));
+      incidents.add(new ZoneIncident(context, supervisor, partitions, disks, wallets, loss, zone));
+    }
     probes =
         new ProbeContext(context.createClient(cluster.getClientHost()), checker, wallets::getKey);
     ledger = new LedgerProbe(probes);

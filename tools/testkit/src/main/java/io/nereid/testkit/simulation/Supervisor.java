@@ -79,7 +79,8 @@ final class Supervisor {
         coverage.add(
             "raft.snapshots_installed", metrics.getValue("nereid_raft_installed_snapshots_total"));
         coverage.add("zone.link_pulls", metrics.sumValues("nereid_zone_link_pulls_total"));
-coverage.add("zone.recipient_queries", metrics.sumValues("nereid_zone_recipient_queries_total"));
+        coverage.add(
+            "zone.recipient_queries", metrics.sumValues("nereid_zone_recipient_queries_total"));
       } else if (process.node.role() == NodeId.Role.WATCHTOWER) {
         listZoneValues(process.node, metrics, "nereid_watchtower_repaired_blocks_total")
             .forEach(count -> coverage.add("watchtower.blocks_repaired", count));

@@ -1,6 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.zone.replica.ReplicaKey;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.ClusterException;
@@ -15,6 +14,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SentMessage;
 import io.nereid.watchtower.store.quorum.PeerTopics;
+import io.nereid.zone.replica.ReplicaKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +34,8 @@ final class ZoneIncident {
   private final Supervisor supervisor;
   private final Partitions partitions;
   private final DiskLosses disks;
-  private final Wallets wallets; private final GroupLoss groupLoss;
+  private final Wallets wallets;
+  private final GroupLoss groupLoss;
   private final int zone;
   private final Scenario.Incident incident;
   private final List<Host> replicas;
@@ -60,12 +61,15 @@ final class ZoneIncident {
       Supervisor supervisor,
       Partitions partitions,
       DiskLosses disks,
-      Wallets wallets, GroupLoss groupLoss, int zone) {
+      Wallets wallets,
+      GroupLoss groupLoss,
+      int zone) {
     this.context = context;
     this.supervisor = supervisor;
     this.partitions = partitions;
     this.disks = disks;
-    this.wallets = wallets; this.groupLoss = groupLoss;
+    this.wallets = wallets;
+    this.groupLoss = groupLoss;
     this.zone = zone;
     this.incident = context.scenario().incidents().get(zone);
     this.replicas = context.cluster().listReplicas(zone);
@@ -89,7 +93,10 @@ final class ZoneIncident {
   /** Returns whether this incident may now keep {@code anyZone} from answering the ledger. */
   boolean disrupts(int anyZone) {
     boolean isAbandoned = incident.destroysReplicas() && incident != Scenario.Incident.REBUILD;
-return (anyZone == zone && (outageCount > 0 || isRebuildBlocked())) || (outageCount > 0 && !isAbandoned && context.cluster().listReplicas(anyZone).equals(replicas))
+    return (anyZone == zone && (outageCount > 0 || isRebuildBlocked()))
+        || (outageCount > 0
+            && !isAbandoned
+            && context.cluster().listReplicas(anyZone).equals(replicas))
         || context.cluster().listWatchtowers(anyZone).stream().anyMatch(cutOffHosts::contains);
   }
 
@@ -133,8 +140,13 @@ return (anyZone == zone && (outageCount > 0 || isRebuildBlocked())) || (outageCo
   }
 
   private void destroyZone(Runnable onDestroyed) {
- if (groupLoss.tryDestroy(zone)) { outageCount++; onDestroyed.run(); } else { scheduleStep(POLL_PERIOD, () -> destroyZone(onDestroyed)); }
-}
+    if (groupLoss.tryDestroy(zone)) {
+      outageCount++;
+      onDestroyed.run();
+    } else {
+      scheduleStep(POLL_PERIOD, () -> destroyZone(onDestroyed));
+    }
+  }
 
   /** The holder of the last blocks reaches no peer until its disk is lost, after the seal. */
   private void destroyZoneWithOneCopy() {
@@ -244,7 +256,8 @@ return (anyZone == zone && (outageCount > 0 || isRebuildBlocked())) || (outageCo
   private void rebuildZone() {
     outageCount--;
     for (Host replica : replicas) {
-      scheduleRepair(context.drawDuration(MAX_REACTION_TIME), () -> groupLoss.replaceReplica(replica));
+      scheduleRepair(
+          context.drawDuration(MAX_REACTION_TIME), () -> groupLoss.replaceReplica(replica));
     }
     scheduleRepair(
         context.drawDuration(MAX_REACTION_TIME.multipliedBy(3)),
@@ -353,8 +366,10 @@ return (anyZone == zone && (outageCount > 0 || isRebuildBlocked())) || (outageCo
     }
     SigningKey key = newKeys.get(generation - 1);
     if (incident == Scenario.Incident.REBUILD && generation == 1) {
- context.cluster().installZoneKey(zone, generation, new ReplicaKey(key, 1));
-} else { context.cluster().installZoneKey(zone, generation, key); }
+      context.cluster().installZoneKey(zone, generation, new ReplicaKey(key, 1));
+    } else {
+      context.cluster().installZoneKey(zone, generation, key);
+    }
     return key.getPublicKey();
   }
 
