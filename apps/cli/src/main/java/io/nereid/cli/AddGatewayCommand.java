@@ -1,5 +1,7 @@
 package io.nereid.cli;
 
+import io.nereid.runtime.net.NodeId;
+import java.net.URI;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.cluster.deploy.Placement;
@@ -35,6 +37,12 @@ final class AddGatewayCommand implements Callable<Integer> {
     Deployment deployment = options.getDeployment();
     NetworkSpec.Machine machine =
         new NetworkSpec.Machine(host, peerPort, httpPort, streamPort, null);
+    for (Topology.Node node : deployment.readNetwork().topology().nodes()) {
+      if (node.name().role() == NodeId.Role.GATEWAY && node.host().equals(machine.host()) && (httpPort == null || httpPort == URI.create(node.url()).getPort())) {
+        output.printResult(node, "%s is already at %s. For a second gateway on that host, pass another --http-port.".formatted(node.name(), node.url()));
+        return 0;
+      }
+    }
     if (options.isDryRun) {
       Topology.Node planned =
           Placement.addGateway(deployment.readNetwork().topology(), machine).nodes().getLast();

@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "operator",
     description =
-        "Funds channels, tops up bonds, rebuilds zones, rotates keys and adds, restarts or replaces nodes.",
+        "Funds channels, tops up bonds, rebuilds zones, rotates keys and adds, moves, restarts or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
       FundCommand.class,
@@ -14,6 +14,8 @@ import picocli.CommandLine.Command;
       ReplaceKeyCommand.Rebuild.class,
       ReplaceKeyCommand.Rotate.class,
       AddGatewayCommand.class,
+RemoveGatewayCommand.class,
+MoveReplicaCommand.class,
       ReplaceNodeCommand.class,
       RestartCommand.class,
       DeclareLostCommand.class

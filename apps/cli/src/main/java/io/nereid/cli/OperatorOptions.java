@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.client.Connection;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.ZoneOperator;
@@ -37,18 +38,14 @@ final class OperatorOptions {
     return new Deployment(Files.isRegularFile(path) ? path.resolveSibling("") : path);
   }
 
-  Connection openConnection() {
-    return Connection.open(getDeployment().readNetwork());
-  }
+  /** Bypasses the gateways, so that a procedure works while they are down. */
+Connection openConnection() {
+ClientConfig network = getDeployment().readNetwork();
+return Connection.open(network.withTopology(network.topology().withoutGateways()));
+}
 
   ZoneOperator createOperator(Connection connection, int zone, Output output) {
-    SigningKey key = KeyFiles.read(getDeployment().getOperatorKeyFile());
-    PublicKey expected = connection.getNetwork().getGenesis().operatorKey();
-    if (!key.getPublicKey().equals(expected)) {
-      throw new CommandException(
-          "%s holds the key %s, but the genesis names %s"
-              .formatted(getDeployment().getOperatorKeyFile(), key.getPublicKey(), expected));
-    }
+    SigningKey key = getDeployment().readOperatorKey();
     return new ZoneOperator(connection.getNetwork(), key, zone, output::printProgress);
   }
 }

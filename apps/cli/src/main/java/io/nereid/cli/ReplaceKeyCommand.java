@@ -1,5 +1,11 @@
 package io.nereid.cli;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import io.nereid.cluster.operator.KeyReplacement;
+import java.util.Map;
+import io.nereid.runtime.config.Topology;
 import io.nereid.client.Connection;
 import io.nereid.cluster.operator.DeploymentKeyStore;
 import io.nereid.cluster.operator.ProcedureRecord;
@@ -17,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,7 +35,7 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
   @Command(
       name = "rebuild",
       description =
-          "Restores a zone from its watchtowers under a new key, and fences its old replicas.")
+          "Restores zones from their watchtowers under new keys, and fences their old replicas.")
   static final class Rebuild extends ReplaceKeyCommand {
     @Override
     KeyChange getChange() {
@@ -47,19 +54,28 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
     }
   }
 
-  /** The generation that a run set out to register, and the ledger's height at its start. */
-  private record Intent(int generation, long ledgerHeight) {}
+  /** The zones whose keys are replaced. */
+  static final class Selection {
+    @Option(names = "--zone", split = ",", paramLabel = "ZONE", description = "Zone numbers.")
+    List<Integer> zones = new ArrayList<>();
 
-  private record Prepared(int zone, int generation, PublicKey key, List<String> keyFiles) {}
+    @Option(names = "--server", paramLabel = "SERVER", description = "All unsealed zones of this server, for example server-3.")
+    @Nullable String server;
 
-  private record Registered(
-      int zone, int generation, PublicKey key, long cutHeight, Hash cutHash) {}
+    List<Integer> listZones(Topology topology) {
+      if (server == null) {
+        return zones;
+      } else if (!topology.listServers().contains(server)) {
+        throw new CommandException("--server is '" + server + "', expected one of " + topology.listServers());
+      }
+      return topology.listHostedNodes(server).stream().map(NodeId::zone).sorted().toList();
+    }
+  }
 
   @Mixin Output output;
   @Mixin OperatorOptions options;
 
-  @Option(names = "--zone", required = true, description = "The zone's number.")
-  int zone;
+  @ArgGroup(multiplicity = "1") Selection selection;
 
   @Option(
       names = "--lost-watchtower",
@@ -83,90 +99,26 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    DeploymentKeyStore keys = new DeploymentKeyStore(options.getDeployment(), zone);
     try (Connection connection = options.openConnection()) {
-      ZoneOperator operator = options.createOperator(connection, zone, output);
-      NodeId lost = lostWatchtower == null ? null : NodeId.parse(lostWatchtower);
-      LedgerHead head =
-          connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
-      ZoneAccount account = head.getZone(zone);
-      ProcedureRecord<Intent> record =
-          ProcedureRecord.of(options.getDeployment(), "key-of-zone-" + zone, Intent.class);
-      int window = connection.getNetwork().getGenesis().challengeWindow();
-      // An old record must not make a later change of a stolen key do nothing.
-      boolean isRegistered =
-          !prepareOnly
-              && !account.isKeyRetired()
-              && record
-                  .findUnfinished()
-                  .filter(intent -> intent.generation == account.getGeneration())
-                  .filter(intent -> head.getHeight() - intent.ledgerHeight <= window)
-                  .isPresent();
-      int next = account.getGeneration() + 1;
-      if (options.isDryRun) {
-        return options.printPlan(
-            output,
-            isRegistered
-                ? "finish the interrupted change to generation " + account.getGeneration()
-                : checkChange(connection, operator, keys, lost, next));
+      KeyReplacement.Request request = new KeyReplacement.Request(getChange(), selection.listZones(connection.getNetwork().getTopology()), lostWatchtower == null ? null : NodeId.parse(lostWatchtower), timeout);
+      KeyReplacement replacement = new KeyReplacement(options.getDeployment(), connection, request, output::printProgress);
+      if (options.isDryRun && !prepareOnly) {
+        return options.printPlan(output, replacement.checkPlan());
+      } else if (options.isDryRun) {
+        return options.printPlan(output, "write the next keys of the zones " + request.zones());
       } else if (prepareOnly) {
-        prepareKey(keys, next);
-        return 0;
-      }
-      ZoneAccount registered = account;
-      if (isRegistered) {
-        output.printProgress(
-            "An interrupted run registered generation %d, so this one retires no key."
-                .formatted(account.getGeneration()));
+        printResults(replacement.prepareKeys(), "Copy each file to its replica, then repeat this command without --prepare:\n", it -> "  " + String.join("\n  ", it.keyFiles()));
       } else {
-        record.recordStart(new Intent(next, head.getHeight()));
-        registered = connection.await(() -> operator.changeKey(getChange(), keys, lost, timeout));
+        printResults(replacement.registerKeys(!noWait), "", it -> "Zone %d signs with the key of generation %d after block %d.".formatted(it.zone(), it.generation(), it.cutHeight()));
       }
-      finishChange(connection, operator, keys, registered);
-      record.recordCompletion();
       return 0;
     }
   }
 
   abstract KeyChange getChange();
 
-  /** Returns the plan of a dry run. */
-  private String checkChange(
-      Connection connection,
-      ZoneOperator operator,
-      DeploymentKeyStore keys,
-      @Nullable NodeId lost,
-      int generation) {
-    if (prepareOnly) {
-      return "write " + keys.listKeyFiles(generation);
-    }
-    SigningKey key = keys.findKey(generation);
-    PublicKey prepared = key == null ? null : key.getPublicKey();
-    connection.await(() -> operator.checkKeyChange(getChange(), _ -> prepared, lost, timeout));
-    return "retire the key of zone %d and register generation %d%s"
-        .formatted(
-            zone, generation, key == null ? ", once the replicas hold the key from --prepare" : "");
-  }
-
-  private void prepareKey(DeploymentKeyStore keys, int generation) {
-    List<String> files = keys.listKeyFiles(generation).stream().map(Path::toString).toList();
-    output.printResult(
-        new Prepared(zone, generation, keys.prepareKey(generation), files),
-        "Copy each file to its replica, then repeat this command without --prepare:\n  "
-            + String.join("\n  ", files));
-  }
-
-  private void finishChange(
-      Connection connection, ZoneOperator operator, DeploymentKeyStore keys, ZoneAccount account) {
-    int generation = account.getGeneration();
-    if (!noWait) {
-      output.printProgress("Waiting for the replicas to load " + keys.listKeyFiles(generation));
-      connection.await(() -> operator.waitForLeader(generation, timeout));
-    }
-    ZoneKey key = account.keys().getLast();
-    output.printResult(
-        new Registered(zone, generation, key.key(), key.cutHeight(), key.cutHash()),
-        "Zone %d signs with the key of generation %d after block %d."
-            .formatted(zone, generation, key.cutHeight()));
+  private <T> void printResults(List<T> results, String heading, Function<T, String> formatResult) {
+    output.printResult(selection.zones.size() == 1 ? results.getFirst() : Map.of("zones", results),
+        results.stream().map(formatResult).collect(Collectors.joining("\n", heading, "")));
   }
 }

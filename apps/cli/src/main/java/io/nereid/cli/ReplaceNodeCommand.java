@@ -16,13 +16,13 @@ import picocli.CommandLine.Parameters;
 /** {@code nereid operator replace}. */
 @Command(
     name = "replace",
-    description = "Issues a new replica or watchtower, and revokes the old one's certificates.")
+    description = "Issues a new server, replica, watchtower or gateway, and revokes the old one's certificates.")
 @SuppressWarnings("NullAway.Init")
 final class ReplaceNodeCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin OperatorOptions options;
 
-  @Parameters(paramLabel = "NODE", description = "For example zone-3-1 or watchtower-0.")
+  @Parameters(paramLabel = "NODE", description = "For example server-2, zone-3-1 or watchtower-0.")
   String name;
 
   @Option(names = "--host", description = "Default: the node's current host.")
@@ -39,31 +39,31 @@ final class ReplaceNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    NodeId node = NodeId.parse(name);
+    
     Deployment deployment = options.getDeployment();
     ClientConfig network = deployment.readNetwork();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
       List<NodeId> unready =
-          NodeReplacement.listUnreadyPeers(network.topology(), client.assessNetwork(), node);
+          NodeReplacement.listUnreadyPeers(network.topology(), client.assessNetwork(), name);
       if (!unready.isEmpty() && !force) {
         throw new CommandException(
             ("a new %s copies its data from peers, but %s are not ready. Start them first."
                     + " Pass --force if they run and wait for this node. If a zone has lost two"
                     + " replicas' disks, pass --force and then rebuild the zone.")
-                .formatted(node, unready));
+                .formatted(name, unready));
       }
     }
     NodeReplacement.Target target =
-        NodeReplacement.chooseTarget(network.topology(), node, host, peerPort, httpPort);
+        NodeReplacement.chooseTarget(network.topology(), name, host, peerPort, httpPort);
     if (options.isDryRun) {
       return options.printPlan(
           output,
-          "issue a new %s on %s, and revoke the old one".formatted(node, target.machine().host()));
+          "issue a new %s on %s, and revoke the old one".formatted(name, target.machine().host()));
     }
     output.printResult(
         deployment.reissueProcess(name, target.machine(), target.isolation()).getFirst(),
         "Issued %s. Copy revoked.json and client.json to every other node, then start the new %s from it."
-            .formatted(deployment.getNodeDirectory(node).path(), node));
+            .formatted(deployment.getProcessDirectory(name), name));
     return 0;
   }
 }

@@ -21,13 +21,13 @@ import picocli.CommandLine.Parameters;
 /** {@code nereid operator restart}. */
 @Command(
     name = "restart",
-    description = "Restarts nodes one at a time, and refuses to stop one that a zone needs.")
+    description = "Restarts processes one at a time, and refuses to stop one that a zone needs.")
 @SuppressWarnings("NullAway.Init")
 final class RestartCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin OperatorOptions options;
 
-  @Parameters(paramLabel = "NODE", description = "Default: every node.")
+  @Parameters(paramLabel = "NODE", description = "Nodes or servers. Default: all.")
   List<String> names = List.of();
 
   @Option(
@@ -48,10 +48,7 @@ final class RestartCommand implements Callable<Integer> {
     Deployment deployment = options.getDeployment();
     ClientConfig network = deployment.readNetwork();
     Topology topology = network.topology();
-    List<NodeId> nodes =
-        names.isEmpty()
-            ? topology.listNames()
-            : names.stream().map(NodeId::parse).distinct().toList();
+    List<String> processes = names.isEmpty() ? List.copyOf(topology.getProcesses().keySet()) : names.stream().distinct().toList();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
       RollingRestart restart =
           new RollingRestart(
@@ -59,29 +56,28 @@ final class RestartCommand implements Callable<Integer> {
               client::assessNetwork,
               ProcedureRecord.of(deployment, "restart", RollingRestart.Intent.class));
       if (options.isDryRun) {
-        return options.printPlan(output, "restart " + restart.planRestarts(nodes));
+        return options.printPlan(output, "restart " + restart.planRestarts(processes));
       }
-      List<NodeId> restarted =
-          restart.restartNodes(nodes, node -> runShellCommand(topology.getNode(node)), timeout);
+      List<String> restarted = restart.restartProcesses(processes, name -> runShellCommand(topology.getProcess(name).getFirst()), timeout);
       output.printResult(Map.of("restarted", restarted), "Restarted " + restarted + ".");
       return 0;
     }
   }
 
   private void runShellCommand(Topology.Node node) {
-    output.printProgress("Restarting " + node.name());
+    output.printProgress("Restarting " + node.getProcessName());
     // Standard output is reserved for the result.
     ProcessBuilder builder =
         new ProcessBuilder("sh", "-c", "exec >&2\n" + shellCommand)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().putAll(Map.of("NODE", node.name().toString(), "NODE_HOST", node.host()));
+    builder.environment().putAll(Map.of("NODE", node.getProcessName(), "NODE_HOST", node.host()));
     try {
       int exitCode = builder.start().onExit().join().exitValue();
       if (exitCode != 0) {
         throw new CommandException(
             "--command exited with %d for %s. Repeat the command to continue."
-                .formatted(exitCode, node.name()));
+                .formatted(exitCode, node.getProcessName()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -35,13 +35,13 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
 
   /** What only the launcher of a cluster holds. */
-  private record Ownership(DirectoryLock lock, OrphanReaper reaper) {}
+  private record Ownership(DirectoryLock lock, OrphanReaper reaper, ClusterOptions options) {}
 
   private final Deployment deployment;
-  private final ClientConfig network;
-  private final StatusClient statusClient;
-  private final Map<NodeId, ClusterManifest.Node> entries = new LinkedHashMap<>();
-  private final Map<String, NodeHandle> processes = new LinkedHashMap<>();
+  private volatile ClientConfig network;
+private volatile StatusClient statusClient;
+private volatile Map<NodeId, ClusterManifest.Node> entries = Map.of();
+private volatile Map<String, NodeHandle> processes = Map.of();
   private final @Nullable Ownership ownership;
   private boolean isClosed;
 
@@ -51,11 +51,19 @@ public final class LocalCluster implements AutoCloseable {
     this.network = deployment.readNetwork();
     this.statusClient = new StatusClient(network, STATUS_TIMEOUT);
     this.ownership = ownership;
-    for (ClusterManifest.Node entry : entries) {
-      this.entries.put(entry.name(), entry);
-      processes.computeIfAbsent(entry.getProcessName(), _ -> new NodeHandle(entry));
-    }
-  }
+    adoptEntries(entries);
+}
+
+private void adoptEntries(List<ClusterManifest.Node> nodes) {
+Map<NodeId, ClusterManifest.Node> nextEntries = new LinkedHashMap<>();
+Map<String, NodeHandle> nextProcesses = new LinkedHashMap<>();
+for (ClusterManifest.Node entry : nodes) {
+nextEntries.put(entry.name(), entry);
+nextProcesses.computeIfAbsent(entry.getProcessName(), name -> Objects.requireNonNullElseGet(processes.get(name), () -> new NodeHandle(entry)));
+}
+entries = nextEntries;
+processes = nextProcesses;
+}
 
   /**
    * Creates a cluster in {@code directory}, or resumes the one there, and waits until every node is
@@ -92,7 +100,7 @@ public final class LocalCluster implements AutoCloseable {
       return new LocalCluster(
           deployment,
           LaunchPlan.prepareNodes(deployment, options),
-          new Ownership(lock, new OrphanReaper()));
+          new Ownership(lock, new OrphanReaper(), options));
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -106,7 +114,23 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(new Deployment(root), manifest.nodes(), null);
   }
 
-  public ClientConfig getClientConfig() {
+  /**
+ * Adopts the topology after an operator's procedure. Removed processes must be stopped first, and
+ * no other call may be in progress.
+ */
+public synchronized void reloadTopology() {
+try {
+adoptEntries(LaunchPlan.prepareNodes(deployment, Objects.requireNonNull(ownership).options));
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+network = deployment.readNetwork();
+statusClient.close();
+statusClient = new StatusClient(network, STATUS_TIMEOUT);
+writeManifest();
+}
+
+public ClientConfig getClientConfig() {
     return network;
   }
 

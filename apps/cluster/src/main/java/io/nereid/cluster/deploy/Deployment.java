@@ -1,5 +1,6 @@
 package io.nereid.cluster.deploy;
 
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.cluster.ClusterException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
@@ -136,16 +137,7 @@ public record Deployment(Path path) {
         previous.withTopology(Placement.moveProcess(previous.topology(), name, machine, isolation));
     List<NodeId> nodes =
         network.topology().getProcess(name).stream().map(Topology.Node::name).toList();
-    List<IssuedCertificate> registry =
-        readRegistry().stream()
-            .map(
-                old ->
-                    nodes.contains(old.node)
-                        ? new IssuedCertificate(old.node, old.serial, old.expiresAt, true)
-                        : old)
-            .toList();
-    List<IssuedCertificate> issued =
-        issueCertificates(network, nodes, DEFAULT_CERTIFICATE_VALIDITY, registry);
+    List<IssuedCertificate> issued = issueCertificates(network, nodes, DEFAULT_CERTIFICATE_VALIDITY, markRevoked(nodes));
     if (nodes.getFirst().role() == NodeId.Role.WATCHTOWER) {
       writeNextWatchtowerKey(network, nodes.getFirst());
     }
@@ -166,11 +158,56 @@ public record Deployment(Path path) {
     return gateway;
   }
 
+  /** Removes a gateway from the topology, and revokes its certificates. */
+  public void removeGateway(NodeId gateway) {
+    ClientConfig previous = readNetwork();
+    Topology topology = Placement.removeGateway(previous.topology(), gateway);
+    JsonFiles.write(getRegistryFile(), new CertificateRegistry(markRevoked(List.of(gateway))));
+    publish(previous.withTopology(topology));
+  }
+
+  /** Moves a group replica's directory to its server in {@code next}, with a new certificate. */
+  public void moveReplica(NodeId replica, Topology next) {
+    ClientConfig previous = readNetwork();
+    NodeDirectory source = getNodeDirectory(previous.topology(), replica);
+    // The source stays until the client file is written, so an interrupted move can be repeated.
+    source.copyTo(getNodeDirectory(next, replica));
+    for (Topology topology : List.of(previous.topology(), next)) {
+      String server = topology.getNode(replica).getProcessName();
+      if (next.listServers().contains(server)) {
+        new ServerDirectory(getProcessDirectory(server)).create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
+        JvmOptions.resizeHeap(getProcessDirectory(server), countZones(previous.topology(), server), countZones(next, server));
+      }
+    }
+    ClientConfig network = previous.withTopology(next);
+    issueCertificates(network, List.of(replica), DEFAULT_CERTIFICATE_VALIDITY, markRevoked(List.of(replica)));
+    publish(network);
+    source.deleteFiles();
+  }
+
+  private static int countZones(Topology topology, String server) {
+    return (int) topology.nodes().stream().filter(node -> server.equals(node.server())).count();
+  }
+
   /**
    * Writes {@code key} to the directories of the replicas of {@code zone}, which need no restart.
    */
   public void writeZoneKey(int zone, int generation, ReplicaKey key) {
     writeZoneKey(readNetwork().topology(), zone, generation, key);
+  }
+
+  /** Reads replica 0, which is written first, and so has the key if an interrupted run wrote any. */
+  public @Nullable ReplicaKey findZoneKey(int zone, int generation) {
+    return getNodeDirectory(NodeId.ofReplica(zone, 0)).findZoneKey(zone, generation);
+  }
+
+  public SigningKey readOperatorKey() {
+    SigningKey key = KeyFiles.read(getOperatorKeyFile());
+    PublicKey expected = readNetwork().genesis().operatorKey();
+    if (!key.getPublicKey().equals(expected)) {
+      throw new ClusterException("%s holds the key %s, but the genesis names %s".formatted(getOperatorKeyFile(), key.getPublicKey(), expected));
+    }
+    return key;
   }
 
   public ClientConfig readNetwork() {
@@ -277,6 +314,11 @@ public record Deployment(Path path) {
 
   private List<IssuedCertificate> readRegistry() {
     return JsonFiles.read(getRegistryFile(), CertificateRegistry.class).certificates;
+  }
+
+  /** Returns the registry with every certificate of {@code nodes} revoked. */
+  private List<IssuedCertificate> markRevoked(List<NodeId> nodes) {
+    return readRegistry().stream().map(old -> nodes.contains(old.node) ? new IssuedCertificate(old.node, old.serial, old.expiresAt, true) : old).toList();
   }
 
   private List<IssuedCertificate> issueCertificates(

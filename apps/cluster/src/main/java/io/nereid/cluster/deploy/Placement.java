@@ -64,6 +64,11 @@ public final class Placement {
   public static Topology moveProcess(
       Topology topology, String name, NetworkSpec.Machine machine, Isolation isolation) {
     List<Topology.Node> moved = topology.getProcess(name);
+    Topology.Node first = moved.getFirst();
+    if (machine.equals(new NetworkSpec.Machine(first.host(), first.peerPort(), URI.create(first.url()).getPort(), null))) {
+      // Keeps a gateway's stream port, and the ports of a server's other replicas.
+      return topology;
+    }
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
     nodes.removeAll(moved);
     addProcess(
@@ -72,19 +77,44 @@ public final class Placement {
         moved.getFirst().server(),
         nodes,
         moved.getFirst().url().startsWith("https:"));
+    return replacePeers(topology, nodes, isolation);
+  }
+
+  /** Returns {@code topology} with a group's replica on {@code server}, which may be a new one. */
+  public static Topology moveReplica(Topology topology, NodeId replica, String server, NetworkSpec.Machine machine, Isolation isolation) {
+    for (NodeId peer : NodeId.listReplicas(replica.zone())) {
+      if (server.equals(topology.getNode(peer).server())) {
+        throw new MalformedException(server + " already runs " + peer + " of the same group");
+      }
+    }
+    Topology.Node previous = topology.getNode(replica);
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.add(createNode(replica, machine, server, nodes, previous.url().startsWith("https:")));
+    nodes.remove(previous);
+    return replacePeers(topology, nodes, isolation);
+  }
+
+  public static Topology removeGateway(Topology topology, NodeId gateway) {
+    List<NodeId> gateways = topology.listNames(NodeId.Role.GATEWAY);
+    if (!gateways.contains(gateway)) {
+      throw new MalformedException("gateway is " + gateway + ", expected one of " + gateways);
+    } else if (gateways.size() == 1) {
+      throw new MalformedException(gateway + " is the only gateway, so wallets need it");
+    }
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.remove(topology.getNode(gateway));
+    return replacePeers(topology, nodes, Isolation.SHARED_HOST);
+  }
+
+  private static Topology replacePeers(Topology topology, List<Topology.Node> nodes, Isolation isolation) {
     List<NodeId> order = topology.listNames();
     nodes.sort(Comparator.comparingInt(node -> order.indexOf(node.name())));
-    return assembleTopology(
-        nodes,
-        topology.zoneWatchtowers(),
-        topology.groups(),
-        topology.findPublicEndpoint(),
-        isolation);
+    return assembleTopology(nodes, topology.zoneWatchtowers(), topology.groups(), topology.findPublicEndpoint(), isolation);
   }
 
   /** Returns {@code topology} with one more gateway, which is its last node. */
   public static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
-    NodeId name = NodeId.ofGateway(topology.listNames(NodeId.Role.GATEWAY).size());
+    NodeId name = NodeId.ofGateway(topology.listNames(NodeId.Role.GATEWAY).stream().mapToInt(NodeId::index).max().orElse(-1) + 1);
     boolean usesHttps = topology.getNode(NodeId.LEDGER).url().startsWith("https:");
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
     nodes.add(createNode(name, machine, null, nodes, usesHttps));

@@ -21,9 +21,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Restarts nodes one at a time, and never one that a zone needs. Calls block. */
+/** Restarts processes one at a time, and never one that a zone needs. Calls block. */
 public final class RollingRestart {
-  /** By node, when its process had started before the restart; 0 if it did not answer. */
+  /** By process, when it had started before the restart; 0 if it did not answer. */
   public record Intent(Map<String, Long> startTimes) {}
 
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
@@ -39,43 +39,36 @@ public final class RollingRestart {
     this.record = record;
   }
 
-  /** Returns the problems of the nodes that a zone relies on while {@code node} is down. */
-  public static List<Problem> listBlockers(Topology topology, NetworkHealth health, NodeId node) {
-    Stream<NodeId> quorum = Stream.empty();
-    if (node.role() == NodeId.Role.ZONE) {
-      quorum = NodeId.listReplicas(node.zone()).stream();
-    } else if (node.role() == NodeId.Role.WATCHTOWER) {
-      quorum =
-          topology.listAssignedZones(node).stream()
-              .flatMap(zone -> topology.getWatchtowers(zone).stream());
-    }
-    List<NodeId> peers = quorum.filter(peer -> !peer.equals(node)).toList();
+  /** Returns the problems of the nodes that a zone relies on while {@code process} is down. */
+  public static List<Problem> listBlockers(Topology topology, NetworkHealth health, String process) {
+List<NodeId> hosted = topology.listHostedNodes(process);
+List<NodeId> peers = hosted.stream().flatMap(node -> listQuorum(topology, node).stream()).filter(peer -> !hosted.contains(peer)).toList();
     return health.problems().stream()
         .filter(it -> it.disqualifying() && it.node() != null && peers.contains(it.node()))
         .toList();
   }
 
   /**
-   * Returns those of {@code nodes} that an interrupted run has not restarted, failing ones first.
+   * Returns those of {@code processes} that an interrupted run has not restarted, failing ones first.
    * Fails if one of them could not be stopped even after the failing ones before it have recovered.
    */
-  public List<NodeId> planRestarts(List<NodeId> nodes) {
-    nodes.forEach(topology::getNode);
+  public List<String> planRestarts(List<String> processes) {
+    processes.forEach(topology::getProcess);
     NetworkHealth health = assessNetwork.get();
-    Map<String, Long> earlier = findIntent(nodes).map(Intent::startTimes).orElse(Map.of());
-    List<NodeId> plan =
-        nodes.stream()
-            .filter(node -> health.sealedZones().stream().noneMatch(node::isReplicaOf))
-            .filter(node -> !hasRestarted(health, node, earlier.get(node.toString())))
-            .sorted(Comparator.comparing(node -> listFailures(health, node).isEmpty()))
+    Map<String, Long> earlier = findIntent(processes).map(Intent::startTimes).orElse(Map.of());
+    List<String> plan =
+        processes.stream()
+            .filter(process -> !hasOnlySealedZones(health, process))
+            .filter(process -> !hasRestarted(health, process, earlier.get(process)))
+            .sorted(Comparator.comparing(process -> listFailures(health, process).isEmpty()))
             .toList();
     for (int index = 0; index < plan.size(); index++) {
-      List<NodeId> restarted = plan.subList(0, index);
+      List<String> restarted = plan.subList(0, index);
       List<Problem> blockers =
           listBlockers(topology, health, plan.get(index)).stream()
-              .filter(problem -> !restarted.contains(problem.node()))
-              // A node that an interrupted run has restarted is awaited instead.
-              .filter(problem -> plan.contains(problem.node()) || !nodes.contains(problem.node()))
+              .filter(problem -> !restarted.contains(findProcess(problem)))
+              // A process that an interrupted run has restarted is awaited instead.
+              .filter(problem -> plan.contains(findProcess(problem)) || !processes.contains(findProcess(problem)))
               .toList();
       if (!blockers.isEmpty()) {
         throw describeRefusal(plan.get(index), blockers);
@@ -84,42 +77,42 @@ public final class RollingRestart {
     return plan;
   }
 
-  /** Runs {@code restartNode} for each planned node, and waits {@code timeout} for each step. */
-  public List<NodeId> restartNodes(
-      List<NodeId> nodes, Consumer<NodeId> restartNode, Duration timeout) {
-    List<NodeId> plan = planRestarts(nodes);
-    if (findIntent(nodes).isEmpty()) {
+  /** Runs {@code restartProcess} for each planned process, and waits {@code timeout} for each step. */
+  public List<String> restartProcesses(
+      List<String> processes, Consumer<String> restartProcess, Duration timeout) {
+    List<String> plan = planRestarts(processes);
+    if (findIntent(processes).isEmpty()) {
       NetworkHealth health = assessNetwork.get();
       Map<String, Long> startTimes = new TreeMap<>();
-      nodes.forEach(node -> startTimes.put(node.toString(), getStartTime(health, node)));
+      processes.forEach(process -> startTimes.put(process, getStartTime(health, process)));
       record.recordStart(new Intent(startTimes));
     }
-    for (NodeId node : plan) {
+    for (String process : plan) {
       NetworkHealth before =
           waitUntilClear(
-              health -> listBlockers(topology, health, node),
-              blockers -> describeRefusal(node, blockers),
+              health -> listBlockers(topology, health, process),
+              blockers -> describeRefusal(process, blockers),
               timeout);
-      long startTime = getStartTime(before, node);
-      restartNode.accept(node);
+      long startTime = getStartTime(before, process);
+      restartProcess.accept(process);
       waitUntilClear(
           health ->
-              hasRestarted(health, node, startTime)
-                  ? listFailures(health, node)
+              hasRestarted(health, process, startTime)
+                  ? listFailures(health, process)
                   : List.of("no new process answers"),
           problems ->
               new ClusterException(
                   "%s has not recovered after %d s: %s. Repeat the command to continue."
-                      .formatted(node, timeout.toSeconds(), problems)),
+                      .formatted(process, timeout.toSeconds(), problems)),
           timeout);
     }
     record.recordCompletion();
     return plan;
   }
 
-  /** A record of another set of nodes belongs to another command. */
-  private Optional<Intent> findIntent(List<NodeId> nodes) {
-    List<String> names = nodes.stream().map(NodeId::toString).sorted().toList();
+  /** A record of another set of processes belongs to another command. */
+  private Optional<Intent> findIntent(List<String> processes) {
+    List<String> names = processes.stream().sorted().toList();
     return record
         .findUnfinished()
         .filter(intent -> intent.startTimes.keySet().stream().sorted().toList().equals(names));
@@ -142,30 +135,43 @@ public final class RollingRestart {
     }
   }
 
-  private static ClusterException describeRefusal(NodeId node, List<?> blockers) {
+  private static ClusterException describeRefusal(String process, List<?> blockers) {
     return new ClusterException(
-        "%s was not stopped, because its zone needs it while these last: %s"
-            .formatted(node, blockers));
+        "%s was not stopped, because a zone needs it while these last: %s"
+            .formatted(process, blockers));
   }
 
-  private static List<Problem> listFailures(NetworkHealth health, NodeId node) {
+  private List<Problem> listFailures(NetworkHealth health, String process) {
     return health.problems().stream()
-        .filter(problem -> problem.disqualifying() && node.equals(problem.node()))
+        .filter(problem -> problem.disqualifying() && process.equals(findProcess(problem)))
         .toList();
   }
 
-  private static boolean hasRestarted(NetworkHealth health, NodeId node, @Nullable Long startTime) {
-    long current = getStartTime(health, node);
+  private boolean hasRestarted(NetworkHealth health, String process, @Nullable Long startTime) {
+    long current = getStartTime(health, process);
     return startTime != null && current != 0 && current != startTime;
   }
 
-  private static long getStartTime(NetworkHealth health, NodeId node) {
-    return health.nodes().stream()
-        .filter(status -> status.name().equals(node))
+  private long getStartTime(NetworkHealth health, String process) {
+    NodeId node = topology.getProcess(process).getFirst().name();
+return health.nodes().stream().filter(status -> status.name().equals(node))
         .map(NodeStatus::report)
         .filter(Objects::nonNull)
         .mapToLong(NodeReport::startTime)
         .findFirst()
         .orElse(0);
   }
+
+private static List<NodeId> listQuorum(Topology topology, NodeId node) {
+return node.role() == NodeId.Role.ZONE ? NodeId.listReplicas(node.zone()) : topology.listAssignedZones(node).stream().flatMap(zone -> topology.getWatchtowers(zone).stream()).toList();
+}
+
+private boolean hasOnlySealedZones(NetworkHealth health, String process) {
+return topology.listHostedNodes(process).stream().allMatch(node -> health.sealedZones().stream().anyMatch(node::isReplicaOf));
+}
+
+private @Nullable String findProcess(Problem problem) {
+NodeId node = problem.node();
+return node == null ? null : topology.getNode(node).getProcessName();
+}
 }

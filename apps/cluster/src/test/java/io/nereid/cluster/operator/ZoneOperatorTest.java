@@ -410,7 +410,7 @@ class ZoneOperatorTest {
             cluster.getTopology(),
             TIMEOUT);
     return NodeReplacement.listUnreadyPeers(
-        cluster.getTopology(), cluster.await(probe.assessNetwork()), node);
+        cluster.getTopology(), cluster.await(probe.assessNetwork()), node.toString());
   }
 
   /** Checks that the zone kept every payment, makes new ones, and passes the audit. */

@@ -1,5 +1,8 @@
 package io.nereid.testkit.chaos;
 
+import io.nereid.client.Connection;
+import io.nereid.cluster.operator.KeyReplacement;
+import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
@@ -164,7 +167,13 @@ public final class ChaosRun {
     require(condition || !options.timingChecks(), invariant, description);
   }
 
-  /** Adds a property to the report. If it is recorded again, the highest value stays. */
+  /** Requires that no payment so far has failed. A starved machine causes misses by itself. */
+public void requireNoMisses() {
+Map<String, Long> misses = getPayments().getMissCounts();
+requireTiming(misses.isEmpty(), "NoFailedPayment", "the misses are " + misses);
+}
+
+/** Adds a property to the report. If it is recorded again, the highest value stays. */
   public synchronized void recordMeasurement(String key, long value) {
     measurements.merge(key, value, Math::max);
   }
@@ -216,7 +225,15 @@ public final class ChaosRun {
     return Waits.measureMillis(time);
   }
 
-  private void requireRunning(NodeId node) {
+  /** Runs {@code nereid operator rotate-key} or {@code rebuild}, without waiting for leaders. */
+public void replaceKeys(ZoneOperator.KeyChange change, List<Integer> zones) {
+try (Connection connection = Connection.open(cluster.getClientConfig())) {
+KeyReplacement.Request request = new KeyReplacement.Request(change, zones, null, Waits.RECOVERY_TIMEOUT);
+new KeyReplacement(cluster.getDeployment(), connection, request, this::printProgress).registerKeys(false);
+}
+}
+
+private void requireRunning(NodeId node) {
     if (!cluster.isRunning(node)) {
       throw new ScenarioFailure(
           node + " stopped by itself: " + NodeProcesses.findHaltMessage(cluster, node));

@@ -120,7 +120,11 @@ public final class Clients implements AutoCloseable {
     return Objects.requireNonNull(keys.get(channel), () -> "no key for " + channel).get();
   }
 
-  public LoadEngine getEngine() {
+  public long getStreamedCount() {
+return call(_ -> CompletableFuture.completedFuture(streams.getElementCount()));
+}
+
+public LoadEngine getEngine() {
     return engine;
   }
 

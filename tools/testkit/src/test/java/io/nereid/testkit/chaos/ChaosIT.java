@@ -2,6 +2,7 @@ package io.nereid.testkit.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.fault.ProcessFaults;
@@ -31,7 +32,7 @@ class ChaosIT {
       strings = {
         "kill-leader",
         "pause-leader",
-        "kill-all",
+        "kill-all", "kill-server", "kill-gateway", "rolling-restart", "move-replica",
         "partition",
         "old-disk",
         "disk-full",
@@ -99,9 +100,9 @@ class ChaosIT {
   }
 
   private ChaosReport runScenario(String name, Scenario scenario) {
-    Workload workload =
-        new GeneratedWorkload(
-            ZONE_COUNT,
+    // On three servers, two of four zones share a group.
+int zoneCount = scenario.configureCluster(ClusterOptions.ofZones(ZONE_COUNT), directory).serverCount() > 0 ? 4 : ZONE_COUNT;
+Workload workload = new GeneratedWorkload(zoneCount,
             200,
             20,
             100,
@@ -115,7 +116,7 @@ class ChaosIT {
     return ChaosRun.execute(
         name,
         scenario,
-        new ChaosOptions(ZONE_COUNT, workload, 1, false),
+        new ChaosOptions(zoneCount, workload, 1, false),
         clusterDirectory,
         options -> LocalCluster.start(clusterDirectory, options),
         line -> System.out.println(name + ": " + line));

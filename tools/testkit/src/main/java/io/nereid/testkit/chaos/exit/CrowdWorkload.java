@@ -1,5 +1,8 @@
 package io.nereid.testkit.chaos.exit;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.Set;
 import io.nereid.testkit.load.Payment;
 import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.Workload;
@@ -35,11 +38,13 @@ final class CrowdWorkload implements Workload {
   private final Workload background;
   private final int zoneCount;
   private final Crowd crowd;
+private final List<Integer> fundedZones;
   private final Queue<Payment> repeats = new ConcurrentLinkedQueue<>();
-  private volatile int silentZone = -1;
+  private final Set<Integer> silentZones = ConcurrentHashMap.newKeySet();
   private volatile LongSupplier outstandingCount = () -> Long.MAX_VALUE;
 
-  CrowdWorkload(Workload background, int zoneCount, Crowd crowd) {
+  CrowdWorkload(Workload background, int zoneCount, Crowd crowd, List<Integer> fundedZones) {
+this.fundedZones = fundedZones;
     this.background = background;
     this.zoneCount = zoneCount;
     this.crowd = crowd;
@@ -59,7 +64,7 @@ final class CrowdWorkload implements Workload {
 
   /** Drops the later payments from {@code zone}, which nothing could ever answer. */
   void silenceZone(int zone) {
-    silentZone = zone;
+    silentZones.add(zone);
   }
 
   @Override
@@ -72,7 +77,7 @@ final class CrowdWorkload implements Workload {
     if (account < background.getAccountCount()) {
       return background.getInitialBalance(account);
     }
-    return account % zoneCount == ZONE ? crowd.balance : 0;
+    return fundedZones.contains(account % zoneCount) ? crowd.balance : 0;
   }
 
   @Override
@@ -129,7 +134,7 @@ final class CrowdWorkload implements Workload {
       private @Nullable Payment pollOther() {
         while (others.hasNext()) {
           Payment payment = others.next();
-          if (payment.sender() % zoneCount != silentZone) {
+          if (!silentZones.contains(payment.sender() % zoneCount)) {
             return payment;
           }
         }

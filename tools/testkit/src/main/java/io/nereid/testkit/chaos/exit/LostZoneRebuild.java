@@ -1,5 +1,6 @@
 package io.nereid.testkit.chaos.exit;
 
+import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.StatusClient;
@@ -114,7 +115,7 @@ final class LostZoneRebuild extends CrowdScenario {
     try (var _ = run.beginFault("partition", "zone " + ZONE + " from every other node")) {
       run.getProxies().partitionNodes(replicas, others);
       oldReplicas.blockTraffic();
-      Zones.replaceKey(run, ZONE, new DeploymentKeyStore(cluster.getDeployment(), ZONE));
+      run.replaceKeys(ZoneOperator.KeyChange.REVOCATION, List.of(ZONE));
       List<WatchtowerStatus.Zone> heads = Zones.readArchiveHeads(run, ZONE);
       long cutHeight = heads.stream().mapToLong(it -> it.storedHeight()).max().orElseThrow();
       long voidCount = Zones.readLeaderStatus(run, ZONE).height() - cutHeight;

@@ -64,13 +64,15 @@ public record Round(ChaosRun run, int zone, int variant, boolean isIsolated, Ran
   /** If the fault is isolated, requires that the zone's payments resume within 3 s of now. */
   void expectFailover() {
     if (isIsolated) {
-      long millis = run.waitForPayment(System.nanoTime(), zone, zone);
-      run.recordMeasurement("longest_failover_ms", millis);
-      run.requireTiming(
-          millis <= 3_000,
-          "Failover",
-          "zone " + zone + " resumed payments after " + millis + " ms, expected at most 3000");
-      expectPayments();
-    }
-  }
+      expectFailover(System.nanoTime(), zone);
+expectPayments();
+}
+}
+
+/** Requires that the payments of {@code failedZone} resume within 3 s of {@code faultTime}. */
+void expectFailover(long faultTime, int failedZone) {
+long millis = run.waitForPayment(faultTime, failedZone, failedZone);
+run.recordMeasurement("longest_failover_ms", millis);
+run.requireTiming(millis <= 3_000, "Failover", "zone " + failedZone + " resumed payments after " + millis + " ms, expected at most 3000");
+}
 }

@@ -181,18 +181,10 @@ public final class StaleFile implements Scenario {
             .forEach(node -> Directories.deleteTree(cluster.getDataDirectory(node)));
         round.listReplicas().forEach(cluster::start);
         run.waitUntilListening(round.listReplicas());
-      }
-      ZoneOperator.KeyStore keys = new DeploymentKeyStore(cluster.getDeployment(), round.zone());
-      run.getClients()
-          .call(
-              network -> {
-                ZoneOperator operator =
-                    new ZoneOperator(
-                        network, cluster.getOperatorKey(), round.zone(), run::printProgress);
-                return losesReplicas
-                    ? operator.replaceKey(keys, null, Waits.RECOVERY_TIMEOUT)
-                    : operator.rotateKey(keys, null, Waits.RECOVERY_TIMEOUT);
-              });
+run.replaceKeys(ZoneOperator.KeyChange.REVOCATION, cluster.getClientConfig().topology().getGroup(round.zone()));
+} else {
+run.replaceKeys(ZoneOperator.KeyChange.ROTATION, List.of(round.zone()));
+}
       round.expectPayments();
     }
     run.waitUntilHealthy();
