@@ -1,11 +1,11 @@
 package io.nereid.cli;
 
-import io.nereid.runtime.net.NodeId;
-import java.net.URI;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.cluster.deploy.Placement;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.net.URI;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,8 +38,13 @@ final class AddGatewayCommand implements Callable<Integer> {
     NetworkSpec.Machine machine =
         new NetworkSpec.Machine(host, peerPort, httpPort, streamPort, null);
     for (Topology.Node node : deployment.readNetwork().topology().nodes()) {
-      if (node.name().role() == NodeId.Role.GATEWAY && node.host().equals(machine.host()) && (httpPort == null || httpPort == URI.create(node.url()).getPort())) {
-        output.printResult(node, "%s is already at %s. For a second gateway on that host, pass another --http-port.".formatted(node.name(), node.url()));
+      if (node.name().role() == NodeId.Role.GATEWAY
+          && node.host().equals(machine.host())
+          && (httpPort == null || httpPort == URI.create(node.url()).getPort())) {
+        output.printResult(
+            node,
+            "%s is already at %s. For a second gateway on that host, pass another --http-port."
+                .formatted(node.name(), node.url()));
         return 0;
       }
     }

@@ -1,21 +1,23 @@
 package io.nereid.cli;
 
-import java.util.concurrent.Callable;
-import io.nereid.runtime.config.ClientConfig;
+import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.Deployment;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.cluster.operator.NodeReplacement;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.nereid.cluster.StatusClient;
-import io.nereid.runtime.config.Topology;
-import picocli.CommandLine.Command;
 
 /** {@code nereid operator move-replica}. */
-@Command(name = "move-replica", description = "Moves a group's replica to another or a new zone server.")
+@Command(
+    name = "move-replica",
+    description = "Moves a group's replica to another or a new zone server.")
 @SuppressWarnings("NullAway.Init")
 final class MoveReplicaCommand implements Callable<Integer> {
   @Mixin Output output;
@@ -24,7 +26,11 @@ final class MoveReplicaCommand implements Callable<Integer> {
   @Parameters(paramLabel = "REPLICA", description = "For example zone-3-1. Its whole group moves.")
   String name;
 
-  @Option(names = "--to", required = true, paramLabel = "SERVER", description = "For example server-9.")
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "SERVER",
+      description = "For example server-9.")
   String server;
 
   @Option(names = "--host", description = "The host of a new server.")
@@ -49,17 +55,29 @@ final class MoveReplicaCommand implements Callable<Integer> {
     }
     Topology next = NodeReplacement.planMove(topology, replica, server, host, peerPort, httpPort);
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
-      NodeReplacement.requireRestartable(topology, client.assessNetwork(), List.of(previous.getProcessName(), server));
+      NodeReplacement.requireRestartable(
+          topology, client.assessNetwork(), List.of(previous.getProcessName(), server));
     }
     if (options.isDryRun) {
-      return options.printPlan(output, "move replica %d of the zones %s from %s to %s".formatted(replica.index(), topology.getGroup(replica.zone()), previous.server(), server));
+      return options.printPlan(
+          output,
+          "move replica %d of the zones %s from %s to %s"
+              .formatted(
+                  replica.index(), topology.getGroup(replica.zone()), previous.server(), server));
     }
     deployment.moveReplica(replica, next);
-    String sourceStep = next.listServers().contains(previous.server()) ? "Copy server.json to %s, and restart it." : "Stop %s, which has no replica left.";
-    output.printResult(next.getNode(replica), String.join("\n",
-        "1. " + sourceStep.formatted(previous.server()),
-        "2. Copy revoked.json and client.json to every other node.",
-        "3. Copy %s to its host, and start or restart it.".formatted(deployment.getProcessDirectory(server))));
+    String sourceStep =
+        next.listServers().contains(previous.server())
+            ? "Copy server.json to %s, and restart it."
+            : "Stop %s, which has no replica left.";
+    output.printResult(
+        next.getNode(replica),
+        String.join(
+            "\n",
+            "1. " + sourceStep.formatted(previous.server()),
+            "2. Copy revoked.json and client.json to every other node.",
+            "3. Copy %s to its host, and start or restart it."
+                .formatted(deployment.getProcessDirectory(server))));
     return 0;
   }
 }

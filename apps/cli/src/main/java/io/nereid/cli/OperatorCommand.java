@@ -14,8 +14,8 @@ import picocli.CommandLine.Command;
       ReplaceKeyCommand.Rebuild.class,
       ReplaceKeyCommand.Rotate.class,
       AddGatewayCommand.class,
-RemoveGatewayCommand.class,
-MoveReplicaCommand.class,
+      RemoveGatewayCommand.class,
+      MoveReplicaCommand.class,
       ReplaceNodeCommand.class,
       RestartCommand.class,
       DeclareLostCommand.class

@@ -1,12 +1,10 @@
 package io.nereid.cli;
 
-import io.nereid.runtime.config.ClientConfig;
 import io.nereid.client.Connection;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.ZoneOperator;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.config.ClientConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -39,10 +37,10 @@ final class OperatorOptions {
   }
 
   /** Bypasses the gateways, so that a procedure works while they are down. */
-Connection openConnection() {
-ClientConfig network = getDeployment().readNetwork();
-return Connection.open(network.withTopology(network.topology().withoutGateways()));
-}
+  Connection openConnection() {
+    ClientConfig network = getDeployment().readNetwork();
+    return Connection.open(network.withTopology(network.topology().withoutGateways()));
+  }
 
   ZoneOperator createOperator(Connection connection, int zone, Output output) {
     SigningKey key = getDeployment().readOperatorKey();

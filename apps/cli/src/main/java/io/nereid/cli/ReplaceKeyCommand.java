@@ -1,27 +1,17 @@
 package io.nereid.cli;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import io.nereid.cluster.operator.KeyReplacement;
-import java.util.Map;
-import io.nereid.runtime.config.Topology;
 import io.nereid.client.Connection;
-import io.nereid.cluster.operator.DeploymentKeyStore;
-import io.nereid.cluster.operator.ProcedureRecord;
-import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.cluster.operator.KeyReplacement;
 import io.nereid.cluster.operator.ZoneOperator.KeyChange;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.PublicKey;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.protocol.ledger.ZoneAccount;
-import io.nereid.protocol.ledger.ZoneKey;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -59,14 +49,18 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
     @Option(names = "--zone", split = ",", paramLabel = "ZONE", description = "Zone numbers.")
     List<Integer> zones = new ArrayList<>();
 
-    @Option(names = "--server", paramLabel = "SERVER", description = "All unsealed zones of this server, for example server-3.")
+    @Option(
+        names = "--server",
+        paramLabel = "SERVER",
+        description = "All unsealed zones of this server, for example server-3.")
     @Nullable String server;
 
     List<Integer> listZones(Topology topology) {
       if (server == null) {
         return zones;
       } else if (!topology.listServers().contains(server)) {
-        throw new CommandException("--server is '" + server + "', expected one of " + topology.listServers());
+        throw new CommandException(
+            "--server is '" + server + "', expected one of " + topology.listServers());
       }
       return topology.listHostedNodes(server).stream().map(NodeId::zone).sorted().toList();
     }
@@ -75,7 +69,8 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin OperatorOptions options;
 
-  @ArgGroup(multiplicity = "1") Selection selection;
+  @ArgGroup(multiplicity = "1")
+  Selection selection;
 
   @Option(
       names = "--lost-watchtower",
@@ -100,16 +95,30 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (Connection connection = options.openConnection()) {
-      KeyReplacement.Request request = new KeyReplacement.Request(getChange(), selection.listZones(connection.getNetwork().getTopology()), lostWatchtower == null ? null : NodeId.parse(lostWatchtower), timeout);
-      KeyReplacement replacement = new KeyReplacement(options.getDeployment(), connection, request, output::printProgress);
+      KeyReplacement.Request request =
+          new KeyReplacement.Request(
+              getChange(),
+              selection.listZones(connection.getNetwork().getTopology()),
+              lostWatchtower == null ? null : NodeId.parse(lostWatchtower),
+              timeout);
+      KeyReplacement replacement =
+          new KeyReplacement(options.getDeployment(), connection, request, output::printProgress);
       if (options.isDryRun && !prepareOnly) {
         return options.printPlan(output, replacement.checkPlan());
       } else if (options.isDryRun) {
         return options.printPlan(output, "write the next keys of the zones " + request.zones());
       } else if (prepareOnly) {
-        printResults(replacement.prepareKeys(), "Copy each file to its replica, then repeat this command without --prepare:\n", it -> "  " + String.join("\n  ", it.keyFiles()));
+        printResults(
+            replacement.prepareKeys(),
+            "Copy each file to its replica, then repeat this command without --prepare:\n",
+            it -> "  " + String.join("\n  ", it.keyFiles()));
       } else {
-        printResults(replacement.registerKeys(!noWait), "", it -> "Zone %d signs with the key of generation %d after block %d.".formatted(it.zone(), it.generation(), it.cutHeight()));
+        printResults(
+            replacement.registerKeys(!noWait),
+            "",
+            it ->
+                "Zone %d signs with the key of generation %d after block %d."
+                    .formatted(it.zone(), it.generation(), it.cutHeight()));
       }
       return 0;
     }
@@ -118,7 +127,8 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
   abstract KeyChange getChange();
 
   private <T> void printResults(List<T> results, String heading, Function<T, String> formatResult) {
-    output.printResult(selection.zones.size() == 1 ? results.getFirst() : Map.of("zones", results),
+    output.printResult(
+        selection.zones.size() == 1 ? results.getFirst() : Map.of("zones", results),
         results.stream().map(formatResult).collect(Collectors.joining("\n", heading, "")));
   }
 }

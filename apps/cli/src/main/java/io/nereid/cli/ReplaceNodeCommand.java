@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
 /** {@code nereid operator replace}. */
 @Command(
     name = "replace",
-    description = "Issues a new server, replica, watchtower or gateway, and revokes the old one's certificates.")
+    description =
+        "Issues a new server, replica, watchtower or gateway, and revokes the old one's certificates.")
 @SuppressWarnings("NullAway.Init")
 final class ReplaceNodeCommand implements Callable<Integer> {
   @Mixin Output output;
@@ -39,7 +40,7 @@ final class ReplaceNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    
+
     Deployment deployment = options.getDeployment();
     ClientConfig network = deployment.readNetwork();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {

@@ -6,7 +6,6 @@ import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.RollingRestart;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -48,7 +47,10 @@ final class RestartCommand implements Callable<Integer> {
     Deployment deployment = options.getDeployment();
     ClientConfig network = deployment.readNetwork();
     Topology topology = network.topology();
-    List<String> processes = names.isEmpty() ? List.copyOf(topology.getProcesses().keySet()) : names.stream().distinct().toList();
+    List<String> processes =
+        names.isEmpty()
+            ? List.copyOf(topology.getProcesses().keySet())
+            : names.stream().distinct().toList();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
       RollingRestart restart =
           new RollingRestart(
@@ -58,7 +60,9 @@ final class RestartCommand implements Callable<Integer> {
       if (options.isDryRun) {
         return options.printPlan(output, "restart " + restart.planRestarts(processes));
       }
-      List<String> restarted = restart.restartProcesses(processes, name -> runShellCommand(topology.getProcess(name).getFirst()), timeout);
+      List<String> restarted =
+          restart.restartProcesses(
+              processes, name -> runShellCommand(topology.getProcess(name).getFirst()), timeout);
       output.printResult(Map.of("restarted", restarted), "Restarted " + restarted + ".");
       return 0;
     }

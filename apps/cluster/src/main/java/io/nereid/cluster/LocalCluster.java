@@ -39,9 +39,9 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Deployment deployment;
   private volatile ClientConfig network;
-private volatile StatusClient statusClient;
-private volatile Map<NodeId, ClusterManifest.Node> entries = Map.of();
-private volatile Map<String, NodeHandle> processes = Map.of();
+  private volatile StatusClient statusClient;
+  private volatile Map<NodeId, ClusterManifest.Node> entries = Map.of();
+  private volatile Map<String, NodeHandle> processes = Map.of();
   private final @Nullable Ownership ownership;
   private boolean isClosed;
 
@@ -52,18 +52,20 @@ private volatile Map<String, NodeHandle> processes = Map.of();
     this.statusClient = new StatusClient(network, STATUS_TIMEOUT);
     this.ownership = ownership;
     adoptEntries(entries);
-}
+  }
 
-private void adoptEntries(List<ClusterManifest.Node> nodes) {
-Map<NodeId, ClusterManifest.Node> nextEntries = new LinkedHashMap<>();
-Map<String, NodeHandle> nextProcesses = new LinkedHashMap<>();
-for (ClusterManifest.Node entry : nodes) {
-nextEntries.put(entry.name(), entry);
-nextProcesses.computeIfAbsent(entry.getProcessName(), name -> Objects.requireNonNullElseGet(processes.get(name), () -> new NodeHandle(entry)));
-}
-entries = nextEntries;
-processes = nextProcesses;
-}
+  private void adoptEntries(List<ClusterManifest.Node> nodes) {
+    Map<NodeId, ClusterManifest.Node> nextEntries = new LinkedHashMap<>();
+    Map<String, NodeHandle> nextProcesses = new LinkedHashMap<>();
+    for (ClusterManifest.Node entry : nodes) {
+      nextEntries.put(entry.name(), entry);
+      nextProcesses.computeIfAbsent(
+          entry.getProcessName(),
+          name -> Objects.requireNonNullElseGet(processes.get(name), () -> new NodeHandle(entry)));
+    }
+    entries = nextEntries;
+    processes = nextProcesses;
+  }
 
   /**
    * Creates a cluster in {@code directory}, or resumes the one there, and waits until every node is
@@ -115,22 +117,22 @@ processes = nextProcesses;
   }
 
   /**
- * Adopts the topology after an operator's procedure. Removed processes must be stopped first, and
- * no other call may be in progress.
- */
-public synchronized void reloadTopology() {
-try {
-adoptEntries(LaunchPlan.prepareNodes(deployment, Objects.requireNonNull(ownership).options));
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-network = deployment.readNetwork();
-statusClient.close();
-statusClient = new StatusClient(network, STATUS_TIMEOUT);
-writeManifest();
-}
+   * Adopts the topology after an operator's procedure. Removed processes must be stopped first, and
+   * no other call may be in progress.
+   */
+  public synchronized void reloadTopology() {
+    try {
+      adoptEntries(LaunchPlan.prepareNodes(deployment, Objects.requireNonNull(ownership).options));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    network = deployment.readNetwork();
+    statusClient.close();
+    statusClient = new StatusClient(network, STATUS_TIMEOUT);
+    writeManifest();
+  }
 
-public ClientConfig getClientConfig() {
+  public ClientConfig getClientConfig() {
     return network;
   }
 

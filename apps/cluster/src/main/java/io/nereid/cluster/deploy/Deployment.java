@@ -1,8 +1,8 @@
 package io.nereid.cluster.deploy;
 
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.cluster.ClusterException;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
@@ -137,7 +137,8 @@ public record Deployment(Path path) {
         previous.withTopology(Placement.moveProcess(previous.topology(), name, machine, isolation));
     List<NodeId> nodes =
         network.topology().getProcess(name).stream().map(Topology.Node::name).toList();
-    List<IssuedCertificate> issued = issueCertificates(network, nodes, DEFAULT_CERTIFICATE_VALIDITY, markRevoked(nodes));
+    List<IssuedCertificate> issued =
+        issueCertificates(network, nodes, DEFAULT_CERTIFICATE_VALIDITY, markRevoked(nodes));
     if (nodes.getFirst().role() == NodeId.Role.WATCHTOWER) {
       writeNextWatchtowerKey(network, nodes.getFirst());
     }
@@ -175,12 +176,17 @@ public record Deployment(Path path) {
     for (Topology topology : List.of(previous.topology(), next)) {
       String server = topology.getNode(replica).getProcessName();
       if (next.listServers().contains(server)) {
-        new ServerDirectory(getProcessDirectory(server)).create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
-        JvmOptions.resizeHeap(getProcessDirectory(server), countZones(previous.topology(), server), countZones(next, server));
+        new ServerDirectory(getProcessDirectory(server))
+            .create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
+        JvmOptions.resizeHeap(
+            getProcessDirectory(server),
+            countZones(previous.topology(), server),
+            countZones(next, server));
       }
     }
     ClientConfig network = previous.withTopology(next);
-    issueCertificates(network, List.of(replica), DEFAULT_CERTIFICATE_VALIDITY, markRevoked(List.of(replica)));
+    issueCertificates(
+        network, List.of(replica), DEFAULT_CERTIFICATE_VALIDITY, markRevoked(List.of(replica)));
     publish(network);
     source.deleteFiles();
   }
@@ -196,7 +202,9 @@ public record Deployment(Path path) {
     writeZoneKey(readNetwork().topology(), zone, generation, key);
   }
 
-  /** Reads replica 0, which is written first, and so has the key if an interrupted run wrote any. */
+  /**
+   * Reads replica 0, which is written first, and so has the key if an interrupted run wrote any.
+   */
   public @Nullable ReplicaKey findZoneKey(int zone, int generation) {
     return getNodeDirectory(NodeId.ofReplica(zone, 0)).findZoneKey(zone, generation);
   }
@@ -205,7 +213,9 @@ public record Deployment(Path path) {
     SigningKey key = KeyFiles.read(getOperatorKeyFile());
     PublicKey expected = readNetwork().genesis().operatorKey();
     if (!key.getPublicKey().equals(expected)) {
-      throw new ClusterException("%s holds the key %s, but the genesis names %s".formatted(getOperatorKeyFile(), key.getPublicKey(), expected));
+      throw new ClusterException(
+          "%s holds the key %s, but the genesis names %s"
+              .formatted(getOperatorKeyFile(), key.getPublicKey(), expected));
     }
     return key;
   }
@@ -318,7 +328,13 @@ public record Deployment(Path path) {
 
   /** Returns the registry with every certificate of {@code nodes} revoked. */
   private List<IssuedCertificate> markRevoked(List<NodeId> nodes) {
-    return readRegistry().stream().map(old -> nodes.contains(old.node) ? new IssuedCertificate(old.node, old.serial, old.expiresAt, true) : old).toList();
+    return readRegistry().stream()
+        .map(
+            old ->
+                nodes.contains(old.node)
+                    ? new IssuedCertificate(old.node, old.serial, old.expiresAt, true)
+                    : old)
+        .toList();
   }
 
   private List<IssuedCertificate> issueCertificates(

@@ -1,11 +1,11 @@
 package io.nereid.cluster.deploy;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,14 +66,18 @@ public final class JvmOptions {
 
   /** Writes the options of a process that runs {@code zoneCount} zones' replicas. */
   static void write(Path directory, NodeId.Role role, int zoneCount) {
-    SecretFiles.writePublic(directory.resolve(FILE_NAME), formatOptions(role, zoneCount).getBytes(StandardCharsets.UTF_8));
+    SecretFiles.writePublic(
+        directory.resolve(FILE_NAME),
+        formatOptions(role, zoneCount).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Sizes a server's heap for {@code zoneCount} zones, unless the operator has edited the file. */
   static void resizeHeap(Path directory, int previousZoneCount, int zoneCount) {
     Path file = directory.resolve(FILE_NAME);
     try {
-      if (!Files.exists(file) || previousZoneCount == 0 || Files.readString(file).equals(formatOptions(NodeId.Role.ZONE, previousZoneCount))) {
+      if (!Files.exists(file)
+          || previousZoneCount == 0
+          || Files.readString(file).equals(formatOptions(NodeId.Role.ZONE, previousZoneCount))) {
         write(directory, NodeId.Role.ZONE, zoneCount);
       }
     } catch (IOException e) {
@@ -82,7 +86,8 @@ public final class JvmOptions {
   }
 
   private static String formatOptions(NodeId.Role role, int zoneCount) {
-    return Stream.concat(COMMON_OPTIONS.stream(), listHeapOptions(role, zoneCount).stream()).collect(Collectors.joining("\n", "", "\n"));
+    return Stream.concat(COMMON_OPTIONS.stream(), listHeapOptions(role, zoneCount).stream())
+        .collect(Collectors.joining("\n", "", "\n"));
   }
 
   private static List<String> listHeapOptions(NodeId.Role role, int zoneCount) {

@@ -65,7 +65,9 @@ public final class Placement {
       Topology topology, String name, NetworkSpec.Machine machine, Isolation isolation) {
     List<Topology.Node> moved = topology.getProcess(name);
     Topology.Node first = moved.getFirst();
-    if (machine.equals(new NetworkSpec.Machine(first.host(), first.peerPort(), URI.create(first.url()).getPort(), null))) {
+    if (machine.equals(
+        new NetworkSpec.Machine(
+            first.host(), first.peerPort(), URI.create(first.url()).getPort(), null))) {
       // Keeps a gateway's stream port, and the ports of a server's other replicas.
       return topology;
     }
@@ -81,7 +83,12 @@ public final class Placement {
   }
 
   /** Returns {@code topology} with a group's replica on {@code server}, which may be a new one. */
-  public static Topology moveReplica(Topology topology, NodeId replica, String server, NetworkSpec.Machine machine, Isolation isolation) {
+  public static Topology moveReplica(
+      Topology topology,
+      NodeId replica,
+      String server,
+      NetworkSpec.Machine machine,
+      Isolation isolation) {
     for (NodeId peer : NodeId.listReplicas(replica.zone())) {
       if (server.equals(topology.getNode(peer).server())) {
         throw new MalformedException(server + " already runs " + peer + " of the same group");
@@ -106,15 +113,27 @@ public final class Placement {
     return replacePeers(topology, nodes, Isolation.SHARED_HOST);
   }
 
-  private static Topology replacePeers(Topology topology, List<Topology.Node> nodes, Isolation isolation) {
+  private static Topology replacePeers(
+      Topology topology, List<Topology.Node> nodes, Isolation isolation) {
     List<NodeId> order = topology.listNames();
     nodes.sort(Comparator.comparingInt(node -> order.indexOf(node.name())));
-    return assembleTopology(nodes, topology.zoneWatchtowers(), topology.groups(), topology.findPublicEndpoint(), isolation);
+    return assembleTopology(
+        nodes,
+        topology.zoneWatchtowers(),
+        topology.groups(),
+        topology.findPublicEndpoint(),
+        isolation);
   }
 
   /** Returns {@code topology} with one more gateway, which is its last node. */
   public static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
-    NodeId name = NodeId.ofGateway(topology.listNames(NodeId.Role.GATEWAY).stream().mapToInt(NodeId::index).max().orElse(-1) + 1);
+    NodeId name =
+        NodeId.ofGateway(
+            topology.listNames(NodeId.Role.GATEWAY).stream()
+                    .mapToInt(NodeId::index)
+                    .max()
+                    .orElse(-1)
+                + 1);
     boolean usesHttps = topology.getNode(NodeId.LEDGER).url().startsWith("https:");
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
     nodes.add(createNode(name, machine, null, nodes, usesHttps));

@@ -1,15 +1,17 @@
 package io.nereid.cluster.operator;
 
 import io.nereid.cluster.deploy.Deployment;
-import java.util.List;
-import io.nereid.runtime.net.NodeId;
-import org.jspecify.annotations.Nullable;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.replica.ReplicaKey;
 import java.security.SecureRandom;
-import io.nereid.protocol.core.SigningKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps a zone's keys for the log {@code logGeneration} in the directories of its replicas. */
-public record DeploymentKeyStore(Deployment deployment, int zone, int logGeneration) implements ZoneOperator.KeyStore {
+public record DeploymentKeyStore(Deployment deployment, int zone, int logGeneration)
+    implements ZoneOperator.KeyStore {
   @Override
   public PublicKey prepareKey(int generation) {
     SigningKey stored = findKey(generation);
@@ -26,7 +28,9 @@ public record DeploymentKeyStore(Deployment deployment, int zone, int logGenerat
 
   List<String> listKeyFiles(int generation) {
     return NodeId.listReplicas(zone).stream()
-        .map(replica -> deployment.getNodeDirectory(replica).getZoneKeyFile(zone, generation).toString())
+        .map(
+            replica ->
+                deployment.getNodeDirectory(replica).getZoneKeyFile(zone, generation).toString())
         .toList();
   }
 }

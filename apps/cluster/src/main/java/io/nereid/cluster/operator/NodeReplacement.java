@@ -20,12 +20,12 @@ public final class NodeReplacement {
   private NodeReplacement() {}
 
   /**
-   * Returns the nodes that the replacement of {@code process} must copy from and that are not ready.
-   * While there is one, the old node's disk may hold the only other copy of a block.
+   * Returns the nodes that the replacement of {@code process} must copy from and that are not
+   * ready. While there is one, the old node's disk may hold the only other copy of a block.
    */
   public static List<NodeId> listUnreadyPeers(
       Topology topology, NetworkHealth health, String process) {
-if (topology.listHostedNodes(process).contains(NodeId.LEDGER)) {
+    if (topology.listHostedNodes(process).contains(NodeId.LEDGER)) {
       throw new ClusterException("node is ledger, which cannot be replaced");
     }
     return RollingRestart.listBlockers(topology, health, process).stream()
@@ -37,7 +37,8 @@ if (topology.listHostedNodes(process).contains(NodeId.LEDGER)) {
   /** Returns where the new {@code process} runs, having checked that the placement is allowed. */
   public static Target chooseTarget(
       Topology topology,
-      String process, @Nullable String host,
+      String process,
+      @Nullable String host,
       @Nullable Integer peerPort,
       @Nullable Integer httpPort) {
     Topology.Node previous = topology.getProcess(process).getFirst();
@@ -54,36 +55,55 @@ if (topology.listHostedNodes(process).contains(NodeId.LEDGER)) {
     return new Target(machine, isolation);
   }
 
-  /** Returns the topology with a group's replica on {@code server}. A new one needs {@code host}. */
-  public static Topology planMove(Topology topology, NodeId replica, String server, @Nullable String host, @Nullable Integer peerPort, @Nullable Integer httpPort) {
+  /**
+   * Returns the topology with a group's replica on {@code server}. A new one needs {@code host}.
+   */
+  public static Topology planMove(
+      Topology topology,
+      NodeId replica,
+      String server,
+      @Nullable String host,
+      @Nullable Integer peerPort,
+      @Nullable Integer httpPort) {
     if (topology.getNode(replica).server() == null) {
-      throw new ClusterException(replica + " is not on a zone server; move it with 'operator replace --host'");
+      throw new ClusterException(
+          replica + " is not on a zone server; move it with 'operator replace --host'");
     } else if (!server.matches("server-\\d{1,5}")) {
       throw new ClusterException("server is '" + server + "', expected server-INDEX");
     }
-    String knownHost = topology.listServers().contains(server) ? topology.getProcess(server).getFirst().host() : null;
+    String knownHost =
+        topology.listServers().contains(server)
+            ? topology.getProcess(server).getFirst().host()
+            : null;
     String targetHost = host == null ? knownHost : host;
     if (targetHost == null) {
       throw new ClusterException(server + " is a new server, so it needs --host");
     }
     NetworkSpec.Machine machine = new NetworkSpec.Machine(targetHost, peerPort, httpPort, null);
     if (knownHost != null && !knownHost.equals(machine.host())) {
-      throw new ClusterException("host is '%s', but %s runs on '%s'".formatted(host, server, knownHost));
+      throw new ClusterException(
+          "host is '%s', but %s runs on '%s'".formatted(host, server, knownHost));
     }
-    return Placement.moveReplica(topology, replica, server, machine, chooseIsolation(topology, machine));
+    return Placement.moveReplica(
+        topology, replica, server, machine, chooseIsolation(topology, machine));
   }
 
   /** Fails if a zone needs one of the existing {@code servers} now. */
-  public static void requireRestartable(Topology topology, NetworkHealth health, List<String> servers) {
+  public static void requireRestartable(
+      Topology topology, NetworkHealth health, List<String> servers) {
     for (String server : topology.listServers().stream().filter(servers::contains).toList()) {
       List<NodeId> unready = listUnreadyPeers(topology, health, server);
       if (!unready.isEmpty()) {
-        throw new ClusterException("the move restarts %s, but its peers %s are not ready".formatted(server, unready));
+        throw new ClusterException(
+            "the move restarts %s, but its peers %s are not ready".formatted(server, unready));
       }
     }
   }
 
-  private static Placement.Isolation chooseIsolation(Topology topology, NetworkSpec.Machine machine) {
-    return topology.nodes().stream().allMatch(it -> it.host().equals(machine.host())) ? Placement.Isolation.SHARED_HOST : Placement.Isolation.SEPARATE_HOSTS;
+  private static Placement.Isolation chooseIsolation(
+      Topology topology, NetworkSpec.Machine machine) {
+    return topology.nodes().stream().allMatch(it -> it.host().equals(machine.host()))
+        ? Placement.Isolation.SHARED_HOST
+        : Placement.Isolation.SEPARATE_HOSTS;
   }
 }

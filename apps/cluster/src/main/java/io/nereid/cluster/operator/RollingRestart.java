@@ -18,7 +18,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Restarts processes one at a time, and never one that a zone needs. Calls block. */
@@ -40,17 +39,23 @@ public final class RollingRestart {
   }
 
   /** Returns the problems of the nodes that a zone relies on while {@code process} is down. */
-  public static List<Problem> listBlockers(Topology topology, NetworkHealth health, String process) {
-List<NodeId> hosted = topology.listHostedNodes(process);
-List<NodeId> peers = hosted.stream().flatMap(node -> listQuorum(topology, node).stream()).filter(peer -> !hosted.contains(peer)).toList();
+  public static List<Problem> listBlockers(
+      Topology topology, NetworkHealth health, String process) {
+    List<NodeId> hosted = topology.listHostedNodes(process);
+    List<NodeId> peers =
+        hosted.stream()
+            .flatMap(node -> listQuorum(topology, node).stream())
+            .filter(peer -> !hosted.contains(peer))
+            .toList();
     return health.problems().stream()
         .filter(it -> it.disqualifying() && it.node() != null && peers.contains(it.node()))
         .toList();
   }
 
   /**
-   * Returns those of {@code processes} that an interrupted run has not restarted, failing ones first.
-   * Fails if one of them could not be stopped even after the failing ones before it have recovered.
+   * Returns those of {@code processes} that an interrupted run has not restarted, failing ones
+   * first. Fails if one of them could not be stopped even after the failing ones before it have
+   * recovered.
    */
   public List<String> planRestarts(List<String> processes) {
     processes.forEach(topology::getProcess);
@@ -68,7 +73,10 @@ List<NodeId> peers = hosted.stream().flatMap(node -> listQuorum(topology, node).
           listBlockers(topology, health, plan.get(index)).stream()
               .filter(problem -> !restarted.contains(findProcess(problem)))
               // A process that an interrupted run has restarted is awaited instead.
-              .filter(problem -> plan.contains(findProcess(problem)) || !processes.contains(findProcess(problem)))
+              .filter(
+                  problem ->
+                      plan.contains(findProcess(problem))
+                          || !processes.contains(findProcess(problem)))
               .toList();
       if (!blockers.isEmpty()) {
         throw describeRefusal(plan.get(index), blockers);
@@ -77,7 +85,9 @@ List<NodeId> peers = hosted.stream().flatMap(node -> listQuorum(topology, node).
     return plan;
   }
 
-  /** Runs {@code restartProcess} for each planned process, and waits {@code timeout} for each step. */
+  /**
+   * Runs {@code restartProcess} for each planned process, and waits {@code timeout} for each step.
+   */
   public List<String> restartProcesses(
       List<String> processes, Consumer<String> restartProcess, Duration timeout) {
     List<String> plan = planRestarts(processes);
@@ -154,7 +164,8 @@ List<NodeId> peers = hosted.stream().flatMap(node -> listQuorum(topology, node).
 
   private long getStartTime(NetworkHealth health, String process) {
     NodeId node = topology.getProcess(process).getFirst().name();
-return health.nodes().stream().filter(status -> status.name().equals(node))
+    return health.nodes().stream()
+        .filter(status -> status.name().equals(node))
         .map(NodeStatus::report)
         .filter(Objects::nonNull)
         .mapToLong(NodeReport::startTime)
@@ -162,16 +173,21 @@ return health.nodes().stream().filter(status -> status.name().equals(node))
         .orElse(0);
   }
 
-private static List<NodeId> listQuorum(Topology topology, NodeId node) {
-return node.role() == NodeId.Role.ZONE ? NodeId.listReplicas(node.zone()) : topology.listAssignedZones(node).stream().flatMap(zone -> topology.getWatchtowers(zone).stream()).toList();
-}
+  private static List<NodeId> listQuorum(Topology topology, NodeId node) {
+    return node.role() == NodeId.Role.ZONE
+        ? NodeId.listReplicas(node.zone())
+        : topology.listAssignedZones(node).stream()
+            .flatMap(zone -> topology.getWatchtowers(zone).stream())
+            .toList();
+  }
 
-private boolean hasOnlySealedZones(NetworkHealth health, String process) {
-return topology.listHostedNodes(process).stream().allMatch(node -> health.sealedZones().stream().anyMatch(node::isReplicaOf));
-}
+  private boolean hasOnlySealedZones(NetworkHealth health, String process) {
+    return topology.listHostedNodes(process).stream()
+        .allMatch(node -> health.sealedZones().stream().anyMatch(node::isReplicaOf));
+  }
 
-private @Nullable String findProcess(Problem problem) {
-NodeId node = problem.node();
-return node == null ? null : topology.getNode(node).getProcessName();
-}
+  private @Nullable String findProcess(Problem problem) {
+    NodeId node = problem.node();
+    return node == null ? null : topology.getNode(node).getProcessName();
+  }
 }

@@ -176,12 +176,12 @@ public record Topology(
   }
 
   /** Returns the nodes of the process {@code name}, with a replica for each zone of each group. */
-public List<NodeId> listHostedNodes(String name) {
-List<NodeId> peers = getProcess(name).stream().map(Node::name).toList();
-return listNames().stream().filter(node -> peers.contains(getGroupReplica(node))).toList();
-}
+  public List<NodeId> listHostedNodes(String name) {
+    List<NodeId> peers = getProcess(name).stream().map(Node::name).toList();
+    return listNames().stream().filter(node -> peers.contains(getGroupReplica(node))).toList();
+  }
 
-public Topology withNodes(List<Node> replacements) {
+  public Topology withNodes(List<Node> replacements) {
     return new Topology(replacements, zoneWatchtowers, gateways, groups);
   }
 

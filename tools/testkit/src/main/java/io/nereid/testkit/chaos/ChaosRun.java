@@ -1,12 +1,12 @@
 package io.nereid.testkit.chaos;
 
 import io.nereid.client.Connection;
-import io.nereid.cluster.operator.KeyReplacement;
-import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.StatusClient;
+import io.nereid.cluster.operator.KeyReplacement;
+import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.net.NodeId;
@@ -168,12 +168,12 @@ public final class ChaosRun {
   }
 
   /** Requires that no payment so far has failed. A starved machine causes misses by itself. */
-public void requireNoMisses() {
-Map<String, Long> misses = getPayments().getMissCounts();
-requireTiming(misses.isEmpty(), "NoFailedPayment", "the misses are " + misses);
-}
+  public void requireNoMisses() {
+    Map<String, Long> misses = getPayments().getMissCounts();
+    requireTiming(misses.isEmpty(), "NoFailedPayment", "the misses are " + misses);
+  }
 
-/** Adds a property to the report. If it is recorded again, the highest value stays. */
+  /** Adds a property to the report. If it is recorded again, the highest value stays. */
   public synchronized void recordMeasurement(String key, long value) {
     measurements.merge(key, value, Math::max);
   }
@@ -226,14 +226,16 @@ requireTiming(misses.isEmpty(), "NoFailedPayment", "the misses are " + misses);
   }
 
   /** Runs {@code nereid operator rotate-key} or {@code rebuild}, without waiting for leaders. */
-public void replaceKeys(ZoneOperator.KeyChange change, List<Integer> zones) {
-try (Connection connection = Connection.open(cluster.getClientConfig())) {
-KeyReplacement.Request request = new KeyReplacement.Request(change, zones, null, Waits.RECOVERY_TIMEOUT);
-new KeyReplacement(cluster.getDeployment(), connection, request, this::printProgress).registerKeys(false);
-}
-}
+  public void replaceKeys(ZoneOperator.KeyChange change, List<Integer> zones) {
+    try (Connection connection = Connection.open(cluster.getClientConfig())) {
+      KeyReplacement.Request request =
+          new KeyReplacement.Request(change, zones, null, Waits.RECOVERY_TIMEOUT);
+      new KeyReplacement(cluster.getDeployment(), connection, request, this::printProgress)
+          .registerKeys(false);
+    }
+  }
 
-private void requireRunning(NodeId node) {
+  private void requireRunning(NodeId node) {
     if (!cluster.isRunning(node)) {
       throw new ScenarioFailure(
           node + " stopped by itself: " + NodeProcesses.findHaltMessage(cluster, node));

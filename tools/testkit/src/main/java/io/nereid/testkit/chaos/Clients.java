@@ -121,10 +121,10 @@ public final class Clients implements AutoCloseable {
   }
 
   public long getStreamedCount() {
-return call(_ -> CompletableFuture.completedFuture(streams.getElementCount()));
-}
+    return call(_ -> CompletableFuture.completedFuture(streams.getElementCount()));
+  }
 
-public LoadEngine getEngine() {
+  public LoadEngine getEngine() {
     return engine;
   }
 

@@ -1,7 +1,5 @@
 package io.nereid.testkit.chaos;
 
-import io.nereid.testkit.chaos.fault.Procedures;
-import io.nereid.testkit.chaos.fault.ServerFaults;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nereid.testkit.chaos.exit.ExitOptions;
 import io.nereid.testkit.chaos.exit.ExitScenarios;
@@ -11,10 +9,12 @@ import io.nereid.testkit.chaos.fault.Dust;
 import io.nereid.testkit.chaos.fault.HotZone;
 import io.nereid.testkit.chaos.fault.NetworkFaults;
 import io.nereid.testkit.chaos.fault.Overload;
+import io.nereid.testkit.chaos.fault.Procedures;
 import io.nereid.testkit.chaos.fault.ProcessFaults;
 import io.nereid.testkit.chaos.fault.RandomFaults;
 import io.nereid.testkit.chaos.fault.ReadFlood;
 import io.nereid.testkit.chaos.fault.RepeatedFault;
+import io.nereid.testkit.chaos.fault.ServerFaults;
 import io.nereid.testkit.chaos.fault.SlowClients;
 import io.nereid.testkit.chaos.fault.SlowWatchtower;
 import io.nereid.testkit.chaos.fault.StaleFile;
@@ -47,12 +47,28 @@ public final class Scenarios {
             "kill-all",
             "Kills every process at once. No final payment is lost.",
             new RepeatedFault(ProcessFaults::killAll, 1)),
-        new Definition("kill-server", "Kills a zone server. All its zones resume within 3 s.", ServerFaults.repeatFault(ServerFaults::killServer, 3, 0)),
-new Definition("slow-server", "Takes 80% of a server's time. Its leaders move once, and p99 recovers within 5 s.", ServerFaults.repeatFault(ServerFaults::slowServer, 3, 0)),
-new Definition("kill-gateway", "Kills each gateway. No payment fails, and streams have no gap or duplicate.", ServerFaults.repeatFault(ServerFaults::killGateways, 0, 2)),
-new Definition("rolling-restart", "Restarts every process as 'operator restart' does. No payment fails.", ServerFaults.repeatFault(Procedures::restartProcesses, 3, 2)),
-new Definition("move-replica", "Moves a server's replicas, a watchtower and a gateway. No payment fails.", Procedures.createMoves()),
-new Definition("partition",
+        new Definition(
+            "kill-server",
+            "Kills a zone server. All its zones resume within 3 s.",
+            ServerFaults.repeatFault(ServerFaults::killServer, 3, 0)),
+        new Definition(
+            "slow-server",
+            "Takes 80% of a server's time. Its leaders move once, and p99 recovers within 5 s.",
+            ServerFaults.repeatFault(ServerFaults::slowServer, 3, 0)),
+        new Definition(
+            "kill-gateway",
+            "Kills each gateway. No payment fails, and streams have no gap or duplicate.",
+            ServerFaults.repeatFault(ServerFaults::killGateways, 0, 2)),
+        new Definition(
+            "rolling-restart",
+            "Restarts every process as 'operator restart' does. No payment fails.",
+            ServerFaults.repeatFault(Procedures::restartProcesses, 3, 2)),
+        new Definition(
+            "move-replica",
+            "Moves a server's replicas, a watchtower and a gateway. No payment fails.",
+            Procedures.createMoves()),
+        new Definition(
+            "partition",
             "Cuts off a site, a link or a leader. Same-zone payments go on; others are refused.",
             RepeatedFault.ofPartitions(NetworkFaults::partitionNodes, 3)),
         new Definition(

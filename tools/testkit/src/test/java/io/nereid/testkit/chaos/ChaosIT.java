@@ -32,7 +32,11 @@ class ChaosIT {
       strings = {
         "kill-leader",
         "pause-leader",
-        "kill-all", "kill-server", "kill-gateway", "rolling-restart", "move-replica",
+        "kill-all",
+        "kill-server",
+        "kill-gateway",
+        "rolling-restart",
+        "move-replica",
         "partition",
         "old-disk",
         "disk-full",
@@ -101,8 +105,13 @@ class ChaosIT {
 
   private ChaosReport runScenario(String name, Scenario scenario) {
     // On three servers, two of four zones share a group.
-int zoneCount = scenario.configureCluster(ClusterOptions.ofZones(ZONE_COUNT), directory).serverCount() > 0 ? 4 : ZONE_COUNT;
-Workload workload = new GeneratedWorkload(zoneCount,
+    int zoneCount =
+        scenario.configureCluster(ClusterOptions.ofZones(ZONE_COUNT), directory).serverCount() > 0
+            ? 4
+            : ZONE_COUNT;
+    Workload workload =
+        new GeneratedWorkload(
+            zoneCount,
             200,
             20,
             100,

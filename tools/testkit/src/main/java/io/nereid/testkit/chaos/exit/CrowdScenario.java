@@ -27,14 +27,18 @@ abstract class CrowdScenario implements Scenario {
   @Override
   public Workload createWorkload(ChaosOptions options) {
     workload =
-        new CrowdWorkload(Scenario.super.createWorkload(options), options.zoneCount(), crowd, listFundedZones(options));
-return workload;
-}
+        new CrowdWorkload(
+            Scenario.super.createWorkload(options),
+            options.zoneCount(),
+            crowd,
+            listFundedZones(options));
+    return workload;
+  }
 
-/** Returns the zones that each get the crowd's channel count. */
-List<Integer> listFundedZones(ChaosOptions options) {
-return List.of(ZONE);
-}
+  /** Returns the zones that each get the crowd's channel count. */
+  List<Integer> listFundedZones(ChaosOptions options) {
+    return List.of(ZONE);
+  }
 
   Crowd getCrowd() {
     return crowd;

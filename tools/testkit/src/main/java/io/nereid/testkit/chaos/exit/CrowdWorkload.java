@@ -1,15 +1,15 @@
 package io.nereid.testkit.chaos.exit;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import java.util.Set;
 import io.nereid.testkit.load.Payment;
 import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.Workload;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +38,13 @@ final class CrowdWorkload implements Workload {
   private final Workload background;
   private final int zoneCount;
   private final Crowd crowd;
-private final List<Integer> fundedZones;
+  private final List<Integer> fundedZones;
   private final Queue<Payment> repeats = new ConcurrentLinkedQueue<>();
   private final Set<Integer> silentZones = ConcurrentHashMap.newKeySet();
   private volatile LongSupplier outstandingCount = () -> Long.MAX_VALUE;
 
   CrowdWorkload(Workload background, int zoneCount, Crowd crowd, List<Integer> fundedZones) {
-this.fundedZones = fundedZones;
+    this.fundedZones = fundedZones;
     this.background = background;
     this.zoneCount = zoneCount;
     this.crowd = crowd;

@@ -41,8 +41,12 @@ public final class ExitScenarios {
             "lost-zone-rebuild",
             "Rebuilds a zone whose disks are deleted, then one whose old replicas return.",
             new LostZoneRebuild(options)),
-        new Definition("lost-group", "Destroys a triple of servers and rebuilds its zones; then again, and all owners exit.", new LostGroup(options)),
-new Definition("equivocation",
+        new Definition(
+            "lost-group",
+            "Destroys a triple of servers and rebuilds its zones; then again, and all owners exit.",
+            new LostGroup(options)),
+        new Definition(
+            "equivocation",
             "A conflicting signature retires a zone's key. Honest evidence cannot.",
             new Equivocation(options)));
   }

@@ -1,18 +1,19 @@
 package io.nereid.testkit.chaos.exit;
 
-import io.nereid.protocol.core.Address;
-import io.nereid.testkit.chaos.ChaosOptions;
-import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.deploy.GroupLayout;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.nereid.runtime.net.NodeId;
-import java.nio.file.Path;
-import io.nereid.testkit.chaos.fault.ServerFaults;
-import io.nereid.testkit.chaos.Waits;
-import io.nereid.testkit.load.Workload;
 import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.protocol.core.Address;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.ChaosOptions;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Waits;
+import io.nereid.testkit.chaos.fault.ServerFaults;
+import io.nereid.testkit.load.Workload;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Destroys the first triple of servers twice under load. The first time, one procedure rebuilds all
  * its zones. The second time they are sealed, and every channel exits.
@@ -24,7 +25,9 @@ final class LostGroup extends CrowdScenario {
   private final ExitOptions options;
 
   LostGroup(ExitOptions options) {
-    super(new CrowdWorkload.Crowd(options.getChannelCount(DEFAULT_CHANNELS_PER_ZONE), Workload.DEFAULT_BALANCE, 0));
+    super(
+        new CrowdWorkload.Crowd(
+            options.getChannelCount(DEFAULT_CHANNELS_PER_ZONE), Workload.DEFAULT_BALANCE, 0));
     this.options = options;
   }
 
@@ -36,9 +39,14 @@ final class LostGroup extends CrowdScenario {
   @Override
   List<Integer> listFundedZones(ChaosOptions chaos) {
     ClusterOptions cluster = addServers(chaos.cluster());
-    GroupLayout layout = GroupLayout.create(cluster.zoneCount(), cluster.serverCount(), cluster.hotZones());
-    return IntStream.range(0, layout.groups().size()).filter(group -> layout.getServer(group, 0) < NodeId.REPLICAS_PER_ZONE)
-        .mapToObj(layout.groups()::get).flatMap(List::stream).sorted().toList();
+    GroupLayout layout =
+        GroupLayout.create(cluster.zoneCount(), cluster.serverCount(), cluster.hotZones());
+    return IntStream.range(0, layout.groups().size())
+        .filter(group -> layout.getServer(group, 0) < NodeId.REPLICAS_PER_ZONE)
+        .mapToObj(layout.groups()::get)
+        .flatMap(List::stream)
+        .sorted()
+        .toList();
   }
 
   @Override
@@ -90,7 +98,10 @@ final class LostGroup extends CrowdScenario {
       int expectedCount = ledger.getExits().size() + channels.size();
       owners.fileClaims(owners.prepareLatestExits(channels));
       // The ledger's queue holds the exits of one full zone.
-      ledger.waitUntil("the exits of zone " + zone, channels.size() / 100, _ -> ledger.getExits().size() == expectedCount);
+      ledger.waitUntil(
+          "the exits of zone " + zone,
+          channels.size() / 100,
+          _ -> ledger.getExits().size() == expectedCount);
     }
     run.printProgress("Waiting for the seals and the window");
     ledger.waitForPayouts();

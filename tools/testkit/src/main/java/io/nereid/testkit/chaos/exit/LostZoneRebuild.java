@@ -1,10 +1,9 @@
 package io.nereid.testkit.chaos.exit;
 
-import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.StatusClient;
-import io.nereid.cluster.operator.DeploymentKeyStore;
+import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;

@@ -105,14 +105,16 @@ final class Zones {
 
   /** Waits until the zones other than {@code lostZone} pay each other and settle new books. */
   static void waitForOtherZones(ChaosRun run, LedgerTally ledger, int lostZone) {
-waitForOtherZones(run, ledger, List.of(lostZone));
-}
+    waitForOtherZones(run, ledger, List.of(lostZone));
+  }
 
-static void waitForOtherZones(ChaosRun run, LedgerTally ledger, List<Integer> lostZones) {
+  static void waitForOtherZones(ChaosRun run, LedgerTally ledger, List<Integer> lostZones) {
     long now = System.nanoTime();
     long height = ledger.update().getHeight();
     int[] zones =
-        IntStream.range(0, run.getOptions().zoneCount()).filter(it -> !lostZones.contains(it)).toArray();
+        IntStream.range(0, run.getOptions().zoneCount())
+            .filter(it -> !lostZones.contains(it))
+            .toArray();
     for (int i = 0; i < zones.length; i++) {
       int zone = zones[i];
       run.waitForPayment(now, zone, zones[(i + 1) % zones.length]);

@@ -1,23 +1,24 @@
 package io.nereid.testkit.chaos.fault;
 
-import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.cluster.ClusterOptions;
-import io.nereid.testkit.chaos.Directories;
 import io.nereid.cluster.FreePorts;
-import java.util.List;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.NetworkSpec;
-import io.nereid.runtime.net.NodeId;
-import io.nereid.cluster.operator.NodeReplacement;
-import io.nereid.runtime.health.NodeStatus;
-import java.nio.file.Path;
 import io.nereid.cluster.deploy.Placement;
+import io.nereid.cluster.operator.NodeReplacement;
 import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.RollingRestart;
-import io.nereid.testkit.chaos.Scenario;
-import io.nereid.cluster.StatusClient;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.health.NodeStatus;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Directories;
+import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Waits;
+import java.nio.file.Path;
+import java.util.List;
+
 /** The operator's planned procedures, during which no payment may fail. */
 public final class Procedures {
   private Procedures() {}
@@ -26,18 +27,26 @@ public final class Procedures {
     ChaosRun run = round.run();
     LocalCluster cluster = run.getCluster();
     Topology topology = getTopology(run);
-    try (StatusClient client = new StatusClient(cluster.getClientConfig(), Waits.RECOVERY_TIMEOUT)) {
-      new RollingRestart(topology, client::assessNetwork, ProcedureRecord.of(cluster.getDeployment(), "restart", RollingRestart.Intent.class))
-          .restartProcesses(List.copyOf(topology.getProcesses().keySet()), name -> {
-            NodeId node = topology.getProcess(name).getFirst().name();
-            try (var _ = run.beginFault("restart", name)) {
-              cluster.stop(node);
-              cluster.start(node);
-            }
-          }, Waits.RECOVERY_TIMEOUT);
-    } }
+    try (StatusClient client =
+        new StatusClient(cluster.getClientConfig(), Waits.RECOVERY_TIMEOUT)) {
+      new RollingRestart(
+              topology,
+              client::assessNetwork,
+              ProcedureRecord.of(cluster.getDeployment(), "restart", RollingRestart.Intent.class))
+          .restartProcesses(
+              List.copyOf(topology.getProcesses().keySet()),
+              name -> {
+                NodeId node = topology.getProcess(name).getFirst().name();
+                try (var _ = run.beginFault("restart", name)) {
+                  cluster.stop(node);
+                  cluster.start(node);
+                }
+              },
+              Waits.RECOVERY_TIMEOUT);
+    }
+  }
 
-/** Drains a server to a new one, then moves a watchtower and a gateway. All get empty disks. */
+  /** Drains a server to a new one, then moves a watchtower and a gateway. All get empty disks. */
   public static Scenario createMoves() {
     return new Scenario() {
       @Override
@@ -49,14 +58,17 @@ public final class Procedures {
       public void run(ChaosRun run) {
         run.waitUntilHealthy();
         String newServer = "server-" + getTopology(run).listServers().size();
-        getTopology(run).getProcess("server-0").forEach(node -> moveReplica(run, node.name(), newServer));
+        getTopology(run)
+            .getProcess("server-0")
+            .forEach(node -> moveReplica(run, node.name(), newServer));
         moveWatchtower(run, NodeId.ofWatchtower(0));
-        replaceGateway(run, NodeId.ofGateway(0)); }
+        replaceGateway(run, NodeId.ofGateway(0));
+      }
 
-@Override
-public void checkResult(ChaosRun run) {
-run.requireNoMisses();
-}
+      @Override
+      public void checkResult(ChaosRun run) {
+        run.requireNoMisses();
+      }
     };
   }
 
@@ -65,11 +77,24 @@ run.requireNoMisses();
     int port = FreePorts.findRange(2);
     try (var _ = run.beginFault("move-replica", replica + " to " + server)) {
       cluster.stop(replica);
-      cluster.getDeployment().moveReplica(replica, NodeReplacement.planMove(getTopology(run), replica, server, getTopology(run).getNode(replica).host(), port, port + 1));
+      cluster
+          .getDeployment()
+          .moveReplica(
+              replica,
+              NodeReplacement.planMove(
+                  getTopology(run),
+                  replica,
+                  server,
+                  getTopology(run).getNode(replica).host(),
+                  port,
+                  port + 1));
       cluster.reloadTopology();
-      List<NodeId> others = Round.excludeNodes(cluster.listNodes(), getTopology(run).listHostedNodes(server));
+      List<NodeId> others =
+          Round.excludeNodes(cluster.listNodes(), getTopology(run).listHostedNodes(server));
       startStoppedNodes(cluster, others);
-      Waits.waitUntil("the other servers are ready", () -> cluster.fetchStatuses(others).stream().allMatch(NodeStatus::isReady));
+      Waits.waitUntil(
+          "the other servers are ready",
+          () -> cluster.fetchStatuses(others).stream().allMatch(NodeStatus::isReady));
       cluster.stop(replica);
       cluster.start(replica);
     }
@@ -81,7 +106,10 @@ run.requireNoMisses();
     try (var _ = run.beginFault("replace", watchtower)) {
       cluster.stop(watchtower);
       Directories.deleteTree(cluster.getDataDirectory(watchtower));
-      cluster.getDeployment().reissueProcess(watchtower.toString(), allocateMachine(run), Placement.Isolation.SHARED_HOST);
+      cluster
+          .getDeployment()
+          .reissueProcess(
+              watchtower.toString(), allocateMachine(run), Placement.Isolation.SHARED_HOST);
       cluster.reloadTopology();
       cluster.start(watchtower);
     }
@@ -112,7 +140,8 @@ run.requireNoMisses();
 
   private static NetworkSpec.Machine allocateMachine(ChaosRun run) {
     int port = FreePorts.findRange(3);
-    return new NetworkSpec.Machine(getTopology(run).getNode(NodeId.LEDGER).host(), port, port + 1, port + 2, null);
+    return new NetworkSpec.Machine(
+        getTopology(run).getNode(NodeId.LEDGER).host(), port, port + 1, port + 2, null);
   }
 
   private static Topology getTopology(ChaosRun run) {

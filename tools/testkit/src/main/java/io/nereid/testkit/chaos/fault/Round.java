@@ -65,14 +65,17 @@ public record Round(ChaosRun run, int zone, int variant, boolean isIsolated, Ran
   void expectFailover() {
     if (isIsolated) {
       expectFailover(System.nanoTime(), zone);
-expectPayments();
-}
-}
+      expectPayments();
+    }
+  }
 
-/** Requires that the payments of {@code failedZone} resume within 3 s of {@code faultTime}. */
-void expectFailover(long faultTime, int failedZone) {
-long millis = run.waitForPayment(faultTime, failedZone, failedZone);
-run.recordMeasurement("longest_failover_ms", millis);
-run.requireTiming(millis <= 3_000, "Failover", "zone " + failedZone + " resumed payments after " + millis + " ms, expected at most 3000");
-}
+  /** Requires that the payments of {@code failedZone} resume within 3 s of {@code faultTime}. */
+  void expectFailover(long faultTime, int failedZone) {
+    long millis = run.waitForPayment(faultTime, failedZone, failedZone);
+    run.recordMeasurement("longest_failover_ms", millis);
+    run.requireTiming(
+        millis <= 3_000,
+        "Failover",
+        "zone " + failedZone + " resumed payments after " + millis + " ms, expected at most 3000");
+  }
 }

@@ -1,14 +1,15 @@
 package io.nereid.testkit.chaos.fault;
 
-import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.cluster.ClusterOptions;
-import java.time.Duration;
-import org.HdrHistogram.Histogram;
-import java.util.List;
 import io.nereid.runtime.net.NodeId;
-import java.nio.file.Path;
+import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Waits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
 /** Faults of zone servers and gateways. Each scenario adds those that its cluster lacks. */
 public final class ServerFaults {
   private static final Duration PAUSE = Duration.ofMillis(80);
@@ -19,9 +20,14 @@ public final class ServerFaults {
 
   private ServerFaults() {}
 
-  /** Returns {@code options} with at least {@code serverCount} servers and {@code gatewayCount} gateways. */
-  public static ClusterOptions addProcesses(ClusterOptions options, int serverCount, int gatewayCount) {
-    return options.withServers(Math.max(serverCount, options.serverCount()), options.hotZones())
+  /**
+   * Returns {@code options} with at least {@code serverCount} servers and {@code gatewayCount}
+   * gateways.
+   */
+  public static ClusterOptions addProcesses(
+      ClusterOptions options, int serverCount, int gatewayCount) {
+    return options
+        .withServers(Math.max(serverCount, options.serverCount()), options.hotZones())
         .withGateways(Math.max(gatewayCount, options.gatewayCount()));
   }
 
@@ -29,12 +35,13 @@ public final class ServerFaults {
     return new RepeatedFault(fault, 1) {
       @Override
       public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
-        return addProcesses(options, serverCount, gatewayCount); }
+        return addProcesses(options, serverCount, gatewayCount);
+      }
 
-@Override
-public void checkResult(ChaosRun run) {
-run.requireNoMisses();
-}
+      @Override
+      public void checkResult(ChaosRun run) {
+        run.requireNoMisses();
+      }
     };
   }
 
@@ -44,7 +51,12 @@ run.requireNoMisses();
     try (var _ = round.run().beginFault("kill-server", server)) {
       round.getCluster().kill(leader);
       long killTime = System.nanoTime();
-      round.getCluster().getClientConfig().topology().listHostedNodes(server).forEach(node -> round.expectFailover(killTime, node.zone()));
+      round
+          .getCluster()
+          .getClientConfig()
+          .topology()
+          .listHostedNodes(server)
+          .forEach(node -> round.expectFailover(killTime, node.zone()));
       round.getCluster().start(leader);
     }
   }
@@ -53,7 +65,8 @@ run.requireNoMisses();
   public static void slowServer(Round round) {
     ChaosRun run = round.run();
     NodeId target = round.findLeader();
-    try (var _ = run.beginFault("slow-server", round.getCluster().getNode(target).getProcessName())) {
+    try (var _ =
+        run.beginFault("slow-server", round.getCluster().getNode(target).getProcessName())) {
       throttleProcess(run, target, RECOVERY_MILLIS);
       NodeId successor = round.findLeader();
       run.getPayments().takeLatencies();
@@ -63,25 +76,30 @@ run.requireNoMisses();
       NodeId lastLeader = round.findLeader();
       run.recordMeasurement("p99_after_5_s_ms", p99);
       run.require(latencies.getTotalCount() > 0, "Progress", "no payment became final");
-      run.requireTiming(p99 <= MAX_P99_MILLIS && !successor.equals(target) && successor.equals(lastLeader), "SlowServer",
-          "p99 is %d ms and the leaders were %s, expected at most %d ms and one change".formatted(p99, List.of(target, successor, lastLeader), MAX_P99_MILLIS));
+      run.requireTiming(
+          p99 <= MAX_P99_MILLIS && !successor.equals(target) && successor.equals(lastLeader),
+          "SlowServer",
+          "p99 is %d ms and the leaders were %s, expected at most %d ms and one change"
+              .formatted(p99, List.of(target, successor, lastLeader), MAX_P99_MILLIS));
     }
   }
 
   /** Kills each gateway in turn, so that every client loses its own. */
   public static void killGateways(Round round) {
     ChaosRun run = round.run();
-    for (NodeId gateway : round.getCluster().getClientConfig().topology().listNames(NodeId.Role.GATEWAY)) {
+    for (NodeId gateway :
+        round.getCluster().getClientConfig().topology().listNames(NodeId.Role.GATEWAY)) {
       try (var _ = run.beginFault("kill-gateway", gateway)) {
         round.getCluster().kill(gateway);
         round.expectFailover();
         long streamedCount = run.getClients().getStreamedCount();
-        Waits.waitUntil("a streamed element without " + gateway, () -> run.getClients().getStreamedCount() > streamedCount);
+        Waits.waitUntil(
+            "a streamed element without " + gateway,
+            () -> run.getClients().getStreamedCount() > streamedCount);
         round.getCluster().start(gateway);
       }
       run.waitUntilHealthy();
     }
-    
   }
 
   private static void throttleProcess(ChaosRun run, NodeId node, long millis) {

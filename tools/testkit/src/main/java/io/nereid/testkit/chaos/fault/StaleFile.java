@@ -4,7 +4,6 @@ import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.NodeDirectory;
 import io.nereid.cluster.deploy.StoreSettings;
 import io.nereid.cluster.deploy.ZoneSettings;
-import io.nereid.cluster.operator.DeploymentKeyStore;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.config.JsonFiles;
@@ -14,7 +13,6 @@ import io.nereid.simulator.FileFault;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Directories;
 import io.nereid.testkit.chaos.Scenario;
-import io.nereid.testkit.chaos.Waits;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -181,10 +179,12 @@ public final class StaleFile implements Scenario {
             .forEach(node -> Directories.deleteTree(cluster.getDataDirectory(node)));
         round.listReplicas().forEach(cluster::start);
         run.waitUntilListening(round.listReplicas());
-run.replaceKeys(ZoneOperator.KeyChange.REVOCATION, cluster.getClientConfig().topology().getGroup(round.zone()));
-} else {
-run.replaceKeys(ZoneOperator.KeyChange.ROTATION, List.of(round.zone()));
-}
+        run.replaceKeys(
+            ZoneOperator.KeyChange.REVOCATION,
+            cluster.getClientConfig().topology().getGroup(round.zone()));
+      } else {
+        run.replaceKeys(ZoneOperator.KeyChange.ROTATION, List.of(round.zone()));
+      }
       round.expectPayments();
     }
     run.waitUntilHealthy();
