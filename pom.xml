@@ -20,8 +20,9 @@
     <module>server/watchtower</module>
     <module>server/zone</module>
     <module>server/gateway</module>
+    <module>server/node</module>
     <module>sdk/java</module>
-    <module>apps/cluster</module>
+    <module>apps/operator</module>
     <module>apps/console</module>
     <module>apps/merchant</module>
     <module>apps/cli</module>
@@ -113,7 +114,12 @@
       </dependency>
       <dependency>
         <groupId>io.nereid</groupId>
-        <artifactId>nereid-cluster</artifactId>
+        <artifactId>nereid-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nereid</groupId>
+        <artifactId>nereid-operator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

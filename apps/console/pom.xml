@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
-      <artifactId>nereid-cluster</artifactId>
+      <artifactId>nereid-operator</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
-      <artifactId>nereid-cluster</artifactId>
+      <artifactId>nereid-operator</artifactId>
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>

@@ -1,6 +1,6 @@
 package io.nereid.cli;
 
-import io.nereid.cluster.node.NodeMain;
+import io.nereid.node.NodeMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

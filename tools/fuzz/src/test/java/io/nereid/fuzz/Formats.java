@@ -5,7 +5,7 @@ import io.nereid.client.store.KeyFile;
 import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.cluster.ClusterManifest;
 import io.nereid.cluster.deploy.NetworkSpec;
-import io.nereid.cluster.deploy.NodeDirectory;
+import io.nereid.node.config.NodeDirectory;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;

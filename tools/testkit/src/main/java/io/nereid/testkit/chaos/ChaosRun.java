@@ -1,12 +1,12 @@
 package io.nereid.testkit.chaos;
 
 import io.nereid.client.Connection;
-import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.operator.KeyReplacement;
 import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.node.ClusterException;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.net.NodeId;

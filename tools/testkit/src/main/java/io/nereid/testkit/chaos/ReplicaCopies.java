@@ -2,7 +2,7 @@ package io.nereid.testkit.chaos;
 
 import io.nereid.cluster.FreePorts;
 import io.nereid.cluster.LocalCluster;
-import io.nereid.cluster.deploy.NodeDirectory;
+import io.nereid.node.config.NodeDirectory;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.Topology;

@@ -2,8 +2,8 @@ package io.nereid.testkit.simulation;
 
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
-import io.nereid.cluster.ClusterException;
 import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.node.ClusterException;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.Claim;

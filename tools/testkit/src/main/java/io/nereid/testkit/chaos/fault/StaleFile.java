@@ -1,10 +1,10 @@
 package io.nereid.testkit.chaos.fault;
 
 import io.nereid.cluster.LocalCluster;
-import io.nereid.cluster.deploy.NodeDirectory;
-import io.nereid.cluster.deploy.StoreSettings;
-import io.nereid.cluster.deploy.ZoneSettings;
 import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.node.config.NodeDirectory;
+import io.nereid.node.config.StoreSettings;
+import io.nereid.node.config.ZoneSettings;
 import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;

@@ -1,0 +1,392 @@
+package io.nereid.cluster.deploy;
+
+import io.nereid.node.ClusterException;
+import io.nereid.node.config.NodeDirectory;
+import io.nereid.node.config.ServerDirectory;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.WatchtowerCredentials;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.config.SecretFiles;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.tls.CertificateAuthority;
+import io.nereid.runtime.tls.Pem;
+import io.nereid.runtime.tls.TlsCredentials;
+import io.nereid.zone.replica.ReplicaKey;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's directory: the public files, the operator's secrets and one directory per node.
+ */
+public record Deployment(Path path) {
+  public static final Duration DEFAULT_CERTIFICATE_VALIDITY = Duration.ofDays(365);
+  private static final Duration RENEWAL_MARGIN = Duration.ofDays(30);
+
+  /** A certificate that was issued; {@code serial} is hexadecimal. */
+  public record IssuedCertificate(NodeId node, String serial, String expiresAt, boolean revoked) {}
+
+  private record CertificateRegistry(List<IssuedCertificate> certificates) {}
+
+  /** Generates every key and file of a new network. An invalid {@code spec} writes nothing. */
+  public static Deployment create(Path path, NetworkSpec spec, Placement.Isolation isolation)
+      throws IOException {
+    Deployment deployment = new Deployment(path);
+    if (deployment.exists()) {
+      throw new ClusterException(
+          path + " already holds a network, whose keys would be overwritten");
+    }
+    Topology topology = Placement.createTopology(spec, isolation);
+    SecureRandom random = new SecureRandom();
+    SigningKey ledgerKey = SigningKey.generate(random);
+    SigningKey operatorKey = SigningKey.generate(random);
+    SigningKey treasuryKey = SigningKey.generate(random);
+    List<SigningKey> zoneKeys =
+        spec.listZones().stream().map(_ -> SigningKey.generate(random)).toList();
+    Genesis genesis =
+        spec.createGenesis(
+            ledgerKey.getPublicKey(),
+            operatorKey.getPublicKey(),
+            treasuryKey.getPublicKey(),
+            zoneKeys.stream().map(SigningKey::getPublicKey).toList());
+    checkFallbackWindow(genesis, spec.fallbackWindow());
+    CertificateAuthority authority = CertificateAuthority.generate(Instant.now());
+    ClientConfig network =
+        new ClientConfig(genesis, topology, Pem.encode(authority.getCertificate()));
+
+    Files.createDirectories(path);
+    SecretFiles.createDirectories(path.resolve("operator"));
+    KeyFiles.write(deployment.getOperatorKeyFile(), operatorKey);
+    KeyFiles.write(deployment.getTreasuryKeyFile(), treasuryKey);
+    SecretFiles.write(
+        deployment.getAuthorityKeyFile(),
+        Pem.encode(authority.getKey()).getBytes(StandardCharsets.UTF_8));
+    topology.getProcesses().keySet().forEach(name -> deployment.createProcess(topology, name));
+    KeyFiles.write(
+        deployment.getNodeDirectory(topology, NodeId.LEDGER).getSigningKeyFile(0), ledgerKey);
+    for (int zone = 0; zone < zoneKeys.size(); zone++) {
+      deployment.writeZoneKey(topology, zone, 0, new ReplicaKey(zoneKeys.get(zone), 0));
+    }
+    deployment.listMissingFiles(network, spec.fallbackWindow()).values().forEach(Runnable::run);
+    deployment.issueCertificates(
+        network, topology.listPeerNames(), DEFAULT_CERTIFICATE_VALIDITY, List.of());
+    JsonFiles.write(deployment.getGenesisFile(), genesis);
+    SecretFiles.writePublic(
+        path.resolve("ca.crt"), network.caCertificate().getBytes(StandardCharsets.UTF_8));
+    deployment.publish(network);
+    return deployment;
+  }
+
+  /** Returns true once {@link #create} has completed; it writes the client file last. */
+  public boolean exists() {
+    return Files.exists(getClientFile());
+  }
+
+  /** Returns the files that {@link #upgradeFiles} would write. */
+  public List<Path> listOutdatedFiles(@Nullable Long fallbackWindow) {
+    return List.copyOf(listMissingFiles(readNetwork(), fallbackWindow).keySet());
+  }
+
+  /** Adds what an earlier release did not write, and sets {@code fallbackWindow} unless null. */
+  public void upgradeFiles(@Nullable Long fallbackWindow) {
+    listMissingFiles(readNetwork(), fallbackWindow).values().forEach(Runnable::run);
+  }
+
+  /** Gives {@code nodes} new TLS keys. Their old certificates stay valid, for a rolling restart. */
+  public List<IssuedCertificate> renewCertificates(List<NodeId> nodes, Duration validity) {
+    return issueCertificates(readNetwork(), nodes, validity, readRegistry());
+  }
+
+  /** Renews the certificates that are not valid both now and after the renewal margin. */
+  public void renewExpiringCertificates() {
+    Instant now = Instant.now();
+    List<NodeId> expiring =
+        readNetwork().topology().listPeerNames().stream()
+            .filter(
+                node -> {
+                  X509Certificate certificate = getNodeDirectory(node).readCertificate();
+                  return certificate.getNotBefore().toInstant().isAfter(now)
+                      || certificate.getNotAfter().toInstant().isBefore(now.plus(RENEWAL_MARGIN));
+                })
+            .toList();
+    if (!expiring.isEmpty()) {
+      renewCertificates(expiring, DEFAULT_CERTIFICATE_VALIDITY);
+    }
+  }
+
+  /** Moves a process to {@code machine} with new TLS keys, and revokes its old certificates. */
+  public List<IssuedCertificate> reissueProcess(
+      String name, NetworkSpec.Machine machine, Placement.Isolation isolation) {
+    ClientConfig previous = readNetwork();
+    ClientConfig network =
+        previous.withTopology(Placement.moveProcess(previous.topology(), name, machine, isolation));
+    List<NodeId> nodes =
+        network.topology().getProcess(name).stream().map(Topology.Node::name).toList();
+    List<IssuedCertificate> issued =
+        issueCertificates(network, nodes, DEFAULT_CERTIFICATE_VALIDITY, markRevoked(nodes));
+    if (nodes.getFirst().role() == NodeId.Role.WATCHTOWER) {
+      writeNextWatchtowerKey(network, nodes.getFirst());
+    }
+    publish(network);
+    return issued;
+  }
+
+  /** Adds a gateway on {@code machine}. Running nodes accept it without a restart. */
+  public Topology.Node addGateway(NetworkSpec.Machine machine) {
+    ClientConfig previous = readNetwork();
+    ClientConfig network =
+        previous.withTopology(Placement.addGateway(previous.topology(), machine));
+    Topology.Node gateway = network.topology().nodes().getLast();
+    createProcess(network.topology(), gateway.getProcessName());
+    issueCertificates(
+        network, List.of(gateway.name()), DEFAULT_CERTIFICATE_VALIDITY, readRegistry());
+    publish(network);
+    return gateway;
+  }
+
+  /** Removes a gateway from the topology, and revokes its certificates. */
+  public void removeGateway(NodeId gateway) {
+    ClientConfig previous = readNetwork();
+    Topology topology = Placement.removeGateway(previous.topology(), gateway);
+    JsonFiles.write(getRegistryFile(), new CertificateRegistry(markRevoked(List.of(gateway))));
+    publish(previous.withTopology(topology));
+  }
+
+  /** Moves a group replica's directory to its server in {@code next}, with a new certificate. */
+  public void moveReplica(NodeId replica, Topology next) {
+    ClientConfig previous = readNetwork();
+    NodeDirectory source = getNodeDirectory(previous.topology(), replica);
+    // The source stays until the client file is written, so an interrupted move can be repeated.
+    source.copyTo(getNodeDirectory(next, replica));
+    for (Topology topology : List.of(previous.topology(), next)) {
+      String server = topology.getNode(replica).getProcessName();
+      if (next.listServers().contains(server)) {
+        new ServerDirectory(getProcessDirectory(server))
+            .create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
+        JvmOptions.resizeHeap(
+            getProcessDirectory(server),
+            countZones(previous.topology(), server),
+            countZones(next, server));
+      }
+    }
+    ClientConfig network = previous.withTopology(next);
+    issueCertificates(
+        network, List.of(replica), DEFAULT_CERTIFICATE_VALIDITY, markRevoked(List.of(replica)));
+    publish(network);
+    source.deleteFiles();
+  }
+
+  private static int countZones(Topology topology, String server) {
+    return (int) topology.nodes().stream().filter(node -> server.equals(node.server())).count();
+  }
+
+  /**
+   * Writes {@code key} to the directories of the replicas of {@code zone}, which need no restart.
+   */
+  public void writeZoneKey(int zone, int generation, ReplicaKey key) {
+    writeZoneKey(readNetwork().topology(), zone, generation, key);
+  }
+
+  /**
+   * Reads replica 0, which is written first, and so has the key if an interrupted run wrote any.
+   */
+  public @Nullable ReplicaKey findZoneKey(int zone, int generation) {
+    return getNodeDirectory(NodeId.ofReplica(zone, 0)).findZoneKey(zone, generation);
+  }
+
+  public SigningKey readOperatorKey() {
+    SigningKey key = KeyFiles.read(getOperatorKeyFile());
+    PublicKey expected = readNetwork().genesis().operatorKey();
+    if (!key.getPublicKey().equals(expected)) {
+      throw new ClusterException(
+          "%s holds the key %s, but the genesis names %s"
+              .formatted(getOperatorKeyFile(), key.getPublicKey(), expected));
+    }
+    return key;
+  }
+
+  public ClientConfig readNetwork() {
+    return JsonFiles.read(getClientFile(), ClientConfig.class);
+  }
+
+  /** For a replica, returns the directory of its group's replica. */
+  public NodeDirectory getNodeDirectory(NodeId node) {
+    return getNodeDirectory(readNetwork().topology(), node);
+  }
+
+  public NodeDirectory getNodeDirectory(Topology topology, NodeId node) {
+    Topology.Node peer = topology.getNode(topology.getGroupReplica(node));
+    Path directory = getProcessDirectory(peer.getProcessName());
+    return peer.server() == null
+        ? new NodeDirectory(directory)
+        : new ServerDirectory(directory).getReplicaDirectory(peer.name());
+  }
+
+  /** Returns the directory that is copied to a host, for {@code nereid node --config}. */
+  public Path getProcessDirectory(String name) {
+    return path.resolve("nodes").resolve(name);
+  }
+
+  public Path getClientFile() {
+    return path.resolve(ClientConfig.FILE_NAME);
+  }
+
+  public Path getGenesisFile() {
+    return path.resolve("genesis.json");
+  }
+
+  public Path getOperatorKeyFile() {
+    return path.resolve("operator/operator.key");
+  }
+
+  public Path getTreasuryKeyFile() {
+    return path.resolve("operator/treasury.key");
+  }
+
+  private void createProcess(Topology topology, String name) {
+    List<Topology.Node> nodes = topology.getProcess(name);
+    List<NodeId> names = nodes.stream().map(Topology.Node::name).toList();
+    if (nodes.getFirst().server() != null) {
+      new ServerDirectory(getProcessDirectory(name)).create(name, names);
+    }
+    names.forEach(node -> getNodeDirectory(topology, node).create(node));
+    int zoneCount = names.stream().mapToInt(node -> topology.getGroup(node.zone()).size()).sum();
+    JvmOptions.write(getProcessDirectory(name), names.getFirst().role(), zoneCount);
+  }
+
+  private void writeZoneKey(Topology topology, int zone, int generation, ReplicaKey key) {
+    for (NodeId replica : NodeId.listReplicas(zone)) {
+      Path file = getNodeDirectory(topology, replica).getZoneKeyFile(zone, generation);
+      KeyFiles.write(file, key.signingKey(), key.logGeneration());
+    }
+  }
+
+  /** Returns each file to write, with the step that writes it. */
+  private Map<Path, Runnable> listMissingFiles(
+      ClientConfig network, @Nullable Long fallbackWindow) {
+    checkFallbackWindow(network.genesis(), fallbackWindow);
+    Map<Path, Runnable> steps = new LinkedHashMap<>();
+    for (NodeId node : network.topology().listPeerNames()) {
+      NodeDirectory directory = getNodeDirectory(network.topology(), node);
+      if (node.role() == NodeId.Role.WATCHTOWER && directory.findWatchtowerCredentials() == null) {
+        steps.put(directory.getWatchtowerKeyFile(), () -> writeNextWatchtowerKey(network, node));
+      } else if (node.equals(NodeId.LEDGER)
+          && fallbackWindow != null
+          && !fallbackWindow.equals(directory.readSettings().fallbackWindow())) {
+        steps.put(directory.getSettingsFile(), () -> directory.writeFallbackWindow(fallbackWindow));
+      }
+    }
+    return steps;
+  }
+
+  private static void checkFallbackWindow(Genesis genesis, @Nullable Long blocks) {
+    if (blocks != null) {
+      Ranges.require("fallback_window", blocks, genesis.challengeWindow(), Integer.MAX_VALUE);
+    }
+  }
+
+  /** The new key's registration revokes the earlier one, so the two never count as two. */
+  private void writeNextWatchtowerKey(ClientConfig network, NodeId watchtower) {
+    NodeDirectory directory = getNodeDirectory(network.topology(), watchtower);
+    WatchtowerCredentials previous = directory.findWatchtowerCredentials();
+    JsonFiles.writeSecret(
+        directory.getWatchtowerKeyFile(),
+        WatchtowerCredentials.create(
+            network.genesis().computeNetworkId(),
+            KeyFiles.read(getOperatorKeyFile()),
+            network.topology().getSlots(watchtower),
+            previous == null ? 1 : previous.generation() + 1,
+            new SecureRandom()));
+  }
+
+  private Path getAuthorityKeyFile() {
+    return path.resolve("operator/ca.key");
+  }
+
+  private Path getRegistryFile() {
+    return path.resolve("operator/certificates.json");
+  }
+
+  private List<IssuedCertificate> readRegistry() {
+    return JsonFiles.read(getRegistryFile(), CertificateRegistry.class).certificates;
+  }
+
+  /** Returns the registry with every certificate of {@code nodes} revoked. */
+  private List<IssuedCertificate> markRevoked(List<NodeId> nodes) {
+    return readRegistry().stream()
+        .map(
+            old ->
+                nodes.contains(old.node)
+                    ? new IssuedCertificate(old.node, old.serial, old.expiresAt, true)
+                    : old)
+        .toList();
+  }
+
+  private List<IssuedCertificate> issueCertificates(
+      ClientConfig network,
+      List<NodeId> nodes,
+      Duration validity,
+      List<IssuedCertificate> registry) {
+    CertificateAuthority authority =
+        new CertificateAuthority(
+            Pem.parseCertificate(network.caCertificate()),
+            Pem.parsePrivateKey(
+                new String(SecretFiles.read(getAuthorityKeyFile()), StandardCharsets.UTF_8)));
+    Map<NodeId, TlsCredentials> credentials = new LinkedHashMap<>();
+    List<IssuedCertificate> issued = new ArrayList<>();
+    for (NodeId node : nodes) {
+      List<String> hosts = new ArrayList<>(List.of(network.topology().getNode(node).host()));
+      if (node.role() == NodeId.Role.GATEWAY) {
+        hosts.addAll(network.topology().listPublicHosts());
+      }
+      TlsCredentials next = authority.issue(node, hosts, Instant.now(), validity);
+      credentials.put(node, next);
+      issued.add(
+          new IssuedCertificate(
+              node,
+              next.certificate().getSerialNumber().toString(16),
+              next.certificate().getNotAfter().toInstant().toString(),
+              false));
+    }
+    // Recorded first, so that no certificate exists that a later revocation would miss.
+    JsonFiles.write(
+        getRegistryFile(),
+        new CertificateRegistry(Stream.concat(registry.stream(), issued.stream()).toList()));
+    credentials.forEach(
+        (node, next) -> getNodeDirectory(network.topology(), node).writeCredentials(next));
+    return issued;
+  }
+
+  /** Writes the topology and the revocations to every node's directory, then the client file. */
+  private void publish(ClientConfig network) {
+    List<String> revokedSerials =
+        readRegistry().stream()
+            .filter(IssuedCertificate::revoked)
+            .map(IssuedCertificate::serial)
+            .toList();
+    for (NodeId node : network.topology().listPeerNames()) {
+      NodeDirectory directory = getNodeDirectory(network.topology(), node);
+      directory.writeRevokedSerials(revokedSerials);
+      directory.writeNetwork(network);
+    }
+    PrometheusTargets.write(path, network.topology());
+    JsonFiles.write(getClientFile(), network);
+  }
+}

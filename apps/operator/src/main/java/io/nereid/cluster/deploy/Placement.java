@@ -1,0 +1,315 @@
+package io.nereid.cluster.deploy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.nereid.node.config.Hosts;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns ports and watchtowers, and checks that the loss of one host costs a zone one node. */
+public final class Placement {
+  private static final int FIRST_PORT = 7400;
+
+  /** Whether the nodes that guard one zone may share a host. */
+  public enum Isolation {
+    SEPARATE_HOSTS,
+    SHARED_HOST
+  }
+
+  private Placement() {}
+
+  public static Topology createTopology(NetworkSpec spec, Isolation isolation) {
+    boolean usesHttps = Boolean.TRUE.equals(spec.httpsOnLoopback());
+    List<Topology.Node> nodes = new ArrayList<>();
+    BiConsumer<NodeId, NetworkSpec.Machine> addNode =
+        (name, machine) -> nodes.add(createNode(name, machine, null, nodes, usesHttps));
+    addNode.accept(NodeId.LEDGER, spec.ledger());
+    for (int index = 0; index < spec.watchtowers().size(); index++) {
+      addNode.accept(NodeId.ofWatchtower(index), spec.watchtowers().get(index));
+    }
+    GroupLayout layout = spec.findGroupLayout();
+    for (int zone = 0; layout == null && zone < spec.listZones().size(); zone++) {
+      List<NetworkSpec.Machine> replicas = requireNonNull(spec.listZones().get(zone).replicas());
+      NodeId.listReplicas(zone).forEach(name -> addNode.accept(name, replicas.get(name.index())));
+    }
+    for (int server = 0; layout != null && server < layout.serverCount(); server++) {
+      NetworkSpec.Machine machine = requireNonNull(spec.servers()).get(server);
+      addProcess(layout.listReplicas(server), machine, "server-" + server, nodes, usesHttps);
+    }
+    for (int index = 0; index < spec.listGateways().size(); index++) {
+      addNode.accept(NodeId.ofGateway(index), spec.listGateways().get(index));
+    }
+    List<List<Integer>> groups = layout == null ? null : layout.groups();
+    List<List<NodeId>> watchtowers = assignWatchtowers(spec, groups, nodes, isolation);
+    return assembleTopology(nodes, watchtowers, groups, spec.findPublicEndpoint(), isolation);
+  }
+
+  /** Returns {@code topology} with the process {@code name} on {@code machine}. */
+  public static Topology moveProcess(
+      Topology topology, String name, NetworkSpec.Machine machine, Isolation isolation) {
+    List<Topology.Node> moved = topology.getProcess(name);
+    Topology.Node first = moved.getFirst();
+    if (machine.equals(
+        new NetworkSpec.Machine(
+            first.host(), first.peerPort(), URI.create(first.url()).getPort(), null))) {
+      // Keeps a gateway's stream port, and the ports of a server's other replicas.
+      return topology;
+    }
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.removeAll(moved);
+    addProcess(
+        moved.stream().map(Topology.Node::name).toList(),
+        machine,
+        moved.getFirst().server(),
+        nodes,
+        moved.getFirst().url().startsWith("https:"));
+    return replacePeers(topology, nodes, isolation);
+  }
+
+  /** Returns {@code topology} with a group's replica on {@code server}, which may be a new one. */
+  public static Topology moveReplica(
+      Topology topology,
+      NodeId replica,
+      String server,
+      NetworkSpec.Machine machine,
+      Isolation isolation) {
+    for (NodeId peer : NodeId.listReplicas(replica.zone())) {
+      if (server.equals(topology.getNode(peer).server())) {
+        throw new MalformedException(server + " already runs " + peer + " of the same group");
+      }
+    }
+    Topology.Node previous = topology.getNode(replica);
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.add(createNode(replica, machine, server, nodes, previous.url().startsWith("https:")));
+    nodes.remove(previous);
+    return replacePeers(topology, nodes, isolation);
+  }
+
+  public static Topology removeGateway(Topology topology, NodeId gateway) {
+    List<NodeId> gateways = topology.listNames(NodeId.Role.GATEWAY);
+    if (!gateways.contains(gateway)) {
+      throw new MalformedException("gateway is " + gateway + ", expected one of " + gateways);
+    } else if (gateways.size() == 1) {
+      throw new MalformedException(gateway + " is the only gateway, so wallets need it");
+    }
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.remove(topology.getNode(gateway));
+    return replacePeers(topology, nodes, Isolation.SHARED_HOST);
+  }
+
+  private static Topology replacePeers(
+      Topology topology, List<Topology.Node> nodes, Isolation isolation) {
+    List<NodeId> order = topology.listNames();
+    nodes.sort(Comparator.comparingInt(node -> order.indexOf(node.name())));
+    return assembleTopology(
+        nodes,
+        topology.zoneWatchtowers(),
+        topology.groups(),
+        topology.findPublicEndpoint(),
+        isolation);
+  }
+
+  /** Returns {@code topology} with one more gateway, which is its last node. */
+  public static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
+    NodeId name =
+        NodeId.ofGateway(
+            topology.listNames(NodeId.Role.GATEWAY).stream()
+                    .mapToInt(NodeId::index)
+                    .max()
+                    .orElse(-1)
+                + 1);
+    boolean usesHttps = topology.getNode(NodeId.LEDGER).url().startsWith("https:");
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    nodes.add(createNode(name, machine, null, nodes, usesHttps));
+    return assembleTopology(
+        nodes,
+        topology.zoneWatchtowers(),
+        topology.groups(),
+        topology.findPublicEndpoint(),
+        Isolation.SHARED_HOST);
+  }
+
+  private static Topology assembleTopology(
+      List<Topology.Node> peers,
+      List<List<NodeId>> zoneWatchtowers,
+      @Nullable List<List<Integer>> groups,
+      Topology.@Nullable Endpoint publicEndpoint,
+      Isolation isolation) {
+    List<Topology.Endpoint> gateways =
+        publicEndpoint == null
+            ? new Topology(peers, zoneWatchtowers).listNodeEndpoints()
+            : List.of(publicEndpoint);
+    Topology ungrouped =
+        new Topology(List.copyOf(peers), zoneWatchtowers, gateways.isEmpty() ? null : gateways);
+    Topology topology = groups == null ? ungrouped : ungrouped.withGroups(groups);
+    if (isolation == Isolation.SEPARATE_HOSTS) {
+      checkIsolation(topology);
+    }
+    return topology;
+  }
+
+  /** Adds the nodes of one process to {@code nodes}. */
+  private static void addProcess(
+      List<NodeId> names,
+      NetworkSpec.Machine machine,
+      @Nullable String server,
+      List<Topology.Node> nodes,
+      boolean httpsOnLoopback) {
+    for (int index = 0; index < names.size(); index++) {
+      nodes.add(
+          createNode(
+              names.get(index), machine.shiftPorts(2 * index), server, nodes, httpsOnLoopback));
+    }
+  }
+
+  private static Topology.Node createNode(
+      NodeId name,
+      NetworkSpec.Machine machine,
+      @Nullable String server,
+      List<Topology.Node> others,
+      boolean httpsOnLoopback) {
+    Map<Integer, NodeId> portOwners = new HashMap<>();
+    for (Topology.Node other : others) {
+      if (other.host().equals(machine.host())) {
+        portOwners.put(other.peerPort(), other.name());
+        portOwners.put(URI.create(other.url()).getPort(), other.name());
+        if (other.streamUrl() != null) {
+          portOwners.put(URI.create(other.streamUrl()).getPort(), other.name());
+        }
+      }
+    }
+    int peerPort = claimPort(name, machine.peerPort(), portOwners);
+    int httpPort = claimPort(name, machine.httpPort(), portOwners);
+    String scheme = Hosts.isLoopback(machine.host()) && !httpsOnLoopback ? "http" : "https";
+    String streamUrl =
+        name.role() == NodeId.Role.GATEWAY
+            ? formatUrl(
+                name, scheme, machine.host(), claimPort(name, machine.streamPort(), portOwners))
+            : null;
+    return new Topology.Node(
+        name,
+        machine.host(),
+        peerPort,
+        formatUrl(name, scheme, machine.host(), httpPort),
+        streamUrl,
+        server);
+  }
+
+  private static String formatUrl(NodeId name, String scheme, String host, int port) {
+    try {
+      return new URI(scheme, null, host, port, null, null, null).toString();
+    } catch (URISyntaxException e) {
+      throw new MalformedException("host of " + name + " is invalid: " + e.getMessage());
+    }
+  }
+
+  private static int claimPort(
+      NodeId name, @Nullable Integer requested, Map<Integer, NodeId> owners) {
+    int port = Objects.requireNonNullElse(requested, FIRST_PORT);
+    while (requested == null && owners.containsKey(port)) {
+      port++;
+    }
+    NodeId owner = owners.putIfAbsent(port, name);
+    if (owner != null) {
+      throw new MalformedException(
+          "port " + port + " of " + name + " is already used by " + owner + " on that host");
+    }
+    return port;
+  }
+
+  /**
+   * Gives each zone its least loaded eligible watchtowers; zones with a region choose first. A
+   * group's zones of one region get the same ones, so that their blocks share each write.
+   */
+  private static List<List<NodeId>> assignWatchtowers(
+      NetworkSpec spec,
+      @Nullable List<List<Integer>> groups,
+      List<Topology.Node> nodes,
+      Isolation isolation) {
+    Ranges.require(
+        "watchtower count", spec.watchtowers().size(), Topology.WATCHTOWERS_PER_ZONE, 10_000);
+    record Unit(int firstZone, @Nullable String region) {}
+    List<NetworkSpec.Zone> zones = spec.listZones();
+    Map<Integer, Integer> firstZones = new HashMap<>();
+    Objects.requireNonNullElse(groups, List.<List<Integer>>of())
+        .forEach(group -> group.forEach(zone -> firstZones.put(zone, group.getFirst())));
+    List<Unit> units =
+        IntStream.range(0, zones.size())
+            .mapToObj(
+                zone -> new Unit(firstZones.getOrDefault(zone, zone), zones.get(zone).region()))
+            .toList();
+    int[] unitCounts = new int[spec.watchtowers().size()];
+    Map<Unit, List<NodeId>> assignments = new HashMap<>();
+    for (Unit unit :
+        units.stream().distinct().sorted(Comparator.comparing(it -> it.region == null)).toList()) {
+      Set<String> replicaHosts = new HashSet<>();
+      nodes.stream()
+          .filter(node -> node.name().isReplicaOf(unit.firstZone))
+          .forEach(node -> replicaHosts.add(node.host()));
+      assignments.put(
+          unit, chooseWatchtowers(spec, units.indexOf(unit), replicaHosts, unitCounts, isolation));
+    }
+    return units.stream().map(unit -> requireNonNull(assignments.get(unit))).toList();
+  }
+
+  private static List<NodeId> chooseWatchtowers(
+      NetworkSpec spec, int zone, Set<String> usedHosts, int[] unitCounts, Isolation isolation) {
+    String region = spec.listZones().get(zone).region();
+    List<Integer> candidates =
+        IntStream.range(0, unitCounts.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> unitCounts[index]))
+            .toList();
+    List<NodeId> chosen = new ArrayList<>();
+    for (int index : candidates) {
+      NetworkSpec.Machine machine = spec.watchtowers().get(index);
+      if ((region == null || region.equals(machine.region()))
+          && (usedHosts.add(machine.host()) || isolation == Isolation.SHARED_HOST)) {
+        unitCounts[index]++;
+        chosen.add(NodeId.ofWatchtower(index));
+        if (chosen.size() == Topology.WATCHTOWERS_PER_ZONE) {
+          return List.copyOf(chosen);
+        }
+      }
+    }
+    throw new MalformedException(
+        "zone %d needs %d watchtowers%s on distinct hosts that run none of its replicas, but only %s qualify"
+            .formatted(
+                zone,
+                Topology.WATCHTOWERS_PER_ZONE,
+                region == null ? "" : " in region '" + region + "'",
+                chosen));
+  }
+
+  private static void checkIsolation(Topology topology) {
+    for (int zone = 0; zone < topology.zoneWatchtowers().size(); zone++) {
+      List<NodeId> members = new ArrayList<>(NodeId.listReplicas(zone));
+      members.addAll(topology.getWatchtowers(zone));
+      Map<String, NodeId> membersByHost = new HashMap<>();
+      for (NodeId member : members) {
+        String host = topology.getNode(member).host();
+        NodeId other = membersByHost.putIfAbsent(host, member);
+        if (other != null) {
+          throw new MalformedException(
+              "%s and %s both serve zone %d, so they cannot share host '%s'"
+                  .formatted(other, member, zone, host));
+        }
+      }
+    }
+  }
+}

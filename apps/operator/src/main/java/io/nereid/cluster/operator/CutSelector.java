@@ -1,0 +1,199 @@
+package io.nereid.cluster.operator;
+
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.node.ClusterException;
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.api.WatchtowerStatus;
+import io.nereid.protocol.api.WatchtowerStatus.State;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the block at which a zone's next key generation starts. Owned by the event loop. */
+final class CutSelector {
+  private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(5);
+
+  private final NetworkClient network;
+  private final int zone;
+  private final List<NodeId> watchtowers;
+  private final @Nullable NodeId lostWatchtower;
+  private Map<NodeId, WatchtowerStatus.Zone> reports = Map.of();
+  private List<NodeId> laggingWatchtowers = List.of();
+  private long minLedgerHeight;
+  private long minCutHeight;
+
+  CutSelector(NetworkClient network, int zone, @Nullable NodeId lostWatchtower) {
+    List<NodeId> assigned = network.getTopology().getWatchtowers(zone);
+    if (lostWatchtower != null && !assigned.contains(lostWatchtower)) {
+      throw new ClusterException(
+          "the lost watchtower is " + lostWatchtower + ", expected one of " + assigned);
+    }
+    this.network = network;
+    this.zone = zone;
+    this.lostWatchtower = lostWatchtower;
+    this.watchtowers = assigned.stream().filter(node -> !node.equals(lostWatchtower)).toList();
+  }
+
+  /**
+   * Checks that a cut could follow a retirement. Each watchtower must have recovered and have seen
+   * block {@code ledgerHeight}, or it would never see the retirement. Their chain must reach {@code
+   * releasedHeight}, or the ledger would reject the cut, or it would void final payments.
+   */
+  CompletableFuture<?> checkFeasible(long ledgerHeight, long releasedHeight, Deadline deadline) {
+    minLedgerHeight = ledgerHeight;
+    minCutHeight = releasedHeight;
+    return waitForHead(
+        report -> report.state() != State.RECOVERING,
+        _ -> true,
+        Deadline.after(network.getLoop(), deadline.clamp(REACHABILITY_TIMEOUT)));
+  }
+
+  /**
+   * Waits until each watchtower has seen the retirement of {@code generation}, which makes its head
+   * final, and returns the highest head. Every released block is on two of the three watchtowers.
+   *
+   * <p>That head may be an unreleased block on one disk. A cut can never be lowered, so this also
+   * waits until a second watchtower has copied and synced it.
+   */
+  CompletableFuture<WatchtowerStatus.Zone> selectCut(int generation, Deadline deadline) {
+    return waitForHead(
+        report -> report.state() == State.RETIRED && report.generation() == generation,
+        this::isReplicated,
+        deadline);
+  }
+
+  private CompletableFuture<WatchtowerStatus.Zone> waitForHead(
+      Predicate<WatchtowerStatus.Zone> reportCondition,
+      Predicate<WatchtowerStatus.Zone> headCondition,
+      Deadline deadline) {
+    return network
+        .getLedger()
+        .pollUntilFound(
+            _ -> findHead(reportCondition).thenApply(head -> head.filter(headCondition)), deadline)
+        .thenApply(found -> found.orElseThrow(() -> describeTimeout(reportCondition)));
+  }
+
+  private CompletableFuture<Optional<WatchtowerStatus.Zone>> findHead(
+      Predicate<WatchtowerStatus.Zone> condition) {
+    return fetchReports(condition)
+        .thenCompose(
+            accepted ->
+                accepted.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : selectHead(Deadline.after(network.getLoop(), REACHABILITY_TIMEOUT))
+                        .thenApply(
+                            head ->
+                                Optional.of(head).filter(it -> it.storedHeight() >= minCutHeight)));
+  }
+
+  private boolean isReplicated(WatchtowerStatus.Zone head) {
+    return reports.values().stream().filter(it -> it.storedHash().equals(head.storedHash())).count()
+        >= Topology.WATCHTOWER_QUORUM;
+  }
+
+  /**
+   * Returns the highest head whose chain contains another watchtower's head. A stolen key can leave
+   * a longer fork on one watchtower, and a cut on that fork would void final payments.
+   */
+  private CompletableFuture<WatchtowerStatus.Zone> selectHead(Deadline deadline) {
+    List<Map.Entry<NodeId, WatchtowerStatus.Zone>> heads = new ArrayList<>(reports.entrySet());
+    heads.sort(Comparator.comparingLong(head -> -head.getValue().storedHeight()));
+    CompletableFuture<Optional<WatchtowerStatus.Zone>> selected =
+        CompletableFuture.completedFuture(Optional.empty());
+    for (int higher = 0; higher < heads.size(); higher++) {
+      for (int lower = higher + 1; lower < heads.size(); lower++) {
+        Map.Entry<NodeId, WatchtowerStatus.Zone> candidate = heads.get(higher);
+        WatchtowerStatus.Zone other = heads.get(lower).getValue();
+        selected =
+            selected.thenCompose(
+                found ->
+                    found.isPresent()
+                        ? CompletableFuture.completedFuture(found)
+                        : containsHead(candidate.getKey(), other, deadline)
+                            .thenApply(
+                                contains ->
+                                    Optional.of(candidate.getValue()).filter(_ -> contains)));
+      }
+    }
+    return selected.thenApply(
+        found ->
+            found.orElseThrow(
+                () ->
+                    new ClusterException("the chains of zone " + zone + " conflict: " + reports)));
+  }
+
+  private CompletableFuture<Boolean> containsHead(
+      NodeId watchtower, WatchtowerStatus.Zone head, Deadline deadline) {
+    if (head.storedHeight() == 0) {
+      return CompletableFuture.completedFuture(true);
+    }
+    String path = "/v1/zones/" + zone + "/hashes/" + head.storedHeight();
+    return network
+        .getServer(watchtower)
+        .getJson(path, Map.of(), BlockId.class, deadline.getRemaining())
+        .thenApply(block -> block.hash().equals(head.storedHash()));
+  }
+
+  private CompletableFuture<Optional<List<WatchtowerStatus.Zone>>> fetchReports(
+      Predicate<WatchtowerStatus.Zone> condition) {
+    return NodeProbes.fetchStatuses(network, watchtowers, WatchtowerStatus.class)
+        .thenApply(
+            statuses -> {
+              reports = new LinkedHashMap<>();
+              statuses.forEach(
+                  (node, status) -> reports.compute(node, (_, _) -> status.findZone(zone)));
+              List<WatchtowerStatus.Zone> accepted =
+                  reports.values().stream().filter(condition).toList();
+              laggingWatchtowers =
+                  statuses.entrySet().stream()
+                      .filter(entry -> entry.getValue().ledgerHeight() < minLedgerHeight)
+                      .map(Map.Entry::getKey)
+                      .toList();
+              return Optional.of(accepted)
+                  .filter(
+                      _ -> accepted.size() == watchtowers.size() && laggingWatchtowers.isEmpty());
+            });
+  }
+
+  private ClusterException describeTimeout(Predicate<WatchtowerStatus.Zone> condition) {
+    List<String> problems = new ArrayList<>();
+    for (NodeId node : watchtowers) {
+      WatchtowerStatus.Zone report = reports.get(node);
+      if (report == null) {
+        problems.add(node + " does not answer");
+      } else if (!condition.test(report)) {
+        problems.add(
+            node + " is in state " + report.state() + " at block " + report.storedHeight());
+      } else if (laggingWatchtowers.contains(node)) {
+        problems.add(node + " has not seen ledger block " + minLedgerHeight);
+      }
+    }
+    if (problems.isEmpty()) {
+      List<Long> heights = reports.values().stream().map(it -> it.storedHeight()).toList();
+      return new ClusterException(
+          "the cut of zone %d must include the released block %d and be on two watchtowers, but %s have stored the heights %s. Let them copy the rest from each other or from the replicas, and repeat the command."
+              .formatted(zone, minCutHeight, reports.keySet(), heights));
+    }
+    boolean awaitsLostPeer =
+        lostWatchtower != null
+            && reports.values().stream().anyMatch(it -> it.state() == State.RECOVERING);
+    String advice =
+        awaitsLostPeer
+            ? "Without a zone leader, a watchtower recovers only after both peers answer. Replace %s with 'operator replace --force', start it, and repeat the command without naming it as lost."
+                .formatted(lostWatchtower)
+            : "Name a watchtower as lost only if its disk is gone.";
+    return new ClusterException(
+        "the cut of zone %d needs the heads of %s, but %s. %s"
+            .formatted(zone, watchtowers, String.join(" and ", problems), advice));
+  }
+}

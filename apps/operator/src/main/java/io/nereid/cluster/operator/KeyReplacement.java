@@ -1,0 +1,286 @@
+package io.nereid.cluster.operator;
+
+import io.nereid.client.Connection;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.operator.ZoneOperator.KeyChange;
+import io.nereid.node.ClusterException;
+import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.replica.ReplicaKey;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One rotation or rebuild of some zones, which proceed in parallel. A rebuild of all the unsealed
+ * zones of a group starts a new log, which fences the group's old disks. Calls block.
+ */
+public final class KeyReplacement {
+  /**
+   * What to replace.
+   *
+   * @param lostWatchtower one whose disk is gone, and whose head is not awaited
+   * @param timeout for each step
+   */
+  public record Request(
+      KeyChange change, List<Integer> zones, @Nullable NodeId lostWatchtower, Duration timeout) {}
+
+  /** A key that is written to {@code keyFiles}, and not registered yet. */
+  public record Prepared(int zone, int generation, PublicKey key, List<String> keyFiles) {}
+
+  /** A key on the ledger. */
+  public record Registered(int zone, int generation, PublicKey key, long cutHeight, Hash cutHash) {}
+
+  /** The generation that a run set out to register, and the ledger's height at its start. */
+  private record Intent(int generation, long ledgerHeight, boolean startsLog) {}
+
+  /** One zone's part. {@code isRegistered} means that an interrupted run has registered its key. */
+  private record Step(
+      ZoneOperator operator, DeploymentKeyStore keys, Intent intent, boolean isRegistered) {}
+
+  private final Deployment deployment;
+  private final Connection connection;
+  private final Topology topology;
+  private final Request request;
+  private final LedgerHead head;
+  private final List<Step> steps;
+  private final Map<Integer, @Nullable PublicKey> nextKeys = new HashMap<>();
+
+  /** Plans the replacement from the ledger's current head, and changes nothing. */
+  public KeyReplacement(
+      Deployment deployment, Connection connection, Request request, Consumer<String> progress) {
+    this.deployment = deployment;
+    this.connection = connection;
+    this.request = request;
+    NetworkClient network = connection.getNetwork();
+    topology = network.getTopology();
+    request.zones.forEach(network::requireZone);
+    SigningKey operatorKey = deployment.readOperatorKey();
+    head = connection.await(() -> network.getLedger().getHead(request.timeout));
+    List<Integer> unsealed = listUnsealed(request.zones);
+    // If all are sealed, their checks report it.
+    steps =
+        (unsealed.isEmpty() ? request.zones : unsealed)
+            .stream()
+                .distinct()
+                .map(
+                    zone ->
+                        planStep(
+                            zone,
+                            new ZoneOperator(
+                                network,
+                                operatorKey,
+                                zone,
+                                text -> progress.accept("Zone " + zone + ": " + text))))
+                .toList();
+  }
+
+  /** Checks every precondition without writing a key, and describes the change. */
+  public String checkPlan() {
+    checkSteps(
+        step -> {
+          SigningKey key = step.keys.findKey(step.intent.generation);
+          return key == null ? null : key.getPublicKey();
+        });
+    return steps.stream().map(KeyReplacement::describeStep).collect(Collectors.joining("; "));
+  }
+
+  /** Writes the keys that {@link #registerKeys} would register. */
+  public List<Prepared> prepareKeys() {
+    return steps.stream()
+        .map(
+            step ->
+                new Prepared(
+                    step.keys.zone(),
+                    step.intent.generation,
+                    prepareKey(step),
+                    step.keys.listKeyFiles(step.intent.generation)))
+        .toList();
+  }
+
+  /** Retires and registers the keys. It retires none unless the checks of all zones pass. */
+  public List<Registered> registerKeys(boolean waitsForLeaders) {
+    steps.stream()
+        .filter(step -> !step.isRegistered)
+        .forEach(step -> getRecord(step.keys.zone()).recordStart(step.intent));
+    checkSteps(this::prepareKey);
+    List<Registered> registered = runSteps(this::registerKey);
+    if (waitsForLeaders) {
+      runSteps(step -> step.operator.waitForLeader(step.intent.generation, request.timeout));
+    }
+    steps.forEach(step -> getRecord(step.keys.zone()).recordCompletion());
+    return registered;
+  }
+
+  private Step planStep(int zone, ZoneOperator operator) {
+    List<Integer> group = topology.getGroup(zone);
+    boolean startsLog =
+        group.size() == 1
+            || (request.change != KeyChange.ROTATION
+                && request.zones.containsAll(listUnsealed(group)));
+    ZoneAccount account = head.getZone(zone);
+    int window = connection.getNetwork().getGenesis().challengeWindow();
+    // An old record must not make a later change of a stolen key do nothing.
+    Optional<Intent> registered =
+        getRecord(zone)
+            .findUnfinished()
+            .filter(it -> !account.isKeyRetired() && it.generation == account.getGeneration())
+            .filter(
+                it -> head.getHeight() - it.ledgerHeight <= window && it.startsLog == startsLog);
+    Intent intent =
+        registered.orElse(new Intent(account.getGeneration() + 1, head.getHeight(), startsLog));
+    int logGeneration = group.size() == 1 ? intent.generation : chooseLog(group, startsLog);
+    return new Step(
+        operator,
+        new DeploymentKeyStore(deployment, zone, logGeneration),
+        intent,
+        registered.isPresent());
+  }
+
+  /** The zones that an interrupted rebuild left in the previous log follow to the newest one. */
+  private int chooseLog(List<Integer> group, boolean startsLog) {
+    int newest = group.stream().mapToInt(this::readLogGeneration).max().orElseThrow();
+    boolean isUniform =
+        listUnsealed(group).stream().allMatch(zone -> readLogGeneration(zone) == newest);
+    return startsLog && isUniform ? newest + 1 : newest;
+  }
+
+  private int readLogGeneration(int zone) {
+    ZoneAccount account = head.getZone(zone);
+    ReplicaKey key = deployment.findZoneKey(zone, account.getGeneration());
+    if (key == null && !account.isSealed()) {
+      throw new ClusterException(
+          "%s lacks the registered key of zone %d, generation %d, which names its group's log; copy it from a replica"
+              .formatted(
+                  deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).path(),
+                  zone,
+                  account.getGeneration()));
+    }
+    return key == null ? 0 : key.logGeneration();
+  }
+
+  private void checkSteps(Function<Step, @Nullable PublicKey> findKey) {
+    for (Step step : steps) {
+      if (!step.isRegistered) {
+        requireIntactLog(step);
+        // The files are synced here, since the event loop must not block.
+        nextKeys.put(step.keys.zone(), findKey.apply(step));
+      }
+    }
+    runSteps(
+        step ->
+            step.isRegistered
+                ? CompletableFuture.completedFuture(true)
+                : step.operator
+                    .checkKeyChange(
+                        request.change,
+                        _ -> nextKeys.get(step.keys.zone()),
+                        findLostWatchtower(step),
+                        request.timeout)
+                    .thenApply(_ -> true));
+  }
+
+  /** Without a new log nothing fences lost disks, so another zone must prove the log intact. */
+  private void requireIntactLog(Step step) {
+    if (request.change != KeyChange.REBUILD || step.intent.startsLog) {
+      return;
+    }
+    List<Integer> group = topology.getGroup(step.keys.zone());
+    List<NodeId> replicas =
+        group.stream().flatMap(zone -> NodeId.listReplicas(zone).stream()).toList();
+    Map<NodeId, ReplicaStatus> statuses =
+        connection.await(
+            () -> NodeProbes.fetchStatuses(connection.getNetwork(), replicas, ReplicaStatus.class));
+    if (statuses.values().stream().noneMatch(ReplicaStatus::leader)) {
+      throw new ClusterException(
+          "the zones %s share a log, and none has a leader. No key was retired. Start their servers, or rebuild all these zones in one command."
+              .formatted(group));
+    }
+  }
+
+  private PublicKey prepareKey(Step step) {
+    return step.isRegistered
+        ? head.getZone(step.keys.zone()).keys().getLast().key()
+        : step.keys.prepareKey(step.intent.generation);
+  }
+
+  private CompletableFuture<Registered> registerKey(Step step) {
+    int zone = step.keys.zone();
+    ZoneOperator.KeyStore prepared =
+        generation -> {
+          if (generation != step.intent.generation) {
+            throw new ClusterException("another command has replaced the key of zone " + zone);
+          }
+          return Objects.requireNonNull(nextKeys.get(zone));
+        };
+    CompletableFuture<ZoneAccount> account =
+        step.isRegistered
+            ? CompletableFuture.completedFuture(head.getZone(zone))
+            : step.operator.changeKey(
+                request.change, prepared, findLostWatchtower(step), request.timeout);
+    return account
+        .thenApply(it -> it.keys().getLast())
+        .thenApply(
+            key ->
+                new Registered(
+                    zone, step.intent.generation, key.key(), key.cutHeight(), key.cutHash()));
+  }
+
+  /** Passes on a watchtower that guards none of the zones, so that the checks reject it. */
+  private @Nullable NodeId findLostWatchtower(Step step) {
+    NodeId lost = request.lostWatchtower;
+    List<Integer> guarded = lost == null ? List.of() : topology.listAssignedZones(lost);
+    return guarded.contains(step.keys.zone()) || Collections.disjoint(guarded, request.zones)
+        ? lost
+        : null;
+  }
+
+  /** Fails only after every step has ended, so that one zone's failure interrupts no other. */
+  private <T> List<T> runSteps(Function<Step, CompletableFuture<T>> action) {
+    return connection.await(
+        () -> {
+          List<CompletableFuture<T>> results = steps.stream().map(action).toList();
+          return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+              .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+        });
+  }
+
+  private static String describeStep(Step step) {
+    int generation = step.intent.generation;
+    if (step.isRegistered) {
+      return "finish the interrupted change of zone %d to generation %d"
+          .formatted(step.keys.zone(), generation);
+    }
+    return "retire the key of zone %d and register generation %d%s"
+        .formatted(
+            step.keys.zone(),
+            generation,
+            step.keys.findKey(generation) == null
+                ? ", once the replicas hold the key from --prepare"
+                : "");
+  }
+
+  private List<Integer> listUnsealed(List<Integer> zones) {
+    return zones.stream().filter(zone -> !head.getZone(zone).isSealed()).toList();
+  }
+
+  private ProcedureRecord<Intent> getRecord(int zone) {
+    return ProcedureRecord.of(deployment, "key-of-zone-" + zone, Intent.class);
+  }
+}

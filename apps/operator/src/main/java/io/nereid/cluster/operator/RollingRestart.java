@@ -1,0 +1,193 @@
+package io.nereid.cluster.operator;
+
+import io.nereid.node.ClusterException;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.health.NetworkHealth;
+import io.nereid.runtime.health.NodeReport;
+import io.nereid.runtime.health.NodeStatus;
+import io.nereid.runtime.health.Problem;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Restarts processes one at a time, and never one that a zone needs. Calls block. */
+public final class RollingRestart {
+  /** By process, when it had started before the restart; 0 if it did not answer. */
+  public record Intent(Map<String, Long> startTimes) {}
+
+  private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+
+  private final Topology topology;
+  private final Supplier<NetworkHealth> assessNetwork;
+  private final ProcedureRecord<Intent> record;
+
+  public RollingRestart(
+      Topology topology, Supplier<NetworkHealth> assessNetwork, ProcedureRecord<Intent> record) {
+    this.topology = topology;
+    this.assessNetwork = assessNetwork;
+    this.record = record;
+  }
+
+  /** Returns the problems of the nodes that a zone relies on while {@code process} is down. */
+  public static List<Problem> listBlockers(
+      Topology topology, NetworkHealth health, String process) {
+    List<NodeId> hosted = topology.listHostedNodes(process);
+    List<NodeId> peers =
+        hosted.stream()
+            .flatMap(node -> listQuorum(topology, node).stream())
+            .filter(peer -> !hosted.contains(peer))
+            .toList();
+    return health.problems().stream()
+        .filter(it -> it.disqualifying() && it.node() != null && peers.contains(it.node()))
+        .toList();
+  }
+
+  /**
+   * Returns those of {@code processes} that an interrupted run has not restarted, failing ones
+   * first. Fails if one of them could not be stopped even after the failing ones before it have
+   * recovered.
+   */
+  public List<String> planRestarts(List<String> processes) {
+    processes.forEach(topology::getProcess);
+    NetworkHealth health = assessNetwork.get();
+    Map<String, Long> earlier = findIntent(processes).map(Intent::startTimes).orElse(Map.of());
+    List<String> plan =
+        processes.stream()
+            .filter(process -> !hasOnlySealedZones(health, process))
+            .filter(process -> !hasRestarted(health, process, earlier.get(process)))
+            .sorted(Comparator.comparing(process -> listFailures(health, process).isEmpty()))
+            .toList();
+    for (int index = 0; index < plan.size(); index++) {
+      List<String> restarted = plan.subList(0, index);
+      List<Problem> blockers =
+          listBlockers(topology, health, plan.get(index)).stream()
+              .filter(problem -> !restarted.contains(findProcess(problem)))
+              // A process that an interrupted run has restarted is awaited instead.
+              .filter(
+                  problem ->
+                      plan.contains(findProcess(problem))
+                          || !processes.contains(findProcess(problem)))
+              .toList();
+      if (!blockers.isEmpty()) {
+        throw describeRefusal(plan.get(index), blockers);
+      }
+    }
+    return plan;
+  }
+
+  /**
+   * Runs {@code restartProcess} for each planned process, and waits {@code timeout} for each step.
+   */
+  public List<String> restartProcesses(
+      List<String> processes, Consumer<String> restartProcess, Duration timeout) {
+    List<String> plan = planRestarts(processes);
+    if (findIntent(processes).isEmpty()) {
+      NetworkHealth health = assessNetwork.get();
+      Map<String, Long> startTimes = new TreeMap<>();
+      processes.forEach(process -> startTimes.put(process, getStartTime(health, process)));
+      record.recordStart(new Intent(startTimes));
+    }
+    for (String process : plan) {
+      NetworkHealth before =
+          waitUntilClear(
+              health -> listBlockers(topology, health, process),
+              blockers -> describeRefusal(process, blockers),
+              timeout);
+      long startTime = getStartTime(before, process);
+      restartProcess.accept(process);
+      waitUntilClear(
+          health ->
+              hasRestarted(health, process, startTime)
+                  ? listFailures(health, process)
+                  : List.of("no new process answers"),
+          problems ->
+              new ClusterException(
+                  "%s has not recovered after %d s: %s. Repeat the command to continue."
+                      .formatted(process, timeout.toSeconds(), problems)),
+          timeout);
+    }
+    record.recordCompletion();
+    return plan;
+  }
+
+  /** A record of another set of processes belongs to another command. */
+  private Optional<Intent> findIntent(List<String> processes) {
+    List<String> names = processes.stream().sorted().toList();
+    return record
+        .findUnfinished()
+        .filter(intent -> intent.startTimes.keySet().stream().sorted().toList().equals(names));
+  }
+
+  private NetworkHealth waitUntilClear(
+      Function<NetworkHealth, List<?>> listProblems,
+      Function<List<?>, ClusterException> describeTimeout,
+      Duration timeout) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      NetworkHealth health = assessNetwork.get();
+      List<?> problems = listProblems.apply(health);
+      if (problems.isEmpty()) {
+        return health;
+      } else if (System.nanoTime() - deadline > 0) {
+        throw describeTimeout.apply(problems);
+      }
+      LockSupport.parkNanos(POLL_PERIOD.toNanos());
+    }
+  }
+
+  private static ClusterException describeRefusal(String process, List<?> blockers) {
+    return new ClusterException(
+        "%s was not stopped, because a zone needs it while these last: %s"
+            .formatted(process, blockers));
+  }
+
+  private List<Problem> listFailures(NetworkHealth health, String process) {
+    return health.problems().stream()
+        .filter(problem -> problem.disqualifying() && process.equals(findProcess(problem)))
+        .toList();
+  }
+
+  private boolean hasRestarted(NetworkHealth health, String process, @Nullable Long startTime) {
+    long current = getStartTime(health, process);
+    return startTime != null && current != 0 && current != startTime;
+  }
+
+  private long getStartTime(NetworkHealth health, String process) {
+    NodeId node = topology.getProcess(process).getFirst().name();
+    return health.nodes().stream()
+        .filter(status -> status.name().equals(node))
+        .map(NodeStatus::report)
+        .filter(Objects::nonNull)
+        .mapToLong(NodeReport::startTime)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static List<NodeId> listQuorum(Topology topology, NodeId node) {
+    return node.role() == NodeId.Role.ZONE
+        ? NodeId.listReplicas(node.zone())
+        : topology.listAssignedZones(node).stream()
+            .flatMap(zone -> topology.getWatchtowers(zone).stream())
+            .toList();
+  }
+
+  private boolean hasOnlySealedZones(NetworkHealth health, String process) {
+    return topology.listHostedNodes(process).stream()
+        .allMatch(node -> health.sealedZones().stream().anyMatch(node::isReplicaOf));
+  }
+
+  private @Nullable String findProcess(Problem problem) {
+    NodeId node = problem.node();
+    return node == null ? null : topology.getNode(node).getProcessName();
+  }
+}

@@ -1,0 +1,179 @@
+package io.nereid.node;
+
+import io.nereid.node.config.Hosts;
+import io.nereid.node.config.NodeDirectory;
+import io.nereid.protocol.core.Hash;
+import io.nereid.replication.ServerLatency;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.LocalDisk;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.logging.JsonLogProvider;
+import io.nereid.runtime.metrics.PrometheusMetrics;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.netty.NettyEventLoop;
+import io.nereid.runtime.netty.NettyNetwork;
+import io.nereid.runtime.tls.TlsCredentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node of this process, assembled with the real runtime on its own event loop. */
+final class HostedNode {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedNode.class);
+  private static final int MAX_DEFAULT_WORKERS = 8;
+
+  /** Where a node's configuration and its data are. */
+  record Directories(NodeDirectory config, Path data) {}
+
+  /** The body of {@code GET /v1/health}. */
+  private record Health(NodeId node, Hash networkId) {}
+
+  private final NodeDirectory config;
+  private final NettyEventLoop loop;
+  private final NettyNetwork network;
+  private final HttpListeners http;
+  private final Servers.Server server;
+  private List<FileTime> loadedVersion;
+
+  /** Starts node {@code index} of the {@code nodeCount} that share this process. */
+  HostedNode(Directories directories, int index, int nodeCount, ServerLatency latency)
+      throws IOException {
+    config = directories.config;
+    Path dataDirectory = directories.data;
+    NodeDirectory.Settings settings = config.readSettings();
+    JsonLogProvider.setNodeName(settings.name().toString());
+    loadedVersion = config.readModificationTimes();
+    ClientConfig description = config.readNetwork();
+    Topology.Node self = description.topology().getNode(settings.name());
+    TlsCredentials credentials = config.readCredentials(description);
+    checkCertificate(credentials.certificate(), self.name());
+    Health health = new Health(self.name(), description.genesis().computeNetworkId());
+    MonitoredDisk disk =
+        new MonitoredDisk(
+            openDisk(dataDirectory, health), dataDirectory.resolve("state").toString());
+
+    int defaultWorkerCount =
+        Math.min(MAX_DEFAULT_WORKERS, Runtime.getRuntime().availableProcessors());
+    loop =
+        NettyEventLoop.start(
+            nodeCount == 1 ? "node" : "node" + index,
+            Objects.requireNonNullElse(settings.workerCount(), defaultWorkerCount),
+            NodeProcess::halt);
+    network = new NettyNetwork(loop, credentials, description.topology(), health.networkId);
+    reloadPeers();
+    Router router = new Router();
+    PrometheusMetrics metrics = new PrometheusMetrics();
+    metrics.addRoute(router);
+    network.registerMetrics(metrics);
+    ProcessMetrics.registerNode(metrics, loop, credentials.certificate());
+    if (index == 0) {
+      // Reported once, so that a sum over the targets counts each process once.
+      ProcessMetrics.registerProcess(metrics, dataDirectory);
+    }
+    router.addRoute("GET", "/v1/health", (exchange, _) -> Responses.sendJson(exchange, health));
+    router.addRoute(
+        "GET",
+        "/v1/time",
+        (exchange, _) ->
+            Responses.sendJson(
+                exchange,
+                Map.of("time_micros", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
+
+    Environment environment = new Environment(loop, network, disk, router, metrics);
+    http =
+        self.name().role() == NodeId.Role.GATEWAY
+            ? new GatewayListeners(
+                loop, environment, description, config, credentials, NodeProcess::halt)
+            : HttpListeners.ofNode(loop, environment, self, credentials, nodeCount);
+    server = loop.call(() -> Servers.start(environment, description, config, latency));
+    loop.runAndWait(
+        () -> ProcessHealth.start(environment, disk, credentials.certificate(), dataDirectory));
+    String bindAddress =
+        Objects.requireNonNullElse(
+            settings.bindAddress(), Hosts.isLoopback(self.host()) ? self.host() : "0.0.0.0");
+    network.listen(new InetSocketAddress(bindAddress, self.peerPort()));
+    http.listen(bindAddress);
+
+    LOG.info(
+        "Serving {} and peer port {} of network {}", self.url(), self.peerPort(), health.networkId);
+  }
+
+  void schedule(Duration delay, Runnable task) {
+    loop.execute(() -> loop.schedule(delay, task));
+  }
+
+  /** Applies changed configuration files. */
+  void reloadConfig() {
+    try {
+      List<FileTime> version = config.readModificationTimes();
+      if (!version.equals(loadedVersion)) {
+        reloadPeers();
+        loadedVersion = version;
+        LOG.info("Reloaded the peer addresses and the revoked certificates");
+      }
+      http.reload();
+    } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+      LOG.warn("Kept the previous configuration: {}", e.toString());
+    }
+  }
+
+  /** Hands over any leadership. */
+  CompletableFuture<Boolean> stop() {
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    // The second task follows the socket flush that the server's last messages have queued.
+    loop.execute(() -> server.stop(() -> loop.execute(() -> stopped.complete(true))));
+    return stopped;
+  }
+
+  private static void checkCertificate(X509Certificate certificate, NodeId name) {
+    NodeId subject = TlsCredentials.getNodeId(certificate);
+    String expiry = ProcessHealth.findExpiry(certificate);
+    if (!subject.equals(name)) {
+      throw new ClusterException("tls.crt names " + subject + ", but node.json names " + name);
+    } else if (expiry != null) {
+      throw new ClusterException(expiry);
+    }
+  }
+
+  /** A node that started on another node's data would cast that node's votes a second time. */
+  private static Disk openDisk(Path dataDirectory, Health identity) {
+    Path file = dataDirectory.resolve("identity.json");
+    if (!Files.exists(file)) {
+      JsonFiles.write(file, identity);
+    }
+    Health owner = JsonFiles.read(file, Health.class);
+    if (!owner.equals(identity)) {
+      throw new ClusterException(
+          "%s holds the data of %s in network %s, but this is %s in network %s"
+              .formatted(
+                  dataDirectory, owner.node, owner.networkId, identity.node, identity.networkId));
+    }
+    return new LocalDisk(dataDirectory).openDirectory("state");
+  }
+
+  private void reloadPeers() {
+    Topology topology = config.readNetwork().topology();
+    Set<BigInteger> revokedSerials = config.readRevokedSerials();
+    loop.runAndWait(() -> network.reconfigure(topology, revokedSerials));
+  }
+}

@@ -1,0 +1,122 @@
+package io.nereid.node;
+
+import io.nereid.crypto.Ed25519;
+import io.nereid.node.config.NodeDirectory;
+import io.nereid.replication.ServerLatency;
+import io.nereid.runtime.logging.LogWriter;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node, or the group replicas of a zone server, until the process is told to stop. */
+final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final int WARM_UP_DELAY_FACTOR = 3;
+  private static final Duration RELOAD_PERIOD = Duration.ofSeconds(1);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+  private NodeProcess() {}
+
+  static void run(List<HostedNode.Directories> directories) throws InterruptedException {
+    long startTime = System.nanoTime();
+    requireHeap(directories);
+    List<HostedNode> nodes = startNodes(directories);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNodes(nodes), "node-shutdown"));
+    // Compiling the vector verifier would take CPU time from the log's replay and the elections.
+    // The duration of the start shows how scarce that time is (journal/start-up.md).
+    nodes
+        .getFirst()
+        .schedule(
+            Duration.ofNanos(System.nanoTime() - startTime).multipliedBy(WARM_UP_DELAY_FACTOR),
+            Ed25519::startBatchWarmUp);
+    while (true) {
+      Thread.sleep(RELOAD_PERIOD);
+      nodes.forEach(HostedNode::reloadConfig);
+    }
+  }
+
+  /** Starts them in parallel, since each reads its own snapshot and log. */
+  private static List<HostedNode> startNodes(List<HostedNode.Directories> directories) {
+    Executor threads = task -> Thread.ofPlatform().daemon().name("node-start").start(task);
+    ServerLatency latency = new ServerLatency();
+    int count = directories.size();
+    List<CompletableFuture<HostedNode>> starts =
+        IntStream.range(0, count)
+            .mapToObj(
+                index ->
+                    CompletableFuture.supplyAsync(
+                        () -> {
+                          try {
+                            return new HostedNode(directories.get(index), index, count, latency);
+                          } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                          }
+                        },
+                        threads))
+            .toList();
+    try {
+      return starts.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** A replica whose heap fills up before its zones do could not even restart. */
+  private static void requireHeap(List<HostedNode.Directories> nodes) {
+    long requiredBytes = 0;
+    int maxChannels = 0;
+    for (HostedNode.Directories node : nodes) {
+      NodeDirectory.Settings settings = node.config().readSettings();
+      if (settings.name().role() == NodeId.Role.ZONE) {
+        int zoneCount =
+            node.config().readNetwork().topology().getGroup(settings.name().zone()).size();
+        requiredBytes += zoneCount * settings.resolveZoneOptions().computeRequiredHeapBytes();
+        maxChannels = Math.max(maxChannels, settings.resolveZoneOptions().maxChannels());
+      }
+    }
+    long requiredMib = Math.ceilDiv(requiredBytes, 1 << 20);
+    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    if (heapMib < requiredMib) {
+      throw new ClusterException(
+          "max_channels is %d, which needs -Xmx%dm in jvm.options, but the heap limit is %d MiB"
+              .formatted(maxChannels, requiredMib, heapMib));
+    }
+  }
+
+  /** Nothing needs flushing: a server acknowledges only what it has synced. */
+  private static void stopNodes(List<HostedNode> nodes) {
+    boolean isClean =
+        handOverLeaderships(nodes)
+            // A follower may have been elected while its process waited for the other nodes.
+            .thenCompose(_ -> handOverLeaderships(nodes))
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    LOG.info(isClean ? "Stopped" : "Stopped after the shutdown timed out");
+    LogWriter.STANDARD_ERROR.flush(NodeMain.LOG_FLUSH_TIMEOUT);
+  }
+
+  private static CompletableFuture<?> handOverLeaderships(List<HostedNode> nodes) {
+    return CompletableFuture.allOf(
+        nodes.stream().map(HostedNode::stop).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Skips the shutdown hooks, which would run on state that may be inconsistent. */
+  static void halt(Throwable failure) {
+    try {
+      LOG.error("Halting: {}", failure.toString(), failure);
+      LogWriter.STANDARD_ERROR.flush(NodeMain.LOG_FLUSH_TIMEOUT);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.nereid.node;
+
+import io.nereid.ledger.LedgerNode;
+import io.nereid.node.config.NodeDirectory;
+import io.nereid.peer.gateway.TunnelEndpoint;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.ledger.DisputeSummary;
+import io.nereid.replication.ServerLatency;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.WatchtowerNode;
+import io.nereid.zone.GroupNode;
+import java.util.Objects;
+
+/** Starts the server of a node's role. */
+final class Servers {
+  /** A running server. */
+  interface Server {
+    /** Hands over any leadership, then runs {@code onDone}. */
+    void stop(Runnable onDone);
+  }
+
+  private Servers() {}
+
+  /** Runs on the event loop. */
+  static Server start(
+      Environment environment, ClientConfig network, NodeDirectory config, ServerLatency latency) {
+    Genesis genesis = network.genesis();
+    Topology topology = network.topology();
+    NodeDirectory.Settings settings = config.readSettings();
+    TunnelEndpoint.start(environment);
+    return switch (environment.network().getLocalNode().role()) {
+      case LEDGER -> {
+        LedgerNode.start(
+            environment,
+            genesis,
+            topology,
+            KeyFiles.read(config.getSigningKeyFile(0)),
+            Objects.requireNonNullElse(
+                settings.fallbackWindow(), DisputeSummary.getDefaultFallbackWindow(genesis)));
+        yield Runnable::run;
+      }
+      case WATCHTOWER -> {
+        WatchtowerNode.start(
+            environment,
+            genesis,
+            topology,
+            settings.resolveStoreOptions(),
+            config.readWatchtowerCredentials());
+        yield Runnable::run;
+      }
+      // GatewayListeners starts it, with the loops that it needs.
+      case GATEWAY -> Runnable::run;
+      case ZONE ->
+          GroupNode.start(
+                  environment,
+                  genesis,
+                  topology,
+                  settings.resolveZoneOptions(),
+                  config::findZoneKey,
+                  latency)
+              ::prepareShutdown;
+    };
+  }
+}
