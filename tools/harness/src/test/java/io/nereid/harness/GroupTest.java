@@ -29,6 +29,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Zones 0 to 2 share a log, and zone 3 has its own. Even and odd zones share no watchtower. */
 class GroupTest {
@@ -56,6 +58,20 @@ class GroupTest {
     replicas.forEach(Host::restart);
     payAmong(0, 1, 2, 3);
     assertBalances();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void finishesAPaymentToASilentLeaderWithin500Milliseconds(int zone) {
+    payAmong(zone, 3);
+    findLeader(zone).pause();
+    Duration start = simulation.getElapsedTime();
+
+    Account sender = accounts.get(3);
+    assertThat(sender.submit(sender.sign(accounts.get(zone), 10)))
+        .isInstanceOf(Outcome.Final.class);
+
+    assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofMillis(500));
   }
 
   @Test

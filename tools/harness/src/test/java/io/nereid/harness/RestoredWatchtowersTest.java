@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpResponse;
@@ -9,6 +10,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -72,6 +74,32 @@ class RestoredWatchtowersTest extends ZoneFixture {
     replicas.forEach(Host::start);
 
     assertZoneIsWhole(800);
+  }
+
+  @Test
+  void replicasSupplyASettledBlockThatNoJournalHasSynced() {
+    pay(alice, bob, 700);
+    ledger.runForBlocks(8);
+    List<NodeId> submitters = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addMessageObserver(
+            message -> {
+              if (message.source().isReplicaOf(0)
+                  && message.decode(LedgerTopics.REQUESTS).orElse(null)
+                      instanceof LedgerTopics.SubmitClaims) {
+                submitters.add(message.source());
+              }
+            });
+    simulation.runUntil(() -> !submitters.isEmpty(), Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofMillis(5));
+
+    replicas.forEach(Host::losePower);
+    ledger.runForBlocks(2);
+    restoreBackups(backups);
+    replicas.forEach(Host::start);
+
+    assertZoneIsWhole(700);
   }
 
   @Test

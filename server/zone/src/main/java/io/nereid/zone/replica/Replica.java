@@ -267,6 +267,7 @@ public final class Replica {
             context,
             scope,
             generation,
+            key,
             current,
             () -> startLeading(current, key),
             this::reportConflict)

@@ -2,6 +2,9 @@ package io.nereid.zone.replica;
 
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.ZoneContext;
@@ -26,20 +29,25 @@ final class SigningGuard {
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final int generation;
+  private final SigningKey key;
   private final ZoneStateMachine machine;
   private final Runnable onPassed;
   private final Consumer<String> onConflict;
+
+  private long resentLedgerHeight;
 
   SigningGuard(
       ZoneContext context,
       ScopedLoop loop,
       int generation,
+      SigningKey key,
       ZoneStateMachine machine,
       Runnable onPassed,
       Consumer<String> onConflict) {
     this.context = context;
     this.loop = loop;
     this.generation = generation;
+    this.key = key;
     this.machine = machine;
     this.onPassed = onPassed;
     this.onConflict = onConflict;
@@ -56,6 +64,8 @@ final class SigningGuard {
     if (heads == null || heads.stream().allMatch(head -> head.height() < releasedHeight)) {
       if (heads != null) {
         announceReleasedHeight();
+      } else {
+        resendSettledBlocks();
       }
       loop.schedule(RETRY_DELAY, this::start);
       return;
@@ -85,6 +95,31 @@ final class SigningGuard {
     ReleaseTopics.Notice notice = new ReleaseTopics.Probe(0, height, height);
     for (NodeId watchtower : context.topology().getWatchtowers(context.getZone())) {
       context.env().network().send(watchtower, ReleaseTopics.NOTICES, notice);
+    }
+  }
+
+  /**
+   * Restored watchtowers recover only with the block of the ledger's books, which a power loss may
+   * have taken from the journal. Its hash proves that these very headers were signed before.
+   */
+  private void resendSettledBlocks() {
+    LedgerHead head = context.ledger().getHead();
+    if (head == null || head.getHeight() == resentLedgerHeight) {
+      return;
+    }
+    resentLedgerHeight = head.getHeight();
+    long height = head.getZone(context.getZone()).booksHeight();
+    if (!head.getDisputes(context.getZone()).booksHash().equals(machine.findBlockHash(height))) {
+      return;
+    }
+    for (Block block : machine.getUnreleasedBlocks()) {
+      if (block.header().height() <= height) {
+        SignedBlock signed = block.sign(key).getBlock();
+        context
+            .topology()
+            .getWatchtowers(context.getZone())
+            .forEach(it -> context.env().network().send(it, ReleaseTopics.BLOCKS, signed));
+      }
     }
   }
 
