@@ -33,7 +33,7 @@ one earlier run. Its source shows four more problems:
 Rejected from the source, not built. `takeSnapshot` must return all chunks at once, and the log is truncated straight
 afterwards, before a background write could finish. A transfer restarts whenever the leader takes a newer snapshot.
 
-## Option 3 (chosen): MicroRaft decides, this module does the I/O
+## Option 3 (the first release): MicroRaft decides, this module does the I/O
 
 MicroRaft keeps terms, pre-votes, votes, log matching, the quorum check and the commit rule. It sees only indexes and terms.
 The cost is that much of Raft's mechanism is this project's own code, and `MicroRaftCore` depends on library internals.
@@ -87,12 +87,15 @@ a paused process sees no timeout. A heartbeat's reply does not wait for a sync. 
 - **A granted vote** restarts the leader timeout. MicroRaft would start a pre-vote against its own candidate at the next tick.
 - **The election timer** starts after the candidate's sync and doubles on each failure, so that slow disks can finish an election.
 
-## Before upgrading MicroRaft
+## Option 4 (chosen): no library
 
-`MicroRaftCore` assumes the following. Run `RandomFaultTest` with `-Dseeds=50000` afterwards.
+MicroRaft's tasks log and swallow their exceptions, so option 3 called the protected `doRun` by reflection, and the library has no other way to surface them.
+It also depended on four undocumented behaviours, and its three adapter classes had 606 lines. What the library still decided is now `Election`,
+`LogStore.mergeEntries` and `Leadership.advanceCommitIndex`, about 250 lines, with the four corrections above. With exactly three replicas, a candidate
+needs one peer's vote, and there are no membership changes. The election messages and the files did not change.
 
-- A new leader's first broadcast puts every follower in back-off, and only a timer or a matching flow control number ends it.
-- Only `FlushTask` raises the leader's flushed index.
-- A task's work is in `RaftNodeStatusAwareTask.doRun`. The pre-vote and election tasks are also run from inside other tasks, where
-  MicroRaft still swallows a non-fatal exception of its own.
-- An append request gets exactly one response, as the handler's last message.
+Two rules differ from MicroRaft's. A voter accepts a candidate one tick before its own timeout, because their ticks are not aligned. A candidate whose
+timer ends returns to the pre-vote, and still counts a late vote, so it does not raise the term while it is alone.
+
+The module's existing tests passed with no change to their assertions, as did 5,000 seeds of `RandomFaultTest`. The change was not made for speed, and was not timed
+by itself; MicroRaft had about 2% of a zone server's profile.

@@ -66,3 +66,16 @@ Random schedules miss five of the eight, so the 50,000 seeds say little about th
 ## Limit
 
 If a second replica loses its disk before the first has caught up, committed entries can be lost, and the guard does not detect it.
+
+## A witness (not built)
+
+A replica that restarts while another is down now stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
+need three of four.
+
+Its cost was estimated from a profile of a zone server (48 zones, nine servers, 30,000 payments a second). A follower's loop takes 8.1% of the server's
+CPU, of which 4% applies entries, and each log's syncs take about 3%. The leader's extra stream adds 1 to 2%. So a witness would cost 8 to 9% of the
+servers' CPU, which is just within a tenth. It was rejected for its other costs:
+
+- It adds a third to the log's bytes, and both the CPU and the bytes of a payment are already above their targets.
+- Every commit would wait for two remote syncs instead of one.
+- It needs a server outside each triple, and existing groups would need a membership change, which the log does not have.

@@ -1,0 +1,32 @@
+# Moving leaders off a slow server
+
+## Problem
+
+Each group sends or receives about a fifth of all payments, so one starved leader sets the whole network's p99. The [first attempt](tail-latency.md#moving-a-leader-off-a-slow-host-built-not-kept)
+used the hypervisor's steal time, and made 29 handovers in 270 s.
+
+## Options
+
+| Signal | Verdict |
+| --- | --- |
+| Steal time | It comes in bursts, and misses slow disks, CPU quotas and other processes. |
+| Commit latency | Not built. Only the leader has one, so there is nothing to compare it with. |
+| The replica's sync time and tick lateness, against its followers' | Built first. With 48 zones on one 32-core machine at a load average of 50 to 96, groups handed over, and their successors did so again within 4 s: a leading loop is always slower than a following one. |
+| The same, against the slowest replica of each follower's server | Chosen. Every server leads a group, so leaders are compared with leaders. One run of the same benchmark, at a load average of 33, had no handover. |
+
+A wrong guess: that a loop which gets over half a core is the only one slowed by its own load. That test stays, for a hot or cold leader on a healthy
+machine, but on a saturated machine no loop gets half a core.
+
+## Hysteresis
+
+- The threshold is three times the peer's time plus 10 ms, in windows of 500 ms. A slow window adds one to a score and any other subtracts one; the leader leaves at 5.
+- A starved server looks healthy once it only follows. So it keeps reporting its time as a leader for 1, then 8, then 60 minutes.
+- The preferred replica returns only after 30 s without a slow report.
+
+In `RaftLogTest`, on virtual time, a leader with 100 ms syncs or paused for 80 ms of every 100 is replaced within 4 s. A leader that is slow for 1.5 s,
+or together with its peers, stays.
+
+## Limits
+
+A process with one replica is compared with following loops, so on a saturated machine its group can hand over twice in each backoff period.
+A slow watchtower is not covered; two of three suffice.
