@@ -1,5 +1,6 @@
 package io.nereid.testkit.calls;
 
+import io.nereid.client.submit.Submitter;
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.Connection;
 import io.nereid.client.Signer;
@@ -32,7 +33,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The wallets and chains that the calls read, all built by real payments. */
-final class CallFixture implements AutoCloseable {
+public final class CallFixture implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** The zone of every wallet. The payers are in all zones. */
@@ -42,7 +43,7 @@ final class CallFixture implements AutoCloseable {
   private static final int PAYMENTS_PER_ROUND = 256;
 
   /** A wallet directory, whose channel has received {@code creditCount} payments of 1. */
-  record Account(Path directory, Signer signer, int creditCount) {
+  public record Account(Path directory, Signer signer, int creditCount) {
     Address getAddress() {
       return signer.address();
     }
@@ -60,7 +61,7 @@ final class CallFixture implements AutoCloseable {
   final List<Payer> payers;
   private final LoadRuntime runtime;
 
-  CallFixture(LocalCluster cluster, Path directory) {
+  public CallFixture(LocalCluster cluster, Path directory) {
     this.cluster = cluster;
     this.directory = directory;
     ClientConfig config = cluster.getClientConfig();
@@ -73,7 +74,7 @@ final class CallFixture implements AutoCloseable {
   }
 
   /** Funds the payers, and leaves {@link Payer#BALANCE} in each of {@code accounts}. */
-  void fundChannels(List<Account> accounts) {
+  public void fundChannels(List<Account> accounts) {
     List<Address> channels =
         Stream.concat(
                 payers.stream().map(Payer::getAddress), accounts.stream().map(Account::getAddress))
@@ -85,23 +86,23 @@ final class CallFixture implements AutoCloseable {
   }
 
   /** Creates an empty wallet. The caller sends it its {@code creditCount} payments. */
-  Account createAccount(String name, int creditCount) {
+  public Account createAccount(String name, int creditCount) {
     WalletDirectory files =
         WalletDirectory.create(directory.resolve(name), cluster.getClientConfig(), ZONE, null);
     return new Account(
         files.path(), Signer.unlock(files.readKeyFile(), () -> new char[0]), creditCount);
   }
 
-  ChannelViewer createViewer(Account account) {
+  public ChannelViewer createViewer(Account account) {
     return new ChannelViewer(connection, account.signer().toCredentials(), TIMEOUT);
   }
 
-  static String formatReference(int index) {
+  public static String formatReference(int index) {
     return "order-" + index;
   }
 
   /** Returns the channel {@code index} of a series that nobody spends from. */
-  static Address deriveAddress(int zone, int index) {
+  public static Address deriveAddress(int zone, int index) {
     Hash seed = Domain.SALT.hashWith(out -> out.writeLong(index));
     return new Address(zone, new SigningKey(seed).getPublicKey());
   }
@@ -114,11 +115,17 @@ final class CallFixture implements AutoCloseable {
   }
 
   /** Makes the payments 0 to {@code count - 1} in a closed loop. */
-  void payAll(int count, IntFunction<Payment> paymentOfIndex) {
+  public void payAll(int count, IntFunction<Payment> paymentOfIndex) {
     payWhile(() -> true, count, paymentOfIndex, _ -> {});
   }
 
-  /** Like {@link #payAll}, while {@code condition} holds. Reports each round's payment count. */
+  /** Starts a payment from the payer that {@code index} selects. The result completes at its verified receipt. */
+public synchronized CompletableFuture<Void> startPayment(int index, Payment payment) {
+Submitter submitter = runtime.getSubmitters().getFirst();
+return CompletableFuture.completedFuture(payers.get(index % payers.size()).signPayment(payment)).thenComposeAsync(submission -> Payer.submitTransfer(submitter, submission), submitter.getNetwork().getLoop());
+}
+
+/** Like {@link #payAll}, while {@code condition} holds. Reports each round's payment count. */
   void payWhile(
       BooleanSupplier condition,
       int count,

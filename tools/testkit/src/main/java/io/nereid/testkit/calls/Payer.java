@@ -72,7 +72,7 @@ final class Payer {
                     .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private static CompletableFuture<Void> submitTransfer(
+  static CompletableFuture<Void> submitTransfer(
       Submitter submitter, Submission submission) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     submitter.submit(
