@@ -1,6 +1,7 @@
 import { createHash, timingSafeEqual } from 'node:crypto';
 import { createServer } from 'node:http';
-import { InputError, VerificationError } from '@nereid/sdk';
+import { WebhookVerificationError } from 'standardwebhooks';
+import { HttpError } from './merchant-api.js';
 
 const MAX_BODY_BYTES = 65_536;
 
@@ -8,7 +9,7 @@ const MAX_BODY_BYTES = 65_536;
 
 /**
  * @param {import('./shop.js').Shop} shop
- * @param {string} adminToken The bearer token of the routes that spend money.
+ * @param {string} adminToken The bearer token of the refund route.
  */
 export function createShopServer(shop, adminToken) {
   return createServer(async (request, response) => {
@@ -36,30 +37,14 @@ async function routeRequest(shop, adminToken, request) {
     return [200, {}];
   }
 
-  const isRefund = order !== undefined && route === `POST /orders/${order.id}/refunds`;
-  if (!isRefund && route !== 'POST /withdrawals') return [404, { error: `${route} was not found` }];
+  if (!order || route !== `POST /orders/${order.id}/refunds`)
+    return [404, { error: `${route} was not found` }];
   if (!timingSafeEqual(hashText(request.headers.authorization ?? ''), hashText(`Bearer ${adminToken}`))) {
     return [401, { error: 'expected Authorization: Bearer SHOP_ADMIN_TOKEN' }];
   }
-  const { itemIndex, amount, reference } = parseBody(body);
-  return describePayment(
-    await (isRefund ? shop.refundItem(order, itemIndex) : shop.withdraw(amount, reference)),
-  );
-}
-
-/**
- * @param {import('@nereid/sdk').PaymentResult} result
- * @returns {Reply}
- */
-function describePayment(result) {
-  const { status } = result;
-  if (status === 'abandoned') return [409, { status, reason: result.reason }];
-  if (status === 'unknown' || status === 'not_sent')
-    return [503, { status, error: 'repeat this request; it pays at most once' }];
-  return [
-    { final: 200, delivered: 200, withdrawal: 200, pending: 202, reclaimed: 409 }[status],
-    { status, id: result.id, duplicate: result.duplicate },
-  ];
+  const { status, reason } = await shop.refundItem(order, parseBody(body).itemIndex);
+  // The merchant server finishes a queued or pending refund by itself.
+  return [status === 'failed' ? 409 : status === 'final' ? 200 : 202, { status, reason }];
 }
 
 /**
@@ -67,8 +52,8 @@ function describePayment(result) {
  * @returns {Reply}
  */
 function describeError(error) {
-  if (error instanceof InputError || error instanceof VerificationError)
-    return [400, { error: error.message }];
+  if (error instanceof HttpError) return [error.status, { error: error.message }];
+  if (error instanceof WebhookVerificationError) return [400, { error: error.message }];
   console.error(error);
   return [500, { error: 'internal error' }];
 }
@@ -79,7 +64,8 @@ async function readBody(request) {
   let byteCount = 0;
   for await (const chunk of request) {
     byteCount += chunk.length;
-    if (byteCount > MAX_BODY_BYTES) throw new InputError(`expected at most ${MAX_BODY_BYTES} bytes`, 'body');
+    if (byteCount > MAX_BODY_BYTES)
+      throw new HttpError(413, `body: expected at most ${MAX_BODY_BYTES} bytes`);
     chunks.push(chunk);
   }
   return Buffer.concat(chunks);
@@ -90,7 +76,7 @@ function parseBody(body) {
   try {
     return JSON.parse(body.toString()) ?? {};
   } catch {
-    throw new InputError('expected JSON', 'body');
+    throw new HttpError(400, 'body: expected JSON');
   }
 }
 

@@ -1,11 +1,13 @@
 import { randomUUID } from 'node:crypto';
 import { readFile, rename, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
-import { InputError, Receipt } from '@nereid/sdk';
+import { Webhook } from 'standardwebhooks';
+import { HttpError } from './merchant-api.js';
 
+/** In minor units. */
 const PRICES = new Map([
-  ['teapot', '24.00'],
-  ['teacup', '6.50'],
+  ['teapot', 2400],
+  ['teacup', 650],
 ]);
 const MAX_ITEM_COUNT = 10;
 
@@ -13,42 +15,38 @@ const MAX_ITEM_COUNT = 10;
  * @typedef {object} Order
  * @property {string} id The reference of its invoice.
  * @property {string[]} items
- * @property {string} total
+ * @property {number} total
  * @property {string} invoice The URI that the shopper pays.
  * @property {'unpaid' | 'paid'} status
- * @property {import('@nereid/sdk').Json} [receipt]
+ * @property {string} [paymentSequence]
  */
 
-/** Orders, and everything that the shop does with the SDK. */
+/** Orders, and everything that the shop does with the merchant server. */
 export class Shop {
   /**
-   * @param {import('@nereid/sdk').Nereid} nereid
-   * @param {import('@nereid/sdk').Wallet} wallet
+   * @param {import('./merchant-api.js').MerchantApi} merchant
    * @param {string} orderDirectory
    * @param {string} webhookSecret
    */
-  constructor(nereid, wallet, orderDirectory, webhookSecret) {
-    this.nereid = nereid;
-    this.wallet = wallet;
+  constructor(merchant, orderDirectory, webhookSecret) {
+    this.merchant = merchant;
     this.orderDirectory = orderDirectory;
-    this.webhookSecret = webhookSecret;
+    this.webhook = new Webhook(webhookSecret.trim());
   }
 
   /** @param {unknown} items */
   async createOrder(items) {
     if (!Array.isArray(items) || items.length === 0 || items.length > MAX_ITEM_COUNT) {
-      throw new InputError(`expected 1 to ${MAX_ITEM_COUNT} item names`, 'items');
+      throw new HttpError(400, `items: expected 1 to ${MAX_ITEM_COUNT} item names`);
     }
     const id = randomUUID();
-    const amount = items.reduce((sum, item) => sum + this.#getPrice(item), 0n);
-    const invoice = await this.wallet.createInvoice({ amount, reference: id, description: items.join(', ') });
-    return this.#saveOrder({
-      id,
-      items,
-      total: this.nereid.formatAmount(amount),
-      invoice: invoice.uri,
-      status: 'unpaid',
+    const total = items.reduce((sum, item) => sum + this.#getPrice(item), 0);
+    const invoice = await this.merchant.post('/v1/invoices', {
+      reference: id,
+      amount: total,
+      description: items.join(', '),
     });
+    return this.#saveOrder({ id, items, total, invoice: invoice.uri, status: 'unpaid' });
   }
 
   /**
@@ -56,7 +54,7 @@ export class Shop {
    * @returns {Promise<Order | undefined>}
    */
   async findOrder(id) {
-    // A payer chooses the reference, so it must not become an arbitrary path.
+    // The id comes from a URL, so it must not become an arbitrary path.
     if (!/^[0-9a-f-]{36}$/.test(id)) return undefined;
     try {
       return JSON.parse(await readFile(join(this.orderDirectory, `${id}.json`), 'utf8'));
@@ -67,71 +65,50 @@ export class Shop {
   }
 
   /**
-   * `nereid listen` delivers one event at a time, at least once, so this is idempotent.
-   * @param {Uint8Array} body
+   * An event may arrive more than once, so this is idempotent.
+   * @param {Buffer} body
    * @param {import('node:http').IncomingHttpHeaders} headers
    */
   async receiveWebhook(body, headers) {
-    const { type, address, data, receipt } = await this.nereid.verifyWebhook({
-      body,
-      headers,
-      secret: this.webhookSecret,
-    });
-    if (type !== 'payment_received' || address !== this.wallet.address || !receipt) return;
-    const order = await this.findOrder(data.reference ?? '');
-    // Anyone can send any amount with any reference.
-    if (order?.status === 'unpaid' && data.amount === this.nereid.parseAmount(order.total)) {
-      await this.#saveOrder({ ...order, status: 'paid', receipt: Receipt.toJson(receipt) });
-    } else if (
-      !order?.receipt ||
-      Receipt.fromJson(order.receipt).debit.transfer.signature !== receipt.debit.transfer.signature
-    ) {
-      console.warn(`payment ${data.id} of ${this.nereid.formatAmount(data.amount)} matches no unpaid order`);
-    }
+    const event = /** @type {any} */ (
+      this.webhook.verify(body, /** @type {Record<string, string>} */ (headers))
+    );
+    // The merchant server has checked the amount and the expiry, and refunds any other payment of an invoice.
+    if (event.type !== 'invoice_paid') return;
+    const order = await this.findOrder(event.invoice.reference);
+    if (order) await this.#saveOrder({ ...order, status: 'paid', paymentSequence: event.payment.sequence });
   }
 
   /**
-   * The item's index is the refund's key, so a repeated request refunds it once.
+   * The idempotency key names the item, so a repeated request refunds it once.
    * @param {Order} order
    * @param {unknown} itemIndex
    */
   refundItem(order, itemIndex) {
     const item = typeof itemIndex === 'number' ? order.items[itemIndex] : undefined;
-    if (item === undefined) throw new InputError(`expected 0 to ${order.items.length - 1}`, 'itemIndex');
-    if (order.status !== 'paid') throw new InputError(`${order.id} is not paid`, 'order');
-    return this.wallet.refund({
-      receipt: Receipt.fromJson(order.receipt),
-      amount: this.#getPrice(item),
-      key: `item-${itemIndex}`,
-    });
-  }
-
-  /**
-   * @param {string} amount
-   * @param {unknown} reference
-   */
-  withdraw(amount, reference) {
-    if (typeof reference !== 'string')
-      throw new InputError('expected a string, which makes retries safe', 'reference');
-    return this.wallet.withdraw({ amount: this.nereid.parseAmount(amount), reference });
+    if (item === undefined) throw new HttpError(400, `itemIndex: expected 0 to ${order.items.length - 1}`);
+    if (order.status !== 'paid') throw new HttpError(409, `order ${order.id} is not paid`);
+    const refund = { payment_sequence: order.paymentSequence, amount: this.#getPrice(item) };
+    return this.merchant.post('/v1/refunds', refund, `${order.id}.${itemIndex}`);
   }
 
   /** @param {string} item */
   #getPrice(item) {
     const price = PRICES.get(item);
     if (!price)
-      throw new InputError(
-        `expected one of ${[...PRICES.keys()].join(', ')}, got ${JSON.stringify(item)}`,
-        'items',
+      throw new HttpError(
+        400,
+        `items: expected one of ${[...PRICES.keys()].join(', ')}, got ${JSON.stringify(item)}`,
       );
-    return this.nereid.parseAmount(price);
+    return price;
   }
 
   /** @param {Order} order */
   async #saveOrder(order) {
     const file = join(this.orderDirectory, `${order.id}.json`);
-    await writeFile(`${file}.tmp`, JSON.stringify(order), { flush: true });
-    await rename(`${file}.tmp`, file);
+    const temporaryFile = `${file}.${randomUUID()}`;
+    await writeFile(temporaryFile, JSON.stringify(order), { flush: true });
+    await rename(temporaryFile, file);
     return order;
   }
 }

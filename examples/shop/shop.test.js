@@ -1,12 +1,14 @@
 import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
+import { readFile } from 'node:fs/promises';
+import { createServer } from 'node:net';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
-import { loadClient, loadKey } from '@nereid/sdk/node';
-import { PASSPHRASE, TestCluster, waitUntil } from '../../sdk/typescript/dist/test/support/test-cluster.js';
+import { loadClient } from '@nereid/sdk/node';
+import { TestCluster, waitUntil } from '../../sdk/typescript/dist/test/support/test-cluster.js';
 import { openWallet } from '../../sdk/typescript/dist/test/support/test-wallets.js';
 
 const SHOP_ZONE = 1;
@@ -18,12 +20,30 @@ after(() => cluster.stop());
 /** @param {import('node:test').TestContext} context */
 async function startShop(context) {
   await cluster.runCli('wallet', 'create', '-w', 'shop', '--zone', String(SHOP_ZONE));
+  const apiKey = await cluster.runCli(
+    ...'merchant create-key -w shop web --scopes invoice,refund --daily-limit 10'.split(' '),
+  );
+  // The port stays bound until the shop starts, so that nothing else takes it.
+  const placeholder = createServer().listen(0, '127.0.0.1');
+  await once(placeholder, 'listening');
+  const { port } = /** @type {import('node:net').AddressInfo} */ (placeholder.address());
+  const merchant = cluster.startCli(
+    ...'merchant serve -w shop --json --port 0 --auto-refund late,duplicate,wrong_amount'.split(' '),
+    `--webhook-url=http://127.0.0.1:${port}/webhooks`,
+  );
+  assert.ok(merchant.stdout);
+  const { url } = JSON.parse(await readFirstLine(merchant.stdout).finally(() => placeholder.close()));
   const shop = spawn(
     process.execPath,
-    [fileURLToPath(new URL('main.js', import.meta.url)), '--wallet', 'shop', '--port', '0'],
+    [fileURLToPath(new URL('main.js', import.meta.url)), '--merchant', url, '--port', String(port)],
     {
       cwd: cluster.directory,
-      env: { ...process.env, SHOP_ADMIN_TOKEN: ADMIN_TOKEN, NEREID_PASSPHRASE: PASSPHRASE },
+      env: {
+        ...process.env,
+        SHOP_ADMIN_TOKEN: ADMIN_TOKEN,
+        NEREID_API_KEY: apiKey.trim(),
+        NEREID_WEBHOOK_SECRET: await readFile(join(cluster.directory, 'shop/webhook.secret'), 'utf8'),
+      },
       stdio: ['ignore', 'pipe', 'inherit'],
     },
   );
@@ -32,8 +52,13 @@ async function startShop(context) {
     shop.kill();
     await exited;
   });
-  for await (const url of createInterface(shop.stdout)) return url;
-  throw new Error('the shop exited before it printed its URL');
+  return readFirstLine(shop.stdout);
+}
+
+/** @param {import('node:stream').Readable} output */
+async function readFirstLine(output) {
+  for await (const line of createInterface(output)) return line;
+  throw new Error('the process exited before it printed its URL');
 }
 
 /**
@@ -50,12 +75,12 @@ function payUntilDecided(pay) {
   });
 }
 
-test("the shop sells, refunds, reconciles and withdraws while its zone's leader is killed", async (context) => {
+test("the shop sells, refunds and reconciles while its zone's leader is killed", async (context) => {
   const [shopUrl, shopper] = await Promise.all([
     startShop(context),
     openWallet(cluster, { zone: 0, balance: 10_000n }),
   ]);
-  cluster.startCli('listen', '-w', 'shop', '--url', `${shopUrl}/webhooks`);
+
   /** @type {(path: string, body?: object, token?: string) => Promise<any>} */
   const callShop = async (path, body, token = ADMIN_TOKEN) => {
     const response = await fetch(shopUrl + path, {
@@ -69,7 +94,7 @@ test("the shop sells, refunds, reconciles and withdraws while its zone's leader 
   const waitUntilPaid = (id) =>
     waitUntil(`the webhook of order ${id}`, async () => (await callShop(`/orders/${id}`)).status === 'paid');
 
-  // Once this order is paid, `nereid listen` has a stream open for the first kill to break.
+  // Once this order is paid, the merchant server has a stream open for the first kill to break.
   const firstOrder = await callShop('/orders', { items: ['teacup'] });
   assert.equal((await payUntilDecided(() => shopper.payInvoice(firstOrder.invoice))).status, 'final');
   await waitUntilPaid(firstOrder.id);
@@ -80,46 +105,38 @@ test("the shop sells, refunds, reconciles and withdraws while its zone's leader 
   const { merchant, amount } = await nereid.parseInvoice(order.invoice);
   assert.equal(amount, 3050n);
   await payUntilDecided(() => shopper.pay({ recipient: merchant, amount: 1n, reference: underpaidOrder.id }));
+  await waitUntil('the automatic refund', async () => (await shopper.getBalance()) === 10_000n - 650n);
 
   await cluster.runWithLeaderKilled(SHOP_ZONE, async () => {
     assert.equal((await payUntilDecided(() => shopper.payInvoice(order.invoice))).status, 'final');
     await waitUntilPaid(order.id);
   });
   assert.equal((await callShop(`/orders/${underpaidOrder.id}`)).status, 'unpaid');
-  assert.match((await callShop('/webhooks', {})).error, /webhook-timestamp/);
+  assert.match((await callShop('/webhooks', {})).error, /headers/);
 
   const refundTeacup = () => callShop(`/orders/${order.id}/refunds`, { itemIndex: 1 });
-  const refund = await cluster.runWithLeaderKilled(SHOP_ZONE, () => payUntilDecided(refundTeacup));
-  assert.equal(refund.status, 'final');
-  assert.deepEqual(await refundTeacup(), { ...refund, duplicate: true });
-  assert.equal(await shopper.getBalance(), 10_000n - 650n - 1n - 3050n + 650n);
+  await cluster.runWithLeaderKilled(SHOP_ZONE, () =>
+    waitUntil('the refund', async () => (await refundTeacup()).status === 'final'),
+  );
+  assert.equal((await refundTeacup()).status, 'final');
+  assert.equal(await shopper.getBalance(), 10_000n - 650n - 3050n + 650n);
 
-  const withdrawal = { amount: '20.00', reference: 'week-1' };
-  assert.match((await callShop('/withdrawals', withdrawal, 'another-token')).error, /Authorization/);
-  const key = await loadKey(join(cluster.directory, 'shop/key.json'), { passphrase: PASSPHRASE });
-  const statement = await cluster.runWithLeaderKilled(SHOP_ZONE, async () => {
-    assert.equal((await payUntilDecided(() => callShop('/withdrawals', withdrawal))).status, 'withdrawal');
-    return JSON.parse(await cluster.runCli('wallet', 'statement', '-w', 'shop', '--json'));
-  });
+  assert.match(
+    (await callShop(`/orders/${order.id}/refunds`, { itemIndex: 0 }, 'another-token')).error,
+    /Authorization/,
+  );
+  assert.match((await callShop(`/orders/${order.id}/refunds`, { itemIndex: 0 })).error, /daily limit/);
+
+  const statement = JSON.parse(await cluster.runCli('wallet', 'statement', '-w', 'shop', '--json'));
   assert.deepEqual(
     statement.rows.map((/** @type {Record<string, string>} */ row) => [row.type, row.amount, row.balance]),
     [
       ['payment_received', '650', '650'],
       ['payment_received', '1', '651'],
-      ['payment_received', '3050', '3701'],
-      ['refund_sent', '-650', '3051'],
-      ['withdrawal', '-2000', '1051'],
+      ['refund_sent', '-1', '650'],
+      ['payment_received', '3050', '3700'],
+      ['refund_sent', '-650', '3050'],
     ],
   );
-  assert.equal(statement.rows[3].refunded_payment_id, statement.rows[2].id);
-  assert.equal(
-    BigInt(statement.closing.balance),
-    await nereid.getChannel({ key, zone: SHOP_ZONE }).getBalance(),
-  );
-
-  await waitUntil(
-    'the withdrawal',
-    async () => (await nereid.ledger.getAccountBalance(key.publicKey)) === 2000n,
-  );
-  assert.equal((await nereid.getAudit({ epoch: 'next' })).pool, 8000n);
+  assert.equal(statement.rows[4].refunded_payment_id, statement.rows[3].id);
 });
