@@ -3,6 +3,8 @@ package io.nereid.merchant.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -10,6 +12,10 @@ import java.util.function.Function;
  * after it, so it sees every earlier commit. The caller bounds the number of calls.
  */
 final class Batcher<I, O> {
+  /** Under load, a pause between operations makes them larger and far fewer. */
+  private static final Executor AFTER_PAUSE =
+      CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS, Runnable::run);
+
   private final Function<List<I>, O> operation;
   private List<I> inputs = new ArrayList<>();
   private CompletableFuture<O> nextResult = new CompletableFuture<>();
@@ -45,7 +51,7 @@ final class Batcher<I, O> {
       var _ =
           result
               .completeAsync(() -> operation.apply(batch), Thread::startVirtualThread)
-              .whenComplete((_, _) -> startBatch());
+              .whenCompleteAsync((_, _) -> startBatch(), AFTER_PAUSE);
     }
   }
 }

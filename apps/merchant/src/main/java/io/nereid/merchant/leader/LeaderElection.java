@@ -2,8 +2,10 @@ package io.nereid.merchant.leader;
 
 import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -11,7 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the lease when it is free or its holder is silent, and runs a {@link Term} while it has it.
+ * Takes the lease when it is free or its holder is gone or silent, and runs a {@link Term} while it
+ * has it.
  */
 public final class LeaderElection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
@@ -54,7 +57,7 @@ public final class LeaderElection implements AutoCloseable {
     try {
       while (!isClosed) {
         try {
-          runTerm(acquireLease());
+          runTerm(runStandby());
         } catch (RuntimeException e) {
           LOG.warn("This server is now a standby: {}", e.toString());
           Thread.sleep(FAILURE_DELAY);
@@ -67,7 +70,21 @@ public final class LeaderElection implements AutoCloseable {
     }
   }
 
-  private Lease acquireLease() throws InterruptedException {
+  /**
+   * A standby follows the channel too: the exit evidence then outlives the leader's disk, and the
+   * code is compiled before a takeover.
+   */
+  private Lease runStandby() throws InterruptedException {
+    try (Workers workers = new Workers()) {
+      CreditFeed feed =
+          new CreditFeed(
+              config, workers, database.call(sql -> new Events(sql).readCursors()).creditCursor());
+      workers.startWorker("standby", () -> feed.takeCredits(Integer.MAX_VALUE));
+      return acquireLease(workers);
+    }
+  }
+
+  private Lease acquireLease(Workers workers) throws InterruptedException {
     Lease.State previous = null;
     long changeNanos = 0;
     while (true) {
@@ -76,22 +93,24 @@ public final class LeaderElection implements AutoCloseable {
         previous = state;
         changeNanos = System.nanoTime();
       }
-      if (state.isFree() || System.nanoTime() - changeNanos > LEASE_TIMEOUT.toNanos()) {
+      if (state.isFree()
+          || database.isDisconnected(state.holder())
+          || System.nanoTime() - changeNanos > LEASE_TIMEOUT.toNanos()) {
         Optional<Lease> lease = Lease.tryAcquire(database, state);
         if (lease.isPresent()) {
           return lease.get();
         }
       }
-      Thread.sleep(POLL_INTERVAL);
+      workers.throwFailure(POLL_INTERVAL);
     }
   }
 
   private void runTerm(Lease lease) throws InterruptedException {
-    try (Term term = new Term(config, lease)) {
-      term.startWorkers();
+    try (Workers workers = new Workers()) {
+      new Term(config, lease).startWorkers(workers);
       isLeader = true;
       LOG.info("This server is the leader of epoch {}", lease.epoch());
-      term.throwFirstFailure();
+      workers.throwFailure(ChronoUnit.FOREVER.getDuration());
     } finally {
       isLeader = false;
       lease.release();

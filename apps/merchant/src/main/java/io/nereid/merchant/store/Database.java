@@ -6,6 +6,7 @@ import com.zaxxer.hikari.pool.HikariPool;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.UUID;
 import java.util.function.Function;
 
 /** A pool of connections, and all that differs between SQLite and PostgreSQL. Thread-safe. */
@@ -15,6 +16,7 @@ public final class Database implements AutoCloseable {
   private static final int POSTGRES_POOL_SIZE = 16;
   private static final long SCHEMA_LOCK_ID = 0x6e6572656964L;
 
+  private final String clientName = "nereid-" + UUID.randomUUID();
   private final HikariDataSource pool;
   private final boolean isPostgres;
   private final Runnable commitObserver;
@@ -43,7 +45,9 @@ public final class Database implements AutoCloseable {
       config.addDataSourceProperty("socketTimeout", "30");
       // A plan that was cached while a table was small would keep scanning all of it.
       config.setConnectionInitSql(
-          "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off");
+          "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off; SET application_name = '"
+              + clientName
+              + "'");
     } else {
       // SQLite has one writer, and a second one would poll for the lock.
       config.setMaximumPoolSize(1);
@@ -84,6 +88,20 @@ public final class Database implements AutoCloseable {
     } catch (SQLException e) {
       throw new StoreException(e);
     }
+  }
+
+  String getClientName() {
+    return clientName;
+  }
+
+  /** Returns true if the pool {@code name} is known to have no connection, as after a crash. */
+  public boolean isDisconnected(String name) {
+    return isPostgres
+        && call(
+                sql ->
+                    sql.queryLong(
+                        "SELECT COUNT(*) FROM pg_stat_activity WHERE application_name = ?", name))
+            == 0;
   }
 
   /** Serializes the transactions of servers that start at the same time. */

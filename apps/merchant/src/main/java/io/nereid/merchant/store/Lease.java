@@ -10,7 +10,7 @@ import java.util.function.Function;
  */
 public record Lease(Database database, long epoch) {
   /** The lease as a standby sees it. It changes as long as the leader is alive. */
-  public record State(long epoch, long heartbeat) {
+  public record State(long epoch, long heartbeat, String holder) {
     public boolean isFree() {
       return heartbeat == 0;
     }
@@ -30,8 +30,8 @@ public record Lease(Database database, long epoch) {
         .call(
             sql ->
                 sql.query(
-                    "SELECT epoch, heartbeat FROM leader",
-                    row -> new State(row.getLong(1), row.getLong(2))))
+                    "SELECT epoch, heartbeat, holder FROM leader",
+                    row -> new State(row.getLong(1), row.getLong(2), row.getString(3))))
         .getFirst();
   }
 
@@ -44,7 +44,8 @@ public record Lease(Database database, long epoch) {
         database.call(
             sql ->
                 sql.update(
-                    "UPDATE leader SET epoch = epoch + 1, heartbeat = 1 WHERE epoch = ? AND heartbeat = ?",
+                    "UPDATE leader SET epoch = epoch + 1, heartbeat = 1, holder = ? WHERE epoch = ? AND heartbeat = ?",
+                    database.getClientName(),
                     observed.epoch,
                     observed.heartbeat));
     return count == 0 ? Optional.empty() : Optional.of(new Lease(database, observed.epoch + 1));

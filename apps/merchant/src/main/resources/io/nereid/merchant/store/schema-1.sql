@@ -5,13 +5,14 @@ CREATE TABLE leader (
   epoch BIGINT NOT NULL,
   -- 0 if nobody holds the lease.
   heartbeat BIGINT NOT NULL,
+  holder TEXT NOT NULL,
   -- The last credit that has its event.
   credit_cursor BIGINT NOT NULL,
   last_event BIGINT NOT NULL,
   -- Every event up to this one is delivered or a dead letter.
   webhook_cursor BIGINT NOT NULL
 );
-INSERT INTO leader VALUES (0, 0, 0, 0, 0);
+INSERT INTO leader VALUES (0, 0, '', 0, 0, 0);
 
 CREATE TABLE api_keys (
   name TEXT PRIMARY KEY,

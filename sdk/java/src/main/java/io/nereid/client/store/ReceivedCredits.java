@@ -4,10 +4,12 @@ import io.nereid.client.Connection;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.disk.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,8 +30,11 @@ import java.util.stream.Stream;
  * EvidenceBackup}, deleted once an exit no longer needs it. Calls block and are thread-safe.
  */
 public final class ReceivedCredits {
-  /** After this many new files, the ledger is asked how far the zone's books reach. */
-  private static final int PRUNING_INTERVAL = 64;
+  /** After this many new files or credits, the ledger is asked how far the zone's books reach. */
+  private static final int PRUNING_FILE_COUNT = 64;
+
+  private static final int PRUNING_CREDIT_COUNT = 8_192;
+  private static final Codec<EvidenceBackup> CODEC = Codec.of(EvidenceBackup.class).withVersion(1);
 
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -40,6 +45,7 @@ public final class ReceivedCredits {
   private long booksHeight;
   private long latestSequence;
   private int newFileCount = -1;
+  private int newCreditCount;
 
   public ReceivedCredits(Path root, Address channel, Connection connection) {
     this.root = root.toAbsolutePath();
@@ -56,7 +62,9 @@ public final class ReceivedCredits {
           .openDirectory(channel.toString());
       newFileCount = listFiles().size();
     }
-    if (newFileCount >= PRUNING_INTERVAL) {
+    newCreditCount += credits.size();
+    if (newFileCount >= PRUNING_FILE_COUNT || newCreditCount >= PRUNING_CREDIT_COUNT) {
+      newCreditCount = 0;
       newFileCount = 0;
       deleteCoveredFiles();
     }
@@ -65,15 +73,17 @@ public final class ReceivedCredits {
     long height = StoredCredits.getHeight(last);
     if (height > booksHeight || last.getCreditSequence() > latestSequence) {
       // Names sort by age, and tell which files the books cover.
-      JsonFiles.writeSecret(
+      SecretFiles.write(
           directory.resolve(
               String.format(
                   Locale.ROOT,
-                  "%019d-%019d-%d.json",
+                  "%019d-%019d-%d.bin",
                   height,
                   last.getCreditSequence(),
                   needed.size())),
-          EvidenceBackup.create(connection.getNetwork().getNetworkId(), channel, null, needed));
+          CODEC.encode(
+              EvidenceBackup.create(
+                  connection.getNetwork().getNetworkId(), channel, null, needed)));
       latestSequence = Math.max(latestSequence, last.getCreditSequence());
       newFileCount++;
     }
@@ -89,7 +99,10 @@ public final class ReceivedCredits {
     List<EvidenceBackup> backups = new ArrayList<>();
     for (Path file : Stream.concat(version1Files, listFiles().stream()).toList()) {
       try {
-        backups.add(JsonFiles.read(file, EvidenceBackup.class));
+        backups.add(
+            file.startsWith(directory)
+                ? CODEC.decode(readBytes(file))
+                : JsonFiles.read(file, EvidenceBackup.class));
       } catch (UncheckedIOException e) {
         // Another process deletes a file only if a later one replaces it.
         if (!(e.getCause() instanceof NoSuchFileException)) {
@@ -98,6 +111,14 @@ public final class ReceivedCredits {
       }
     }
     return backups;
+  }
+
+  private static byte[] readBytes(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void deleteCoveredFiles() {
@@ -133,7 +154,7 @@ public final class ReceivedCredits {
     }
     try (Stream<Path> files = Files.list(directory)) {
       return files
-          .filter(file -> String.valueOf(file.getFileName()).matches("[\\d-]+\\.json"))
+          .filter(file -> String.valueOf(file.getFileName()).matches("[\\d-]+\\.bin"))
           .sorted()
           .toList();
     } catch (IOException e) {

@@ -1,11 +1,11 @@
 package io.nereid.testkit.calls;
 
-import io.nereid.client.submit.Submitter;
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.Connection;
 import io.nereid.client.Signer;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.submit.Submitter;
 import io.nereid.client.submit.SubmitterObserver;
 import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.client.wallet.Payment;
@@ -119,13 +119,19 @@ public final class CallFixture implements AutoCloseable {
     payWhile(() -> true, count, paymentOfIndex, _ -> {});
   }
 
-  /** Starts a payment from the payer that {@code index} selects. The result completes at its verified receipt. */
-public synchronized CompletableFuture<Void> startPayment(int index, Payment payment) {
-Submitter submitter = runtime.getSubmitters().getFirst();
-return CompletableFuture.completedFuture(payers.get(index % payers.size()).signPayment(payment)).thenComposeAsync(submission -> Payer.submitTransfer(submitter, submission), submitter.getNetwork().getLoop());
-}
+  /**
+   * Starts a payment from the payer that {@code index} selects. The result completes at its
+   * verified receipt.
+   */
+  public synchronized CompletableFuture<Void> startPayment(int index, Payment payment) {
+    Submitter submitter = runtime.getSubmitters().getFirst();
+    return CompletableFuture.completedFuture(payers.get(index % payers.size()).signPayment(payment))
+        .thenComposeAsync(
+            submission -> Payer.submitTransfer(submitter, submission),
+            submitter.getNetwork().getLoop());
+  }
 
-/** Like {@link #payAll}, while {@code condition} holds. Reports each round's payment count. */
+  /** Like {@link #payAll}, while {@code condition} holds. Reports each round's payment count. */
   void payWhile(
       BooleanSupplier condition,
       int count,

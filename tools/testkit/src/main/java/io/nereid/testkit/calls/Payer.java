@@ -72,8 +72,7 @@ final class Payer {
                     .toArray(CompletableFuture<?>[]::new)));
   }
 
-  static CompletableFuture<Void> submitTransfer(
-      Submitter submitter, Submission submission) {
+  static CompletableFuture<Void> submitTransfer(Submitter submitter, Submission submission) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     submitter.submit(
         submission,
