@@ -341,6 +341,106 @@
       <build>
         <plugins>
           <plugin>
+            <artifactId>maven-enforcer-plugin</artifactId>
+            <version>3.7.0</version>
+            <dependencies>
+              <dependency>
+                <groupId>de.skuzzle.enforcer</groupId>
+                <artifactId>restrict-imports-enforcer-rule</artifactId>
+                <version>3.0.2</version>
+              </dependency>
+            </dependencies>
+            <executions>
+              <execution>
+                <id>layer-order</id>
+                <goals>
+                  <goal>enforce</goal>
+                </goals>
+                <configuration>
+                  <rules>
+                    <RestrictImports>
+                      <includeTestCode>false</includeTestCode>
+                      <groups>
+                        <group>
+                          <reason>core/ depends on no other layer.</reason>
+                          <basePackages>
+                            <basePackage>io.nereid.crypto.**</basePackage>
+                            <basePackage>io.nereid.protocol.**</basePackage>
+                            <basePackage>io.nereid.runtime.**</basePackage>
+                          </basePackages>
+                          <bannedImport>io.nereid.**</bannedImport>
+                          <allowedImports>
+                            <allowedImport>io.nereid.crypto.**</allowedImport>
+                            <allowedImport>io.nereid.protocol.**</allowedImport>
+                            <allowedImport>io.nereid.runtime.**</allowedImport>
+                          </allowedImports>
+                        </group>
+                        <group>
+                          <reason>server/ depends only on core/.</reason>
+                          <basePackages>
+                            <basePackage>io.nereid.gateway.**</basePackage>
+                            <basePackage>io.nereid.ledger.**</basePackage>
+                            <basePackage>io.nereid.node.**</basePackage>
+                            <basePackage>io.nereid.peer.**</basePackage>
+                            <basePackage>io.nereid.replication.**</basePackage>
+                            <basePackage>io.nereid.watchtower.**</basePackage>
+                            <basePackage>io.nereid.zone.**</basePackage>
+                          </basePackages>
+                          <bannedImport>io.nereid.**</bannedImport>
+                          <allowedImports>
+                            <allowedImport>io.nereid.crypto.**</allowedImport>
+                            <allowedImport>io.nereid.protocol.**</allowedImport>
+                            <allowedImport>io.nereid.runtime.**</allowedImport>
+                            <allowedImport>io.nereid.gateway.**</allowedImport>
+                            <allowedImport>io.nereid.ledger.**</allowedImport>
+                            <allowedImport>io.nereid.node.**</allowedImport>
+                            <allowedImport>io.nereid.peer.**</allowedImport>
+                            <allowedImport>io.nereid.replication.**</allowedImport>
+                            <allowedImport>io.nereid.watchtower.**</allowedImport>
+                            <allowedImport>io.nereid.zone.**</allowedImport>
+                          </allowedImports>
+                        </group>
+                        <group>
+                          <reason>sdk/ depends only on core/.</reason>
+                          <basePackages>
+                            <basePackage>io.nereid.client.**</basePackage>
+                          </basePackages>
+                          <bannedImport>io.nereid.**</bannedImport>
+                          <allowedImports>
+                            <allowedImport>io.nereid.crypto.**</allowedImport>
+                            <allowedImport>io.nereid.protocol.**</allowedImport>
+                            <allowedImport>io.nereid.runtime.**</allowedImport>
+                            <allowedImport>io.nereid.client.**</allowedImport>
+                          </allowedImports>
+                        </group>
+                        <group>
+                          <reason>In apps/, only the commands that start a tool depend on tools/.</reason>
+                          <basePackages>
+                            <basePackage>io.nereid.cli.**</basePackage>
+                            <basePackage>io.nereid.cluster.**</basePackage>
+                            <basePackage>io.nereid.console.**</basePackage>
+                            <basePackage>io.nereid.merchant.**</basePackage>
+                          </basePackages>
+                          <bannedImports>
+                            <bannedImport>io.nereid.harness.**</bannedImport>
+                            <bannedImport>io.nereid.simulator.**</bannedImport>
+                            <bannedImport>io.nereid.testkit.**</bannedImport>
+                          </bannedImports>
+                          <exclusions>
+                            <exclusion>io.nereid.cli.bench.**</exclusion>
+                            <exclusion>io.nereid.cli.ChaosCommand</exclusion>
+                            <exclusion>io.nereid.cli.ChaosExitOptions</exclusion>
+                            <exclusion>io.nereid.cli.SimulateCommand</exclusion>
+                          </exclusions>
+                        </group>
+                      </groups>
+                    </RestrictImports>
+                  </rules>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <compilerArgs combine.children="append">

@@ -33,4 +33,12 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../../deploy/jvm</directory>
+      </resource>
+    </resources>
+  </build>
 </project>

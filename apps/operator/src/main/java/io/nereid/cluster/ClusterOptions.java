@@ -1,5 +1,6 @@
 package io.nereid.cluster;
 
+import io.nereid.cluster.deploy.JvmOptions;
 import io.nereid.cluster.deploy.GroupLayout;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.protocol.core.Genesis;
@@ -60,21 +61,10 @@ public record ClusterOptions(
   /**
    * C1 compiles a method after 8 calls and C2 after 24, however long their queues are. That halves
    * the latency of a new, idle cluster. It is not the default because it doubles the CPU time of a
-   * start and delays a restart by over a second (journal/idle-latency.md). The launcher script has
-   * the same options for the load generator.
+   * start and delays a restart by over a second (journal/idle-latency.md).
    */
   private static final List<String> EAGER_COMPILER_OPTIONS =
-      List.of(
-          "-XX:Tier0InvokeNotifyFreqLog=2",
-          "-XX:Tier3InvocationThreshold=8",
-          "-XX:Tier3MinInvocationThreshold=4",
-          "-XX:Tier3CompileThreshold=200",
-          "-XX:Tier3InvokeNotifyFreqLog=3",
-          "-XX:Tier3DelayOn=1000",
-          "-XX:Tier4InvocationThreshold=24",
-          "-XX:Tier4MinInvocationThreshold=16",
-          "-XX:Tier4CompileThreshold=1000",
-          "-XX:Tier4LoadFeedback=1000");
+      JvmOptions.readSharedOptions("eager-compilation");
 
   /** Each node has two C2 threads, which are then busy for its first seconds. */
   private static final int MIN_CORES_PER_NODE_FOR_EAGER_COMPILER = 2;

@@ -1,5 +1,7 @@
 package io.nereid.cluster.deploy;
 
+import java.io.InputStream;
+import java.util.Objects;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -43,9 +45,7 @@ public final class JvmOptions {
           // Less inlining cuts the compiler's time to a third, so a node leaves the slow profiled
           // code sooner. The lower thresholds do the same for code that runs once per block
           // (journal/payment-cost.md).
-          "-XX:FreqInlineSize=50",
-          "-XX:MaxInlineLevel=6",
-          "-XX:InlineSmallCode=1000",
+          String.join("\n", readSharedOptions("less-inlining")),
           "-XX:Tier4InvocationThreshold=1500",
           "-XX:Tier4MinInvocationThreshold=300",
           "-XX:Tier4CompileThreshold=4000",
@@ -63,6 +63,15 @@ public final class JvmOptions {
           "-Dio.netty.leakDetection.level=disabled");
 
   private JvmOptions() {}
+
+/** Reads a file of {@code deploy/jvm}, which the launcher script uses too. */
+public static List<String> readSharedOptions(String name) {
+try (InputStream input = JvmOptions.class.getResourceAsStream("/" + name + ".options")) {
+return new String(Objects.requireNonNull(input, name).readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
 
   /** Writes the options of a process that runs {@code zoneCount} zones' replicas. */
   static void write(Path directory, NodeId.Role role, int zoneCount) {

@@ -86,7 +86,9 @@ public final class Pem {
           PrivateKey key =
               KeyFactory.getInstance(owner.getPublicKey().getAlgorithm())
                   .generatePrivate(new PKCS8EncodedKeySpec(info.getEncoded()));
-          requireKeyPair(owner, key);
+          if (!TlsCredentials.isKeyOf(owner, key)) {
+throw new MalformedException("the private key does not belong to " + owner.getSubjectX500Principal());
+}
           return key;
         }
       }
@@ -96,19 +98,7 @@ public final class Pem {
     }
   }
 
-  private static void requireKeyPair(X509Certificate owner, PrivateKey key)
-      throws GeneralSecurityException {
-    Signature signature =
-        Signature.getInstance(
-            key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
-    signature.initSign(key);
-    byte[] signed = signature.sign();
-    signature.initVerify(owner.getPublicKey());
-    if (!signature.verify(signed)) {
-      throw new MalformedException(
-          "the private key does not belong to " + owner.getSubjectX500Principal());
-    }
-  }
+  
 
   private static byte[] decode(String pem) {
     return Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", ""));

@@ -25,8 +25,12 @@ public record TlsCredentials(
 
   /** Returns true if the certificate's public key verifies a signature by {@code key}. */
   public boolean hasMatchingKey() {
-    try {
-      Signature algorithm = Signature.getInstance("SHA256withECDSA");
+return isKeyOf(certificate, key);
+}
+
+static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {
+try {
+Signature algorithm = Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
       algorithm.initSign(key);
       byte[] signature = algorithm.sign();
       algorithm.initVerify(certificate.getPublicKey());
