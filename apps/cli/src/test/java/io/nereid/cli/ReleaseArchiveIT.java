@@ -2,6 +2,7 @@ package io.nereid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import io.nereid.cluster.FreePorts;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.protocol.codec.Json;
@@ -83,7 +84,9 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
     }
     waitUntilHealthy();
     checkConsole();
-    assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(0))
+assertThat(Path.of("/proc/" + nodes.get(NodeId.LEDGER).process().pid() + "/fd").toFile().listFiles()).extracting(File::getCanonicalPath)
+.anyMatch(path -> path.contains("nereid-node")).noneMatch(path -> path.contains("nereid-testkit"));
+assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(0))
         .contains("leader", "https://127.0.0.5:");
 
     NodeId replaced = NodeId.ofReplica(0, 0);
