@@ -2,7 +2,6 @@ package io.nereid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import io.nereid.cluster.FreePorts;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.protocol.codec.Json;
@@ -10,6 +9,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
+import java.io.File;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -84,16 +84,21 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
     }
     waitUntilHealthy();
     checkConsole();
-assertThat(Path.of("/proc/" + nodes.get(NodeId.LEDGER).process().pid() + "/fd").toFile().listFiles()).extracting(File::getCanonicalPath)
-.anyMatch(path -> path.contains("nereid-node")).noneMatch(path -> path.contains("nereid-testkit"));
-assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(0))
+    assertThat(
+            Path.of("/proc/" + nodes.get(NodeId.LEDGER).process().pid() + "/fd")
+                .toFile()
+                .listFiles())
+        .extracting(File::getCanonicalPath)
+        .anyMatch(path -> path.contains("nereid-node"))
+        .noneMatch(path -> path.contains("nereid-testkit"));
+    assertThat(startProcess("./nereid status --cluster deployment").waitForOutput(0))
         .contains("leader", "https://127.0.0.5:");
 
     NodeId replaced = NodeId.ofReplica(0, 0);
     assertThat(startNode(replaced, " --data-dir data/" + replaced).waitForOutput(1))
         .contains("in use");
     nodes.get(replaced).process().destroy();
-    nodes.get(replaced).waitForOutput(143);
+    assertThat(nodes.get(replaced).waitForOutput(143)).contains("Serving", "Stopped");
     assertThat(startNode(NodeId.ofReplica(0, 1), " --data-dir data/" + replaced).waitForOutput(1))
         .contains("holds the data of " + replaced);
     Files.setPosixFilePermissions(

@@ -1,7 +1,7 @@
 package io.nereid.cluster;
 
-import io.nereid.cluster.deploy.JvmOptions;
 import io.nereid.cluster.deploy.GroupLayout;
+import io.nereid.cluster.deploy.JvmOptions;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;

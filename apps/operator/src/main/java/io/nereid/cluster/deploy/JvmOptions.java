@@ -1,16 +1,16 @@
 package io.nereid.cluster.deploy;
 
-import java.io.InputStream;
-import java.util.Objects;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -64,14 +64,16 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-/** Reads a file of {@code deploy/jvm}, which the launcher script uses too. */
-public static List<String> readSharedOptions(String name) {
-try (InputStream input = JvmOptions.class.getResourceAsStream("/" + name + ".options")) {
-return new String(Objects.requireNonNull(input, name).readAllBytes(), StandardCharsets.UTF_8).lines().toList();
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+  /** Reads a file of {@code deploy/jvm}, which the launcher script uses too. */
+  public static List<String> readSharedOptions(String name) {
+    try (InputStream input = JvmOptions.class.getResourceAsStream("/" + name + ".options")) {
+      return new String(Objects.requireNonNull(input, name).readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** Writes the options of a process that runs {@code zoneCount} zones' replicas. */
   static void write(Path directory, NodeId.Role role, int zoneCount) {

@@ -104,7 +104,9 @@ class DeploymentTest {
   @Test
   void readsTheExampleAndRejectsAMisspeltField() throws IOException {
     Path example = Path.of("../../deploy/topology.example.json");
-    assertThat(Placement.createTopology(NetworkSpec.read(example), SEPARATE_HOSTS).getProcesses()).hasSize(9).containsKeys("server-2", "gateway-1");
+    assertThat(Placement.createTopology(NetworkSpec.read(example), SEPARATE_HOSTS).getProcesses())
+        .hasSize(9)
+        .containsKeys("server-2", "gateway-1");
     Path misspelt =
         Files.writeString(
             directory.resolve("topology.json"),

@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -87,8 +86,9 @@ public final class Pem {
               KeyFactory.getInstance(owner.getPublicKey().getAlgorithm())
                   .generatePrivate(new PKCS8EncodedKeySpec(info.getEncoded()));
           if (!TlsCredentials.isKeyOf(owner, key)) {
-throw new MalformedException("the private key does not belong to " + owner.getSubjectX500Principal());
-}
+            throw new MalformedException(
+                "the private key does not belong to " + owner.getSubjectX500Principal());
+          }
           return key;
         }
       }
@@ -97,8 +97,6 @@ throw new MalformedException("the private key does not belong to " + owner.getSu
       throw new MalformedException("expected the certificate's PEM private key: " + e.getMessage());
     }
   }
-
-  
 
   private static byte[] decode(String pem) {
     return Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", ""));

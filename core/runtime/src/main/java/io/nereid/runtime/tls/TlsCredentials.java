@@ -25,12 +25,14 @@ public record TlsCredentials(
 
   /** Returns true if the certificate's public key verifies a signature by {@code key}. */
   public boolean hasMatchingKey() {
-return isKeyOf(certificate, key);
-}
+    return isKeyOf(certificate, key);
+  }
 
-static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {
-try {
-Signature algorithm = Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+  static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {
+    try {
+      Signature algorithm =
+          Signature.getInstance(
+              key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
       algorithm.initSign(key);
       byte[] signature = algorithm.sign();
       algorithm.initVerify(certificate.getPublicKey());

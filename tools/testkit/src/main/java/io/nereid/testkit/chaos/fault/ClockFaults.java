@@ -25,8 +25,12 @@ public final class ClockFaults {
     Manifest manifest = new Manifest();
     manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
     manifest.getMainAttributes().putValue("Premain-Class", ClockAgent.class.getName());
-// A node's own class path has no test tool.
-manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, ClockAgent.class.getProtectionDomain().getCodeSource().getLocation().toString());
+    // A node's own class path has no test tool.
+    manifest
+        .getMainAttributes()
+        .put(
+            Attributes.Name.CLASS_PATH,
+            ClockAgent.class.getProtectionDomain().getCodeSource().getLocation().toString());
     try {
       Path jar = Files.createTempFile("nereid-clock-agent-", ".jar");
       jar.toFile().deleteOnExit();

@@ -36,7 +36,7 @@ class ExitScenariosIT {
           new Case("exit-race", 3, 75, List.of("exits_paid_exactly", "races_in_sealed_zone")),
           new Case("mass-exit", 3, 60, List.of("exits_paid_exactly", "challenges", "deliveries")),
           new Case("lost-group", 7, 150, List.of("rebuild_ms", "exits_paid_exactly")),
-new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
+          new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
           new Case("lost-credits", 2, 50, List.of("credits_above_books")),
           new Case("last-books", 2, 50, List.of("exits_paid_exactly", "last_blocks")),
           new Case("exit-flood", 2, 60, List.of("exits_paid_exactly", "challenges")),
@@ -87,7 +87,9 @@ new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
             Duration.ZERO,
             Duration.ofSeconds(1),
             1);
-    ExitOptions options = new ExitOptions(test.name.equals("lost-group") ? 100 : 1_000, 0.1, BLOCK_INTERVAL, test.window, false);
+    ExitOptions options =
+        new ExitOptions(
+            test.name.equals("lost-group") ? 100 : 1_000, 0.1, BLOCK_INTERVAL, test.window, false);
     Path clusterDirectory = directory.resolve(test.name);
     return ChaosRun.execute(
         test.name,
