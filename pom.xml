@@ -13,6 +13,7 @@
   <modules>
     <module>core/crypto</module>
     <module>core/protocol</module>
+    <module>core/io</module>
     <module>core/runtime</module>
     <module>server/peer</module>
     <module>server/replication</module>
@@ -34,6 +35,9 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <!-- The Java version of the SDK and of the modules that it depends on. -->
+    <sdk.release>17</sdk.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-08T00:00:00Z</project.build.outputTimestamp>
     <!-- Corretto's jars for two architectures hold the same paths, so a build can have only one. -->
@@ -55,6 +59,11 @@
       <dependency>
         <groupId>io.nereid</groupId>
         <artifactId>nereid-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nereid</groupId>
+        <artifactId>nereid-io</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -175,6 +184,11 @@
         <version>3.3.0</version>
       </dependency>
       <dependency>
+        <groupId>org.ow2.asm</groupId>
+        <artifactId>asm</artifactId>
+        <version>9.11.1</version>
+      </dependency>
+      <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
@@ -253,6 +267,10 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
         </plugin>
         <plugin>
           <artifactId>maven-install-plugin</artifactId>

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
+      <artifactId>nereid-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
       <artifactId>nereid-operator</artifactId>
       <scope>test</scope>
     </dependency>

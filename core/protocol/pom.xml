@@ -14,6 +14,10 @@
   <artifactId>nereid-protocol</artifactId>
   <description>Types, encodings, hashes and evidence verification. No I/O.</description>
 
+  <properties>
+    <maven.compiler.release>${sdk.release}</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
@@ -22,6 +26,16 @@
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm</artifactId>
+    </dependency>
+    <!-- Before the package phase, nereid-crypto does not contain it. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -12,20 +12,21 @@
   </parent>
 
   <artifactId>nereid-runtime</artifactId>
-  <description>Event loop, transport, HTTP, disk, durable log, configuration and metrics.</description>
+  <description>What only servers need: peer transport, HTTP server, metrics, logging and the native libraries.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
-      <artifactId>nereid-protocol</artifactId>
+      <artifactId>nereid-io</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
+      <groupId>software.amazon.cryptools</groupId>
+      <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+      <classifier>${corretto.classifier}</classifier>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -33,10 +34,6 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
     </dependency>
@@ -55,15 +52,11 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <classifier>linux-aarch_64</classifier>
     </dependency>
-    <!-- Only CertificateAuthority needs it, so applications that embed the SDK do not get it. -->
+    <!-- Only CertificateAuthority and ForeignPem need it. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
 </project>

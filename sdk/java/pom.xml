@@ -14,10 +14,14 @@
   <artifactId>nereid-client</artifactId>
   <description>The Java SDK and wallet store.</description>
 
+  <properties>
+    <maven.compiler.release>${sdk.release}</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.nereid</groupId>
-      <artifactId>nereid-runtime</artifactId>
+      <artifactId>nereid-io</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
@@ -31,11 +35,45 @@
       <groupId>io.nereid</groupId>
       <artifactId>nereid-harness</artifactId>
       <scope>test</scope>
+      <!-- Netty's BOM would give the servers' native libraries the runtime scope here. -->
+      <exclusions>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
       <artifactId>nereid-simulator</artifactId>
       <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Lists the jars that an application gets, for SmallSdkIT. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputFile>${project.build.directory}/dependencies.txt</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

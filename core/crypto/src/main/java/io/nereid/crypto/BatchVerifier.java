@@ -87,7 +87,7 @@ final class BatchVerifier {
     for (int start = 0; start < items.size(); start += chunkSize) {
       List<Item> chunk = items.subList(start, Math.min(start + chunkSize, items.size()));
       loadRows(chunk);
-      computeSums(Math.ceilDiv(chunk.size(), LANES));
+      computeSums((chunk.size() + LANES - 1) / LANES);
       for (int lane = 0; lane < Math.min(LANES, chunk.size()); lane++) {
         boolean passed = point.isIdentity(lane);
         boolean isExact = lane + LANES >= chunk.size();

@@ -27,8 +27,13 @@ public final class Ed25519 {
    */
   private static final String PURE_JAVA_PROPERTY = "nereid.crypto.pureJava";
 
+  /** Corretto is an optional dependency. */
+  private static final String CORRETTO_CLASS_FILE =
+      "/com/amazon/corretto/crypto/provider/AmazonCorrettoCryptoProvider.class";
+
   static final SignatureProvider PROVIDER =
       Boolean.getBoolean(PURE_JAVA_PROPERTY)
+              || Ed25519.class.getResource(CORRETTO_CLASS_FILE) == null
           ? new BouncyCastleProvider()
           : CorrettoProvider.load().orElseGet(BouncyCastleProvider::new);
 
@@ -93,7 +98,9 @@ public final class Ed25519 {
    */
   public static void startBatchWarmUp() {
     if (IS_WARM_UP_STARTED.compareAndSet(false, true)) {
-      Thread.ofPlatform().daemon().name("ed25519-warm-up").start(Ed25519::runWarmUp);
+      Thread thread = new Thread(Ed25519::runWarmUp, "ed25519-warm-up");
+      thread.setDaemon(true);
+      thread.start();
     }
   }
 

@@ -50,7 +50,7 @@ final class Scalars {
 
   /** Decodes an unsigned little-endian integer of at least 8 bytes. */
   static long[] decode(byte[] bytes, int offset, int length) {
-    long[] limbs = new long[Math.ceilDiv(8 * length, LIMB_BITS)];
+    long[] limbs = new long[(8 * length + LIMB_BITS - 1) / LIMB_BITS];
     for (int i = 0; i < limbs.length; i++) {
       limbs[i] = Encodings.readBits(bytes, offset, length, i * LIMB_BITS) & LIMB_MASK;
     }

@@ -72,8 +72,8 @@ final class VectorVerifier implements Verifier {
       return false;
     }
     BucketVerifier verifier = bucketVerifiers.get();
-    int chunkSize =
-        Math.ceilDiv(messages.length, Math.ceilDiv(messages.length, BucketVerifier.MAX_SIZE));
+    int chunkCount = (messages.length + BucketVerifier.MAX_SIZE - 1) / BucketVerifier.MAX_SIZE;
+    int chunkSize = (messages.length + chunkCount - 1) / chunkCount;
     for (int start = 0; start < messages.length; start += chunkSize) {
       int end = Math.min(start + chunkSize, messages.length);
       if (!verifier.areAllValid(

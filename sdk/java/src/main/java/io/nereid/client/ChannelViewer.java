@@ -86,7 +86,7 @@ public final class ChannelViewer {
         connection.call(() -> connection.getNetwork().createReader(credentials)),
         false,
         timeout,
-        _ -> {});
+        unused -> {});
   }
 
   private ChannelViewer(
@@ -240,7 +240,7 @@ public final class ChannelViewer {
 
   /** Store, then report. */
   private void storeCredits(List<?> records) {
-    if (!records.isEmpty() && records.getFirst() instanceof CreditRecord) {
+    if (!records.isEmpty() && records.get(0) instanceof CreditRecord) {
       creditStore.accept(records.stream().map(CreditRecord.class::cast).toList());
     }
   }

@@ -63,7 +63,7 @@ final class SocketConnection implements Connection {
     if (cause != null) {
       result.completeExceptionally(cause);
     }
-    return result.whenComplete((_, _) -> openResults.remove(result));
+    return result.whenComplete((unused, ignored) -> openResults.remove(result));
   }
 
   @Override

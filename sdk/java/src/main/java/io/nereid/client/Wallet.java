@@ -249,9 +249,9 @@ public final class Wallet implements AutoCloseable {
   private CompletableFuture<PaymentResult> startPayment(
       Payment payment, Supplier<CompletableFuture<PaymentResult>> operation) {
     CompletableFuture<PaymentResult> result = connection.submit(operation);
-    var _ =
+    var unused =
         result.whenComplete(
-            (_, _) -> {
+            (ignored, unusedResult) -> {
               if (result.isCancelled()) {
                 abortPayment(payment.recipient(), payment.reference());
               }

@@ -65,7 +65,7 @@ public record WalletDirectory(Path path) {
     KeyRegistry.fromGenesis(config.genesis()).requireNetwork(keyFile.networkId());
     WalletDirectory directory = new WalletDirectory(path);
     directory.requireAbsent();
-    try (Lock _ = directory.lock(Wallet.STORE_NAME)) {
+    try (Lock unused = directory.lock(Wallet.STORE_NAME)) {
       directory.requireAbsent();
       JsonFiles.writeSecret(path.resolve(ClientConfig.FILE_NAME), config);
       // The key comes last: a directory without it is not a wallet yet.

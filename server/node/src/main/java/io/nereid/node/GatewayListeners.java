@@ -14,7 +14,7 @@ import io.nereid.runtime.netty.HttpLimits;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpServer;
 import io.nereid.runtime.netty.ServerTls;
-import io.nereid.runtime.tls.Pem;
+import io.nereid.runtime.tls.ForeignPem;
 import io.nereid.runtime.tls.TlsCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -140,9 +140,9 @@ final class GatewayListeners implements HttpListeners {
       if (hosts.isEmpty()) {
         throw new MalformedException("the topology has no public_url");
       }
-      List<X509Certificate> chain = Pem.parseChain(Files.readAllBytes(chainFile));
+      List<X509Certificate> chain = ForeignPem.parseChain(Files.readAllBytes(chainFile));
       tls.setPublicCertificate(
-          hosts, chain, Pem.parseKeyOf(chain.getFirst(), SecretFiles.read(keyFile)));
+          hosts, chain, ForeignPem.parseKeyOf(chain.getFirst(), SecretFiles.read(keyFile)));
       publicExpirySeconds = chain.getFirst().getNotAfter().toInstant().getEpochSecond();
     } catch (MalformedException e) {
       throw new MalformedException(chainFile + " and " + keyFile + ": " + e.getMessage());

@@ -10,7 +10,7 @@ import io.nereid.merchant.MerchantServer;
 import io.nereid.merchant.store.Database;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.netty.ServerTls;
-import io.nereid.runtime.tls.Pem;
+import io.nereid.runtime.tls.ForeignPem;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -144,7 +144,8 @@ final class MerchantServeCommand implements Callable<Integer> {
     if (certificateFile == null || keyFile == null) {
       throw new CommandException("--tls-certificate and --tls-key need each other");
     }
-    List<X509Certificate> chain = Pem.parseChain(Files.readAllBytes(certificateFile));
-    return ServerTls.ofChain(chain, Pem.parseKeyOf(chain.getFirst(), SecretFiles.read(keyFile)));
+    List<X509Certificate> chain = ForeignPem.parseChain(Files.readAllBytes(certificateFile));
+    return ServerTls.ofChain(
+        chain, ForeignPem.parseKeyOf(chain.getFirst(), SecretFiles.read(keyFile)));
   }
 }

@@ -73,23 +73,23 @@ public sealed interface Outcome {
 
   /** Checks that this outcome's evidence decides {@code submitted}, which the caller signed. */
   default void verify(SignedTransfer submitted, EvidenceVerifier verifier) {
-    switch (this) {
-      case Final(Receipt receipt) -> {
-        verifyOwnDebit(submitted, receipt.debit(), verifier);
-        verifier.verifyCountersignature(submitted, receipt.credit());
-      }
-      case Pending(DebitEvidence debit) ->
-          verifyStatus(submitted, debit, StateRecord.Status.PENDING, verifier);
-      case Withdrawal(DebitEvidence debit) ->
-          verifyStatus(submitted, debit, StateRecord.Status.WITHDRAWAL, verifier);
-      case Reclaimed(DebitEvidence debit) ->
-          verifyStatus(submitted, debit, StateRecord.Status.RECLAIMED, verifier);
-      case Delivered(DebitEvidence debit) ->
-          verifyStatus(submitted, debit, StateRecord.Status.DELIVERED, verifier);
-      case Refused(RefusalReason reason, Inclusion inclusion) ->
-          verifier.verifyRefusal(submitted, reason, inclusion);
-      case Conflict(DebitEvidence winner) -> verifier.verifyConflict(submitted, winner);
-      case Failed _ -> {}
+    if (this instanceof Final paid) {
+      verifyOwnDebit(submitted, paid.receipt().debit(), verifier);
+      verifier.verifyCountersignature(submitted, paid.receipt().credit());
+    } else if (this instanceof Pending pending) {
+      verifyStatus(submitted, pending.debit(), StateRecord.Status.PENDING, verifier);
+    } else if (this instanceof Withdrawal withdrawal) {
+      verifyStatus(submitted, withdrawal.debit(), StateRecord.Status.WITHDRAWAL, verifier);
+    } else if (this instanceof Reclaimed reclaimed) {
+      verifyStatus(submitted, reclaimed.debit(), StateRecord.Status.RECLAIMED, verifier);
+    } else if (this instanceof Delivered delivered) {
+      verifyStatus(submitted, delivered.debit(), StateRecord.Status.DELIVERED, verifier);
+    } else if (this instanceof Refused refused) {
+      verifier.verifyRefusal(submitted, refused.reason(), refused.inclusion());
+    } else if (this instanceof Conflict conflict) {
+      verifier.verifyConflict(submitted, conflict.winner());
+    } else if (!(this instanceof Failed)) {
+      throw new AssertionError("no verification for " + getClass());
     }
   }
 

@@ -8,7 +8,6 @@ import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
-import io.nereid.protocol.evidence.CheckpointEvidence;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
@@ -147,14 +146,11 @@ public final class AuditVerifier {
           header.epoch(),
           epoch);
     }
-    switch (position) {
-      case ZonePosition.Checkpoint(CheckpointEvidence evidence) -> {
-        signatures.verifyCheckpoint(evidence);
-        verifyCheckpoint(zone, evidence.checkpoint(), epoch);
-      }
-      case ZonePosition.LatestBlock latest ->
-          signatures.verifyBooks(latest.block(), latest.books());
-      case ZonePosition.NoBlock _, ZonePosition.Unavailable _ -> {}
+    if (position instanceof ZonePosition.Checkpoint checkpoint) {
+      signatures.verifyCheckpoint(checkpoint.evidence());
+      verifyCheckpoint(zone, checkpoint.evidence().checkpoint(), epoch);
+    } else if (position instanceof ZonePosition.LatestBlock latest) {
+      signatures.verifyBooks(latest.block(), latest.books());
     }
   }
 

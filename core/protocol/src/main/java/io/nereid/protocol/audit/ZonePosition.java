@@ -36,11 +36,10 @@ public sealed interface ZonePosition {
   record Unavailable() implements ZonePosition {}
 
   default @Nullable BlockHeader findHeader() {
-    return switch (this) {
-      case Checkpoint(CheckpointEvidence evidence) -> evidence.block().header();
-      case LatestBlock latest -> latest.block().header();
-      case NoBlock _, Unavailable _ -> null;
-    };
+    if (this instanceof Checkpoint checkpoint) {
+      return checkpoint.evidence().block().header();
+    }
+    return this instanceof LatestBlock latest ? latest.block().header() : null;
   }
 
   default long getHeight() {
@@ -49,10 +48,9 @@ public sealed interface ZonePosition {
   }
 
   default Books getBooks(int zoneCount) {
-    return switch (this) {
-      case Checkpoint(CheckpointEvidence evidence) -> evidence.checkpoint().books();
-      case LatestBlock latest -> latest.books();
-      case NoBlock _, Unavailable _ -> Books.createEmpty(zoneCount);
-    };
+    if (this instanceof Checkpoint checkpoint) {
+      return checkpoint.evidence().checkpoint().books();
+    }
+    return this instanceof LatestBlock latest ? latest.books() : Books.createEmpty(zoneCount);
   }
 }

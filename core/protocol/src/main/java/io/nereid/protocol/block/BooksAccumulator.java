@@ -25,18 +25,17 @@ public final class BooksAccumulator {
   }
 
   public void apply(Entry entry) {
-    switch (entry) {
-      case Entry.Debit debit -> applyDebit(debit.transfer().terms());
-      case Entry.Credit credit -> applyCredit(credit.transfer().terms());
-      case Entry.LedgerCredit credit -> {
-        ledger = ledger.addReceived(credit.event().amount());
-        titlesTotal = titlesTotal.add(credit.event().amount());
-      }
-      case Entry.LedgerNotice(LedgerEvent.ExitPaid paid) -> {
-        exitPayoutsSeen = exitPayoutsSeen.add(paid.amount());
-        titlesTotal = titlesTotal.subtract(paid.amount());
-      }
-      default -> {}
+    if (entry instanceof Entry.Debit debit) {
+      applyDebit(debit.transfer().terms());
+    } else if (entry instanceof Entry.Credit credit) {
+      applyCredit(credit.transfer().terms());
+    } else if (entry instanceof Entry.LedgerCredit credit) {
+      ledger = ledger.addReceived(credit.event().amount());
+      titlesTotal = titlesTotal.add(credit.event().amount());
+    } else if (entry instanceof Entry.LedgerNotice notice
+        && notice.event() instanceof LedgerEvent.ExitPaid paid) {
+      exitPayoutsSeen = exitPayoutsSeen.add(paid.amount());
+      titlesTotal = titlesTotal.subtract(paid.amount());
     }
   }
 

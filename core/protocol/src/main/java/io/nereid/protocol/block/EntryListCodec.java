@@ -5,6 +5,7 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Backports;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class EntryListCodec {
   }
 
   static List<Entry> readEntries(Decoder in) {
-    return readEntries(in, _ -> {});
+    return readEntries(in, unused -> {});
   }
 
   /** Passes the position of each entry in {@code in} to {@code positionListener}. */
@@ -47,7 +48,7 @@ public final class EntryListCodec {
     List<Entry> entries = new ArrayList<>(Math.min(count, 1024));
     for (int i = 0; i < count; i++) {
       positionListener.accept(in.position());
-      entries.add(readEntry(in, i == 0 ? null : entries.getLast()));
+      entries.add(readEntry(in, i == 0 ? null : Backports.getLast(entries)));
     }
     return Collections.unmodifiableList(entries);
   }

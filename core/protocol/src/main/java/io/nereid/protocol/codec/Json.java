@@ -103,19 +103,20 @@ public final class Json {
 
   private static String describeFailure(JacksonException failure) {
     TokenStreamLocation location = failure.getLocation();
-    return switch (failure) {
-      case JacksonException e when e.getCause() instanceof MalformedException cause ->
-          String.valueOf(cause.getMessage());
-      case InvalidNullException _ -> "a value is required, but it is missing or null";
-      case MismatchedInputException e
-          when String.valueOf(e.getOriginalMessage()).startsWith("Cannot map `null`") ->
-          "a value is required, but it is missing or null";
-      case UnrecognizedPropertyException e -> "unknown field '" + e.getPropertyName() + "'";
-      case JacksonException e when location != null && location.getLineNr() > 0 ->
-          "%s, at line %d, column %d"
-              .formatted(e.getOriginalMessage(), location.getLineNr(), location.getColumnNr());
-      default -> String.valueOf(failure.getOriginalMessage());
-    };
+    String message = String.valueOf(failure.getOriginalMessage());
+    if (failure.getCause() instanceof MalformedException cause) {
+      return String.valueOf(cause.getMessage());
+    } else if (failure instanceof InvalidNullException
+        || (failure instanceof MismatchedInputException
+            && message.startsWith("Cannot map `null`"))) {
+      return "a value is required, but it is missing or null";
+    } else if (failure instanceof UnrecognizedPropertyException unknown) {
+      return "unknown field '" + unknown.getPropertyName() + "'";
+    }
+    return location != null && location.getLineNr() > 0
+        ? "%s, at line %d, column %d"
+            .formatted(message, location.getLineNr(), location.getColumnNr())
+        : message;
   }
 
   /**

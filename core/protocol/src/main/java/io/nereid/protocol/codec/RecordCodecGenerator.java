@@ -1,72 +1,79 @@
 package io.nereid.protocol.codec;
 
-import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
-import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_boolean;
-import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.V17;
+import static org.objectweb.asm.Type.getInternalName;
 
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.Label;
-import java.lang.classfile.TypeKind;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.DynamicConstantDesc;
-import java.lang.constant.MethodTypeDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.ConstantDynamic;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
 
 /**
  * Generates the codec of a record: the straight-line class that one would write for it. Reflection
  * would box every field and defeat inlining (journal/payment-cost.md).
  */
 final class RecordCodecGenerator {
-  private static final ClassDesc CODEC = describe(Codec.class);
-  private static final ClassDesc ENCODER = describe(Encoder.class);
-  private static final ClassDesc DECODER = describe(Decoder.class);
-  private static final ClassDesc MALFORMED = describe(MalformedException.class);
-  private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, ENCODER, CD_Object);
-  private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, DECODER);
+  private static final String WRITE = describeMethod(void.class, Encoder.class, Object.class);
+  private static final String READ = describeMethod(Object.class, Decoder.class);
+  private static final Handle CLASS_DATA_AT =
+      new Handle(
+          H_INVOKESTATIC,
+          getInternalName(MethodHandles.class),
+          "classDataAt",
+          describeMethod(
+              Object.class, MethodHandles.Lookup.class, String.class, Class.class, int.class),
+          false);
 
-  /** The local variables of the generated methods' parameters. */
+  // The local variables of the generated methods.
   private static final int BUFFER_SLOT = 1;
-
   private static final int VALUE_SLOT = 2;
+  private static final int FIELD_NAME_SLOT = 2;
 
-  private final ClassDesc record;
+  private final Class<?> record;
   private final RecordComponent[] components;
 
   private RecordCodecGenerator(Class<?> type) {
-    record = describe(type);
+    record = type;
     components = type.getRecordComponents();
   }
 
   static Codec<?> generate(Class<?> type) throws ReflectiveOperationException {
     RecordCodecGenerator generator = new RecordCodecGenerator(type);
-    byte[] classFile =
-        ClassFile.of()
-            .build(
-                ClassDesc.of(type.getName() + "$Codec"),
-                builder ->
-                    builder
-                        .withInterfaceSymbols(CODEC)
-                        .withMethodBody(
-                            INIT_NAME,
-                            MTD_void,
-                            ClassFile.ACC_PUBLIC,
-                            code ->
-                                code.aload(0)
-                                    .invokespecial(CD_Object, INIT_NAME, MTD_void)
-                                    .return_())
-                        .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, generator::emitWrite)
-                        .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, generator::emitRead));
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
+    writer.visit(
+        V17,
+        ACC_PUBLIC,
+        getInternalName(type) + "$Codec",
+        null,
+        getInternalName(Object.class),
+        new String[] {getInternalName(Codec.class)});
+    addMethod(writer, "<init>", "()V", RecordCodecGenerator::emitConstructor);
+    addMethod(writer, "write", WRITE, generator::emitWrite);
+    addMethod(writer, "read", READ, generator::emitRead);
     List<Codec<Object>> componentCodecs =
         Stream.of(generator.components)
             .map(component -> DerivedCodecs.getCodec(component.getAnnotatedType()))
@@ -75,69 +82,101 @@ final class RecordCodecGenerator {
     MethodHandles.Lookup generated =
         MethodHandles.privateLookupIn(type, MethodHandles.lookup())
             .defineHiddenClassWithClassData(
-                classFile, componentCodecs, true, MethodHandles.Lookup.ClassOption.NESTMATE);
+                writer.toByteArray(),
+                componentCodecs,
+                true,
+                MethodHandles.Lookup.ClassOption.NESTMATE);
     var constructor = generated.lookupClass().getDeclaredConstructor();
     constructor.setAccessible(true);
     return (Codec<?>) constructor.newInstance();
   }
 
-  private void emitWrite(CodeBuilder code) {
-    for (int index = 0; index < components.length; index++) {
-      ClassDesc type = describe(components[index].getType());
-      if (hasOwnMethods(components[index])) {
-        code.aload(VALUE_SLOT)
-            .checkcast(record)
-            .invokevirtual(record, components[index].getName(), MethodTypeDesc.of(type))
-            .aload(BUFFER_SLOT)
-            .invokevirtual(type, "writeTo", MethodTypeDesc.of(ENCODER, ENCODER))
-            .pop();
-        continue;
-      }
-      if (!type.isPrimitive()) {
-        loadCodec(code, index);
-      }
-      code.aload(BUFFER_SLOT)
-          .aload(VALUE_SLOT)
-          .checkcast(record)
-          .invokevirtual(record, components[index].getName(), MethodTypeDesc.of(type));
-      if (type.isPrimitive()) {
-        code.invokevirtual(
-            ENCODER, "write" + getPrimitiveName(type), MethodTypeDesc.of(CD_void, type));
-      } else {
-        code.invokeinterface(CODEC, "write", WRITE);
-      }
-    }
-    code.return_();
+  private static void addMethod(
+      ClassWriter writer, String name, String descriptor, Consumer<MethodVisitor> body) {
+    MethodVisitor code = writer.visitMethod(ACC_PUBLIC, name, descriptor, null, null);
+    code.visitCode();
+    body.accept(code);
+    code.visitMaxs(0, 0);
+    code.visitEnd();
   }
 
-  private void emitRead(CodeBuilder code) {
-    List<ClassDesc> types =
-        Stream.of(components).map(component -> describe(component.getType())).toList();
-    int nameSlot = code.allocateLocal(TypeKind.REFERENCE);
-    code.ldc("").astore(nameSlot);
-    Label start = code.newBoundLabel();
-    code.new_(record).dup();
+  private static void emitConstructor(MethodVisitor code) {
+    code.visitVarInsn(ALOAD, 0);
+    emitCall(code, INVOKESPECIAL, Object.class, "<init>", "()V");
+    code.visitInsn(RETURN);
+  }
+
+  private void emitWrite(MethodVisitor code) {
     for (int index = 0; index < components.length; index++) {
-      ClassDesc type = types.get(index);
-      code.ldc(components[index].getName()).astore(nameSlot);
+      Class<?> type = components[index].getType();
       if (type.isPrimitive()) {
-        code.aload(BUFFER_SLOT)
-            .invokevirtual(DECODER, "read" + getPrimitiveName(type), MethodTypeDesc.of(type));
+        code.visitVarInsn(ALOAD, BUFFER_SLOT);
+        loadComponent(code, components[index]);
+        emitCall(
+            code,
+            INVOKEVIRTUAL,
+            Encoder.class,
+            "write" + getPrimitiveName(type),
+            describeMethod(void.class, type));
       } else if (hasOwnMethods(components[index])) {
-        code.aload(BUFFER_SLOT).invokestatic(type, "read", MethodTypeDesc.of(type, DECODER));
+        loadComponent(code, components[index]);
+        code.visitVarInsn(ALOAD, BUFFER_SLOT);
+        emitCall(
+            code, INVOKEVIRTUAL, type, "writeTo", describeMethod(Encoder.class, Encoder.class));
+        code.visitInsn(POP);
       } else {
-        loadCodec(code, index)
-            .aload(BUFFER_SLOT)
-            .invokeinterface(CODEC, "read", READ)
-            .checkcast(type);
+        loadCodec(code, index);
+        code.visitVarInsn(ALOAD, BUFFER_SLOT);
+        loadComponent(code, components[index]);
+        emitCall(code, INVOKEINTERFACE, Codec.class, "write", WRITE);
       }
     }
-    Label end = code.newBoundLabel();
-    code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, types)).areturn();
-    code.exceptionCatch(start, end, code.newBoundLabel(), MALFORMED)
-        .aload(nameSlot)
-        .invokevirtual(MALFORMED, "withField", MethodTypeDesc.of(MALFORMED, CD_String))
-        .athrow();
+    code.visitInsn(RETURN);
+  }
+
+  private void emitRead(MethodVisitor code) {
+    Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+    Label start = new Label();
+    Label end = new Label();
+    Label handler = new Label();
+    code.visitTryCatchBlock(start, end, handler, getInternalName(MalformedException.class));
+    storeFieldName(code, "");
+    code.visitLabel(start);
+    code.visitTypeInsn(NEW, getInternalName(record));
+    code.visitInsn(DUP);
+    for (int index = 0; index < components.length; index++) {
+      Class<?> type = types[index];
+      storeFieldName(code, components[index].getName());
+      if (type.isPrimitive()) {
+        code.visitVarInsn(ALOAD, BUFFER_SLOT);
+        emitCall(
+            code,
+            INVOKEVIRTUAL,
+            Decoder.class,
+            "read" + getPrimitiveName(type),
+            describeMethod(type));
+      } else if (hasOwnMethods(components[index])) {
+        code.visitVarInsn(ALOAD, BUFFER_SLOT);
+        emitCall(code, INVOKESTATIC, type, "read", describeMethod(type, Decoder.class));
+      } else {
+        loadCodec(code, index);
+        code.visitVarInsn(ALOAD, BUFFER_SLOT);
+        emitCall(code, INVOKEINTERFACE, Codec.class, "read", READ);
+        code.visitTypeInsn(CHECKCAST, getInternalName(type));
+      }
+    }
+    code.visitLabel(end);
+    emitCall(code, INVOKESPECIAL, record, "<init>", describeMethod(void.class, types));
+    code.visitInsn(ARETURN);
+    code.visitLabel(handler);
+    code.visitVarInsn(ALOAD, FIELD_NAME_SLOT);
+    emitCall(
+        code,
+        INVOKEVIRTUAL,
+        MalformedException.class,
+        "withField",
+        describeMethod(MalformedException.class, String.class));
+    code.visitInsn(ATHROW);
   }
 
   private static boolean hasOwnMethods(RecordComponent component) {
@@ -145,17 +184,35 @@ final class RecordCodecGenerator {
         && !component.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
-  private static CodeBuilder loadCodec(CodeBuilder code, int index) {
-    return code.ldc(DynamicConstantDesc.ofNamed(BSM_CLASS_DATA_AT, DEFAULT_NAME, CODEC, index));
+  private void loadComponent(MethodVisitor code, RecordComponent component) {
+    code.visitVarInsn(ALOAD, VALUE_SLOT);
+    code.visitTypeInsn(CHECKCAST, getInternalName(record));
+    emitCall(code, INVOKEVIRTUAL, record, component.getName(), describeMethod(component.getType()));
   }
 
-  private static String getPrimitiveName(ClassDesc type) {
-    return type.equals(CD_boolean)
+  private static void loadCodec(MethodVisitor code, int index) {
+    code.visitLdcInsn(
+        new ConstantDynamic(
+            ConstantDescs.DEFAULT_NAME, Codec.class.descriptorString(), CLASS_DATA_AT, index));
+  }
+
+  private static void storeFieldName(MethodVisitor code, String name) {
+    code.visitLdcInsn(name);
+    code.visitVarInsn(ASTORE, FIELD_NAME_SLOT);
+  }
+
+  private static void emitCall(
+      MethodVisitor code, int opcode, Class<?> owner, String name, String descriptor) {
+    code.visitMethodInsn(opcode, getInternalName(owner), name, descriptor, owner.isInterface());
+  }
+
+  private static String getPrimitiveName(Class<?> type) {
+    return type == boolean.class
         ? "Boolean"
-        : type.equals(CD_int) ? "NonNegativeInt" : "NonNegativeLong";
+        : type == int.class ? "NonNegativeInt" : "NonNegativeLong";
   }
 
-  private static ClassDesc describe(Class<?> type) {
-    return type.describeConstable().orElseThrow();
+  private static String describeMethod(Class<?> result, Class<?>... parameters) {
+    return MethodType.methodType(result, parameters).descriptorString();
   }
 }

@@ -62,7 +62,8 @@ public record Genesis(
         "challenge_window",
         challengeWindow,
         Math.max(
-            MIN_CHALLENGE_WINDOW, Math.ceilDiv(MIN_CHALLENGE_WINDOW_MILLIS, blockIntervalMillis)),
+            MIN_CHALLENGE_WINDOW,
+            Backports.ceilDiv(MIN_CHALLENGE_WINDOW_MILLIS, blockIntervalMillis)),
         Integer.MAX_VALUE);
     Ranges.require("minimum_withdrawal", minimumWithdrawal, 1, Long.MAX_VALUE);
     // The supply fits 63 bits, so every balance does.

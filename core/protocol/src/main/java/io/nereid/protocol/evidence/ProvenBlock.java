@@ -91,7 +91,7 @@ public final class ProvenBlock extends ProvenEntries {
               for (int index : indices) {
                 transfers.add(((Entry.Debit) getEntry(index)).transfer());
               }
-              long first = ((Entry.Debit) getEntry(indices.getFirst())).linkSequence();
+              long first = ((Entry.Debit) getEntry(indices.get(0))).linkSequence();
               segments.put(
                   zone,
                   new DebitSegment(block.signedHeader(), tree.prove(indices), first, transfers));
@@ -116,7 +116,7 @@ public final class ProvenBlock extends ProvenEntries {
                     new CreditSegment.Item(
                         credit.transfer().id(), credit.toCreditState().computeHash()));
               }
-              long first = ((Entry.Credit) getEntry(indices.getFirst())).linkSequence();
+              long first = ((Entry.Credit) getEntry(indices.get(0))).linkSequence();
               segments.put(
                   zone, new CreditSegment(block.signedHeader(), tree.prove(indices), first, items));
             });
@@ -128,7 +128,7 @@ public final class ProvenBlock extends ProvenEntries {
     for (int index = 0; index < block.entries().size(); index++) {
       Integer zone = zoneOf.apply(getEntry(index));
       if (zone != null) {
-        groups.computeIfAbsent(zone, _ -> new ArrayList<>()).add(index);
+        groups.computeIfAbsent(zone, unused -> new ArrayList<>()).add(index);
       }
     }
     return groups;

@@ -22,7 +22,7 @@ public abstract class ProvenEntries {
 
   /** Other zones' blocks, whose Merkle paths save rebuilding the tree of a whole segment. */
   public interface PeerBlocks {
-    PeerBlocks NONE = (_, _) -> null;
+    PeerBlocks NONE = (unused, ignored) -> null;
 
     /** Returns the inclusion of entry {@code index}, or null if {@code block} is unavailable. */
     @Nullable Inclusion findInclusion(SignedHeader block, int index);
@@ -98,7 +98,7 @@ public abstract class ProvenEntries {
     return inclusion != null
         ? new Countersignature(segment.credits().get(offset).creditStateHash(), inclusion)
         : segment.getCountersignature(
-            segmentTrees.computeIfAbsent(index, _ -> segment.rebuildTree()), offset);
+            segmentTrees.computeIfAbsent(index, unused -> segment.rebuildTree()), offset);
   }
 
   private DebitEvidence getArrivedDebit(int creditIndex, PeerBlocks peers) {

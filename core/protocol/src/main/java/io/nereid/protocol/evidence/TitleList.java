@@ -36,6 +36,6 @@ public record TitleList(CheckpointEvidence checkpoint, List<Leaf> leaves) {
       }
       level = parents;
     }
-    return level.isEmpty() ? SumNode.EMPTY : level.getFirst();
+    return level.isEmpty() ? SumNode.EMPTY : level.get(0);
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.protocol.ledger;
 
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -24,7 +25,7 @@ public record DisputeSummary(Hash headerHash, long fallbackWindow, List<ZoneDisp
   public static long getDefaultFallbackWindow(Genesis genesis) {
     return Math.max(
         genesis.challengeWindow(),
-        Math.ceilDiv(DEFAULT_FALLBACK_DELAY.toMillis(), genesis.blockIntervalMillis()));
+        Backports.ceilDiv(DEFAULT_FALLBACK_DELAY.toMillis(), genesis.blockIntervalMillis()));
   }
 
   public Signed sign(SigningKey ledgerKey) {

@@ -1,5 +1,6 @@
 package io.nereid.protocol.ledger;
 
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Int128;
 import java.util.List;
 
@@ -45,7 +46,7 @@ public record ZoneAccount(
 
   /** Returns whether the newest key is retired, so that the zone can sign no new block. */
   public boolean isKeyRetired() {
-    return keys.getLast().retired();
+    return Backports.getLast(keys).retired();
   }
 
   public int getGeneration() {

@@ -1,5 +1,6 @@
 package io.nereid.protocol.merkle;
 
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
@@ -31,10 +32,10 @@ public final class MerkleTree {
     int[] indices = leafIndices;
     Hash[] nodes = leaves;
     int count = leaves.length;
-    for (int width = leafCount; width > 1; width = Math.ceilDiv(width, 2)) {
+    for (int width = leafCount; width > 1; width = Backports.ceilDiv(width, 2)) {
       Level level = completeLevel(width, indices, nodes, count, siblings);
       levels.add(level);
-      count = Math.ceilDiv(level.size, 2);
+      count = Backports.ceilDiv(level.size, 2);
       indices = new int[count];
       nodes = new Hash[count];
       for (int i = 0; i < level.size; i += 2) {

@@ -9,7 +9,6 @@ import io.nereid.runtime.http.HttpRequest;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -19,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -118,22 +116,16 @@ final class HttpRequestReader {
     Bytes content = bodySize == 0 ? Bytes.EMPTY : new Bytes(joinParts(bodyParts));
     clearBody();
     return new Result(
-        new HttpRequest(start.method().name(), path, query, toMap(start.headers()), content),
+        new HttpRequest(
+            start.method().name(),
+            path,
+            query,
+            HttpClientConnection.toMap(start.headers()),
+            content),
         start.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(start));
   }
 
   /** Returns {@code headers} with lower-case names and repeated values joined by commas. */
-  static Map<String, String> toMap(HttpHeaders headers) {
-    Map<String, String> map = new LinkedHashMap<>();
-    for (Map.Entry<String, String> header : headers) {
-      map.merge(
-          header.getKey().toLowerCase(Locale.ROOT),
-          header.getValue(),
-          (first, second) -> first + ", " + second);
-    }
-    return map;
-  }
-
   private static String getOnlyValue(String name, List<String> values) {
     if (values.size() > 1) {
       throw new MalformedException("query parameter '" + name + "' is repeated");

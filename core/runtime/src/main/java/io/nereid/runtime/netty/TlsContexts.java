@@ -2,28 +2,19 @@ package io.nereid.runtime.netty;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import io.nereid.crypto.Ed25519;
-import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.Security;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import javax.net.ssl.CertPathTrustManagerParameters;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
-import org.jspecify.annotations.Nullable;
 
 /** TLS 1.3 contexts, on BoringSSL where its native library loads (journal/transport.md). */
 final class TlsContexts {
@@ -51,36 +42,6 @@ final class TlsContexts {
             .trustManager(credentials.authority()));
   }
 
-  /** Trusts only the authority {@code authorityPem}, or the system's authorities if it is null. */
-  static SslContext createHttpClient(@Nullable String authorityPem) {
-    SslContextBuilder builder =
-        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-    // Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2.
-    return build(
-        authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)),
-        SslProvider.OPENSSL,
-        "TLSv1.3",
-        "TLSv1.2");
-  }
-
-  /** Trusts the system's authorities and {@code authorityPem}. */
-  static SslContext createPublicClient(String authorityPem) {
-    try {
-      TrustManagerFactory system = TrustManagerFactory.getInstance("PKIX");
-      system.init((KeyStore) null);
-      List<X509Certificate> authorities =
-          new ArrayList<>(
-              List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
-      authorities.add(Pem.parseCertificate(authorityPem));
-      return build(
-          SslContextBuilder.forClient()
-              .endpointIdentificationAlgorithm("HTTPS")
-              .trustManager(authorities));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot read the system's certificate authorities", e);
-    }
-  }
-
   /** The JDK's PKIX validation, with the native signature provider if there is one. */
   private static TrustManagerFactory createPeerTrust(X509Certificate authority) {
     try {
@@ -106,22 +67,10 @@ final class TlsContexts {
 
   /** Its engines need no finalizer, which is cheaper, but the context itself is never freed. */
   static SslContext buildLongLived(SslContextBuilder builder) {
-    return build(builder, SslProvider.OPENSSL_REFCNT, "TLSv1.3");
+    return ClientTls.build(builder, SslProvider.OPENSSL_REFCNT, "TLSv1.3");
   }
 
   private static SslContext build(SslContextBuilder builder) {
-    return build(builder, SslProvider.OPENSSL, "TLSv1.3");
-  }
-
-  private static SslContext build(
-      SslContextBuilder builder, SslProvider nativeProvider, String... protocols) {
-    try {
-      return builder
-          .sslProvider(OpenSsl.isAvailable() ? nativeProvider : SslProvider.JDK)
-          .protocols(protocols)
-          .build();
-    } catch (SSLException e) {
-      throw new UncheckedIOException(e);
-    }
+    return ClientTls.build(builder, SslProvider.OPENSSL, "TLSv1.3");
   }
 }

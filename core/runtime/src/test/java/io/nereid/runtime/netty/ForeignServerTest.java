@@ -66,7 +66,9 @@ class ForeignServerTest {
       try (Socket tunnel = proxy.accept()) {
         readHead(tunnel);
         writeText(tunnel, "HTTP/1.1 407 Denied\r\ncontent-length: 0\r\n\r\n");
-        assertThat(NettyFixture.takeNext(results)).asString().contains("answered 407");
+        assertThat(NettyFixture.takeNext(results))
+            .asString()
+            .contains("proxy 127.0.0.1", "407 Denied");
       }
     }
   }

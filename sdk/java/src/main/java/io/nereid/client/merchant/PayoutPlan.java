@@ -9,6 +9,7 @@ import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
@@ -21,7 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ public record PayoutPlan(
             balance -> {
               List<PayoutRow> matched = matchBatchReferences(wallet, rows);
               return validateRows(wallet, matched, steps)
-                  .thenApply(_ -> checkRows(wallet, matched, steps, balance));
+                  .thenApply(unused -> checkRows(wallet, matched, steps, balance));
             });
   }
 
@@ -74,7 +75,7 @@ public record PayoutPlan(
     for (int i = 0; i < rows.size(); i++) {
       if (rows.get(i).hasBatchReference()) {
         indexesByRecipient
-            .computeIfAbsent(rows.get(i).payment().recipient(), _ -> new ArrayList<>())
+            .computeIfAbsent(rows.get(i).payment().recipient(), unused -> new ArrayList<>())
             .add(i);
       }
     }
@@ -105,11 +106,12 @@ public record PayoutPlan(
           .ifPresent(
               paid ->
                   paidByAmount
-                      .computeIfAbsent(paid.transfer().terms().amount(), _ -> new ArrayDeque<>())
+                      .computeIfAbsent(
+                          paid.transfer().terms().amount(), unused -> new ArrayDeque<>())
                       .add(payment.reference()));
     }
     List<Optional<String>> paidReferences = new ArrayList<>();
-    SequencedSet<String> unassigned =
+    Set<String> unassigned =
         new LinkedHashSet<>(payments.stream().map(Payment::reference).toList());
     for (Payment payment : payments) {
       Optional<String> paid =
@@ -117,14 +119,16 @@ public record PayoutPlan(
       paid.ifPresent(unassigned::remove);
       paidReferences.add(paid);
     }
-    return paidReferences.stream().map(paid -> paid.orElseGet(unassigned::removeFirst)).toList();
+    return paidReferences.stream()
+        .map(paid -> paid.orElseGet(() -> Backports.removeFirst(unassigned)))
+        .toList();
   }
 
   /** Fills {@code steps} on worker threads, since each recipient's key takes a curve operation. */
   private static CompletableFuture<Void> validateRows(
       AsyncWallet wallet, List<PayoutRow> rows, Step[] steps) {
     CompletableFuture<?>[] tasks =
-        new CompletableFuture<?>[Math.ceilDiv(rows.size(), ROWS_PER_TASK)];
+        new CompletableFuture<?>[Backports.ceilDiv(rows.size(), ROWS_PER_TASK)];
     for (int i = 0; i < tasks.length; i++) {
       int from = i * ROWS_PER_TASK;
       List<PayoutRow> slice = rows.subList(from, Math.min(rows.size(), from + ROWS_PER_TASK));
@@ -190,8 +194,8 @@ public record PayoutPlan(
                         amounts.format(stored.transfer().terms().amount()),
                         amounts.format(payment.amount())));
       }
-      if (steps[i] instanceof Reject(String problem) && problems.size() < MAX_PROBLEMS) {
-        problems.add("line " + rows.get(i).line() + ": " + problem);
+      if (steps[i] instanceof Reject reject && problems.size() < MAX_PROBLEMS) {
+        problems.add("line " + rows.get(i).line() + ": " + reject.problem());
       }
     }
     if (unpaidAmount.signum() > 0 && balance.exiting()) {

@@ -106,21 +106,17 @@ public final class PayoutRun {
         && startedCount < rows.size()
         && startedCount - finishedCount < MAX_OPEN_PAYMENTS) {
       int index = startedCount++;
-      switch (plan.steps().get(index)) {
-        case PayoutPlan.Pay(AsyncWallet.ValidPayment payment) -> startPayment(index, payment);
-        case PayoutPlan.Skip(Payment payment, Hash transferId) -> {
-          results[index] =
-              new RowResult(
-                  new PayoutRow(rows.get(index).line(), payment),
-                  Status.FINAL,
-                  true,
-                  transferId,
-                  "");
-          progress.accept(++finishedCount);
-        }
-        case PayoutPlan.Reject(String problem) ->
-            done.completeExceptionally(
-                new MalformedException("line " + rows.get(index).line() + ": " + problem));
+      PayoutPlan.Step step = plan.steps().get(index);
+      if (step instanceof PayoutPlan.Pay pay) {
+        startPayment(index, pay.payment());
+      } else if (step instanceof PayoutPlan.Skip skip) {
+        PayoutRow row = new PayoutRow(rows.get(index).line(), skip.payment());
+        results[index] = new RowResult(row, Status.FINAL, true, skip.transferId(), "");
+        progress.accept(++finishedCount);
+      } else {
+        done.completeExceptionally(
+            new MalformedException(
+                "line " + rows.get(index).line() + ": " + ((PayoutPlan.Reject) step).problem()));
       }
     }
     if (finishedCount == startedCount) {

@@ -24,7 +24,9 @@ final class PayoutUnits {
 
   private static final Set<String> CODES =
       Stream.of(Locale.getISOCountries())
-          .flatMap(country -> Stream.ofNullable(Currency.getInstance(Locale.of("", country))))
+          .flatMap(
+              country ->
+                  Stream.ofNullable(Currency.getInstance(Locale.forLanguageTag("und-" + country))))
           .map(Currency::getCurrencyCode)
           .filter(code -> !WORDS.contains(code))
           .collect(Collectors.toUnmodifiableSet());

@@ -60,7 +60,7 @@ public final class WebhookForwarder {
   private final Consumer<List<CreditRecord>> creditStore;
   private final Listener listener;
   private int maxRejections = DEFAULT_MAX_REJECTIONS;
-  private Predicate<CreditRecord> isLate = _ -> false;
+  private Predicate<CreditRecord> isLate = unused -> false;
 
   /**
    * @param http reaches {@code endpoint}
@@ -167,7 +167,7 @@ public final class WebhookForwarder {
     }
 
     CompletableFuture<Void> start() {
-      Futures.observe(loop, result, _ -> feed.close(), _ -> feed.close());
+      Futures.observe(loop, result, unused -> feed.close(), unused -> feed.close());
       forwardCredits();
       return result;
     }

@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.core.Backports;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -10,7 +11,7 @@ public record Backoff(long initialMillis, long maxMillis) {
 
   /** Returns the delay after {@code failureCount} failures; at least {@code retryAfterMillis}. */
   public Duration computeDelay(int failureCount, int retryAfterMillis, RandomGenerator random) {
-    long ceiling = Math.min(maxMillis, initialMillis << Math.clamp(failureCount - 1, 0, 24));
+    long ceiling = Math.min(maxMillis, initialMillis << Backports.clamp(failureCount - 1, 0, 24));
     long minimum = Math.max(ceiling / 2, retryAfterMillis);
     return Duration.ofMillis(minimum + random.nextLong(minimum + 1));
   }

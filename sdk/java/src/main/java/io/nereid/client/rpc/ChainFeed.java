@@ -89,7 +89,7 @@ public final class ChainFeed<R> implements AutoCloseable {
       reportFailure(failure);
     }
     fillBuffer();
-    return result.whenComplete((_, _) -> timer.cancel());
+    return result.whenComplete((unused, ignored) -> timer.cancel());
   }
 
   @Override
@@ -120,7 +120,7 @@ public final class ChainFeed<R> implements AutoCloseable {
       observeRead(
           reader
               .verifyRecords(chain, records, Deadline.after(loop, READ_TIMEOUT))
-              .thenApply(_ -> records));
+              .thenApply(unused -> records));
     } else if (stream == null && buffer.size() < PAGE_SIZE) {
       if (getReadSequence() > headSequence) {
         openStream();

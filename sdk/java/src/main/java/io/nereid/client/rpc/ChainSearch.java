@@ -2,6 +2,7 @@ package io.nereid.client.rpc;
 
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.Backports;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,7 @@ public record ChainSearch<R>(ChannelReader reader, Chain<R> chain) {
         .readPage(chain, 1, 1, deadline.getRemaining())
         .thenCompose(
             page ->
-                page.records().isEmpty() || condition.test(page.records().getFirst())
+                page.records().isEmpty() || condition.test(page.records().get(0))
                     ? CompletableFuture.completedFuture(1L)
                     : bisect(condition, 2, page.headSequence() + 1, deadline));
   }
@@ -42,7 +43,7 @@ public record ChainSearch<R>(ChannelReader reader, Chain<R> chain) {
                               .formatted(chain, reader.getChannel(), page.headSequence(), next));
                     }
                     records.addAll(page.records());
-                    return Optional.of(records).filter(_ -> records.size() >= count);
+                    return Optional.of(records).filter(unused -> records.size() >= count);
                   });
         });
   }
@@ -54,7 +55,8 @@ public record ChainSearch<R>(ChannelReader reader, Chain<R> chain) {
     return Futures.repeatUntilPresent(
         deadline.loop(),
         () -> {
-          long from = matches.isEmpty() ? 1 : chain.getLink(matches.getLast()).sequence() + 1;
+          long from =
+              matches.isEmpty() ? 1 : chain.getLink(Backports.getLast(matches)).sequence() + 1;
           int pageSize = Math.min(ChannelReader.MAX_PAGE_SIZE, limit - matches.size());
           return reader
               .findByReference(chain, reference, from, pageSize, deadline.getRemaining())
@@ -62,7 +64,7 @@ public record ChainSearch<R>(ChannelReader reader, Chain<R> chain) {
                   page -> {
                     matches.addAll(page.records());
                     return Optional.of(matches)
-                        .filter(_ -> page.records().isEmpty() || matches.size() >= limit);
+                        .filter(unused -> page.records().isEmpty() || matches.size() >= limit);
                   });
         });
   }
@@ -76,7 +78,7 @@ public record ChainSearch<R>(ChannelReader reader, Chain<R> chain) {
     return readRange(middle, 1, deadline)
         .thenCompose(
             records ->
-                condition.test(records.getFirst())
+                condition.test(records.get(0))
                     ? bisect(condition, low, middle, deadline)
                     : bisect(condition, middle + 1, high, deadline));
   }

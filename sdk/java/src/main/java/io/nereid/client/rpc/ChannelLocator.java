@@ -23,7 +23,7 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
     List<CompletableFuture<Optional<Location>>> searches =
         zones.stream().map(zone -> findChannel(zone, deadline)).toList();
     return Futures.joinAll(searches)
-        .thenApply(_ -> searches.stream().flatMap(search -> search.join().stream()).toList());
+        .thenApply(unused -> searches.stream().flatMap(search -> search.join().stream()).toList());
   }
 
   private CompletableFuture<Optional<Location>> findChannel(int zone, Deadline deadline) {
@@ -36,16 +36,16 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
         .thenApply(
             view ->
                 Optional.of(new Location(zone, view.exiting()))
-                    .filter(_ -> view.creditSequence() > 0))
+                    .filter(unused -> view.creditSequence() > 0))
         .exceptionallyCompose(
-            _ ->
+            unused ->
                 network
                     .createStaleReader(owner, network.getWatchtowers(zone))
                     .getEvidence(timeout)
                     .thenApply(
                         evidence ->
                             Optional.of(new Location(zone, network.getSeals().isSealed(zone)))
-                                .filter(_ -> evidence.credit() != null)))
-        .exceptionally(_ -> Optional.empty());
+                                .filter(ignored -> evidence.credit() != null)))
+        .exceptionally(unused -> Optional.empty());
   }
 }

@@ -103,7 +103,7 @@ public final class ChannelReader {
               }
             },
             createDeadline(timeout))
-        .thenApply(_ -> evidence);
+        .thenApply(unused -> evidence);
   }
 
   public CompletableFuture<TitleProof> getTitleProof(Duration timeout) {
@@ -279,7 +279,8 @@ public final class ChannelReader {
             },
             deadline,
             MAX_CLOCK_CORRECTIONS)
-        .thenCompose(page -> verifyRecords(chain, page.records(), deadline).thenApply(_ -> page));
+        .thenCompose(
+            page -> verifyRecords(chain, page.records(), deadline).thenApply(unused -> page));
   }
 
   private <T> CompletableFuture<T> getJson(

@@ -76,7 +76,7 @@ public final class Futures {
                 result.completeExceptionally(
                     new ApiException(
                         ErrorCode.UNAVAILABLE, "no answer within " + timeout.toMillis() + " ms")));
-    return result.whenComplete((_, _) -> timer.cancel());
+    return result.whenComplete((unused, ignored) -> timer.cancel());
   }
 
   /** Completes once all of {@code futures} have, and fails if any has failed. */

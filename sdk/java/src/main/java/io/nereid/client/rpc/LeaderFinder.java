@@ -54,6 +54,6 @@ public final class LeaderFinder extends ServerSelector {
             select(url);
           }
         },
-        _ -> probedUrls.remove(url));
+        unused -> probedUrls.remove(url));
   }
 }

@@ -12,6 +12,7 @@ import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
@@ -27,7 +28,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /**
  * The ledger's HTTP API. Heads and blocks are signed and verified here; the other answers are the
@@ -96,8 +96,7 @@ public final class LedgerHttpClient {
   /** Like {@link #submitAll}, for any number of claims. Returns true if all are done. */
   public CompletableFuture<Boolean> fileClaims(List<Claim> claims, Deadline deadline) {
     CompletableFuture<Boolean> isDone = CompletableFuture.completedFuture(true);
-    for (List<Claim> batch :
-        claims.stream().gather(Gatherers.windowFixed(MAX_LARGE_CLAIMS)).toList()) {
+    for (List<Claim> batch : Backports.partition(claims, MAX_LARGE_CLAIMS)) {
       isDone =
           isDone.thenCompose(
               earlier ->
@@ -126,7 +125,7 @@ public final class LedgerHttpClient {
                     found ->
                         found.isPresent()
                             ? CompletableFuture.completedFuture(found)
-                            : submit(claim, deadline.getRemaining()).thenApply(_ -> found)),
+                            : submit(claim, deadline.getRemaining()).thenApply(unused -> found)),
         deadline);
   }
 
@@ -135,7 +134,7 @@ public final class LedgerHttpClient {
       Function<Duration, CompletableFuture<Optional<T>>> lookup, Deadline deadline) {
     Duration interval =
         Duration.ofMillis(
-            Math.clamp(genesis.blockIntervalMillis() / 4, 1, MAX_POLL_INTERVAL.toMillis()));
+            Backports.clamp(genesis.blockIntervalMillis() / 4, 1, MAX_POLL_INTERVAL.toMillis()));
     CompletableFuture<Optional<T>> result =
         Futures.repeatUntilPresent(
             server.loop(),
@@ -148,8 +147,9 @@ public final class LedgerHttpClient {
                                 ? CompletableFuture.completedFuture(Optional.of(found))
                                 : Futures.delay(server.loop(), deadline.clamp(interval))
                                     .thenApply(
-                                        _ ->
-                                            Optional.of(found).filter(_ -> deadline.isExpired()))));
+                                        unused ->
+                                            Optional.of(found)
+                                                .filter(ignored -> deadline.isExpired()))));
     return Futures.emptyOn(ErrorCode.UNAVAILABLE, result)
         .thenApply(found -> found.flatMap(Function.identity()));
   }

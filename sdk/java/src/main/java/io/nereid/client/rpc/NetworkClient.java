@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
@@ -11,7 +12,6 @@ import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ public final class NetworkClient {
     this.topology = topology;
     this.keyReadExpiry = Deadline.after(loop, Duration.ZERO);
     this.gateways = new ArrayList<>(topology.listGateways());
-    Collections.shuffle(gateways, loop.getRandom());
+    Backports.shuffle(gateways, loop.getRandom());
     ServerGroup ledgerNode =
         new ServerGroup(
             loop, http, new ServerSelector("the ledger", listUrls(List.of(NodeId.LEDGER)), 0));
@@ -106,7 +106,7 @@ public final class NetworkClient {
   public ServerGroup getWatchtowers(int zone) {
     return watchtowersByZone.computeIfAbsent(
         requireZone(zone),
-        _ -> createGroup("the watchtowers of zone " + zone, topology.getWatchtowers(zone)));
+        unused -> createGroup("the watchtowers of zone " + zone, topology.getWatchtowers(zone)));
   }
 
   /** Returns the whole pool of watchtowers, any of which serves the audit. */
@@ -169,10 +169,12 @@ public final class NetworkClient {
     if (keyReadExpiry.isExpired()) {
       keyReadExpiry = Deadline.after(loop, MAX_KEY_AGE);
       keyRead =
-          ledger.getHead(deadline.clamp(KEY_READ_TIMEOUT)).handle((_, failure) -> failure == null);
+          ledger
+              .getHead(deadline.clamp(KEY_READ_TIMEOUT))
+              .handle((unused, failure) -> failure == null);
     }
     return keyRead.thenCompose(
-        _ -> verifier.verify(zone, receipt, EvidenceVerifier::verifyReceipt, deadline));
+        unused -> verifier.verify(zone, receipt, EvidenceVerifier::verifyReceipt, deadline));
   }
 
   /** Returns {@code zone} if the network has it. */

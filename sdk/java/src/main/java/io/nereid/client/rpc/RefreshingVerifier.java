@@ -3,6 +3,7 @@ package io.nereid.client.rpc;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
@@ -77,7 +78,7 @@ public final class RefreshingVerifier {
   /** Returns {@code item}, which a server of {@code zone} sent, if {@code check} accepts it. */
   public <T> CompletableFuture<T> verify(
       int zone, T item, BiConsumer<EvidenceVerifier, T> check, Deadline deadline) {
-    return verifyAll(zone, List.of(item), check, deadline).thenApply(_ -> item);
+    return verifyAll(zone, List.of(item), check, deadline).thenApply(unused -> item);
   }
 
   /** Like {@link #verify}, for many items in parallel. */
@@ -91,7 +92,7 @@ public final class RefreshingVerifier {
                 return verifyAll(zone, items, check, deadline);
               }
               return Futures.limitWait(loop, refreshKeys(zone), deadline.getRemaining())
-                  .handle((_, refreshFailure) -> refreshFailure == null)
+                  .handle((unused, refreshFailure) -> refreshFailure == null)
                   .thenCompose(
                       isAnswered -> {
                         if (used != verifier) {
@@ -125,7 +126,7 @@ public final class RefreshingVerifier {
                   ? CompletableFuture.failedFuture(
                       new ApiException(ErrorCode.UNAVAILABLE, Futures.describeFailure(failure)))
                   : Futures.delay(loop, deadline.clamp(CONFIRMATION_INTERVAL))
-                      .thenCompose(_ -> verifyWhenConfirmed(zone, items, check, deadline));
+                      .thenCompose(unused -> verifyWhenConfirmed(zone, items, check, deadline));
             });
   }
 
@@ -159,7 +160,7 @@ public final class RefreshingVerifier {
     Futures.observe(
         loop,
         Futures.joinAll(requests),
-        _ -> refresh.complete(null),
+        unused -> refresh.complete(null),
         failure -> {
           if (requests.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
             refresh.completeExceptionally(failure);
@@ -173,8 +174,10 @@ public final class RefreshingVerifier {
   private <T> CompletableFuture<Void> runChecks(
       List<T> items, BiConsumer<EvidenceVerifier, T> check) {
     EvidenceVerifier current = verifier;
-    int taskSize = Math.max(MIN_ITEMS_PER_TASK, Math.ceilDiv(items.size(), loop.getWorkerCount()));
-    CompletableFuture<?>[] tasks = new CompletableFuture<?>[Math.ceilDiv(items.size(), taskSize)];
+    int taskSize =
+        Math.max(MIN_ITEMS_PER_TASK, Backports.ceilDiv(items.size(), loop.getWorkerCount()));
+    CompletableFuture<?>[] tasks =
+        new CompletableFuture<?>[Backports.ceilDiv(items.size(), taskSize)];
     for (int i = 0; i < tasks.length; i++) {
       List<T> slice = items.subList(i * taskSize, Math.min(items.size(), (i + 1) * taskSize));
       CompletableFuture<Void> task = new CompletableFuture<>();

@@ -69,7 +69,7 @@ final class RetryingCall<T> {
     deadlineTimer = loop.schedule(timeout, () -> failWithTimeout(timeout));
     sendAttempt();
     result.whenComplete(
-        (_, _) -> {
+        (unused, ignored) -> {
           deadlineTimer.cancel();
           timer.cancel();
           attemptsByUrl.values().forEach(attempt -> attempt.exchange.cancel());

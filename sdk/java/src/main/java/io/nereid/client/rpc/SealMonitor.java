@@ -1,6 +1,7 @@
 package io.nereid.client.rpc;
 
 import io.nereid.client.ZoneSealedException;
+import io.nereid.protocol.core.Backports;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class SealMonitor {
       headExpiry = Deadline.after(loop, CHECK_INTERVAL);
       headRead = ledger.getHead(LEDGER_TIMEOUT);
     }
-    return Futures.limitWait(loop, headRead, timeout).handle((_, _) -> isSealed(zone));
+    return Futures.limitWait(loop, headRead, timeout).handle((unused, ignored) -> isSealed(zone));
   }
 
   /** Returns the result of {@code call} to {@code zone}, or fails with ZoneSealedException. */
@@ -56,7 +57,8 @@ public final class SealMonitor {
     CompletableFuture<T> result = call.get();
     Cancellable timer =
         loop.scheduleRepeating(
-            Duration.ofMillis(Math.clamp(timeout.toMillis() / 2, 1, CHECK_INTERVAL.toMillis())),
+            Duration.ofMillis(
+                Backports.clamp(timeout.toMillis() / 2, 1, CHECK_INTERVAL.toMillis())),
             () ->
                 Futures.observe(
                     loop,
@@ -66,7 +68,7 @@ public final class SealMonitor {
                         result.completeExceptionally(new ZoneSealedException(zone));
                       }
                     },
-                    _ -> {}));
-    return result.whenComplete((_, _) -> timer.cancel());
+                    unused -> {}));
+    return result.whenComplete((unused, ignored) -> timer.cancel());
   }
 }

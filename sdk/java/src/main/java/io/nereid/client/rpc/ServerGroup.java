@@ -40,7 +40,7 @@ public record ServerGroup(EventLoop loop, HttpClient http, ServerSelector select
   /** Passes the body of the first successful response to {@code decoder}. */
   public <T> CompletableFuture<T> fetch(
       HttpRequest request, Function<byte[], T> decoder, Duration timeout) {
-    return new RetryingCall<>(this, request, _ -> BodyReader.buffer(decoder)).start(timeout);
+    return new RetryingCall<>(this, request, unused -> BodyReader.buffer(decoder)).start(timeout);
   }
 
   static HttpRequest createPost(String path, String contentType, byte[] body) {

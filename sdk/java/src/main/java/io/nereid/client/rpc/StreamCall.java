@@ -57,7 +57,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     lastActivityTime = loop.nanoTime();
     try {
       lines.accept(data);
-    } catch (MalformedException _) {
+    } catch (MalformedException unused) {
       close();
     }
   }

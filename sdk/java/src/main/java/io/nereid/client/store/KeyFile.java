@@ -1,6 +1,7 @@
 package io.nereid.client.store;
 
 import io.nereid.client.MisdecodedText;
+import io.nereid.crypto.Argon2id;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
@@ -21,8 +22,6 @@ import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
-import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
-import org.bouncycastle.crypto.params.Argon2Parameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,20 +137,13 @@ public record KeyFile(
 
   private static byte[] runCipher(
       int mode, EncryptedSeed input, char[] passphrase, Address address) {
-    Argon2BytesGenerator kdf = new Argon2BytesGenerator();
-    kdf.init(
-        new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
-            .withMemoryAsKB(input.memoryKib)
-            .withIterations(input.iterations)
-            .withParallelism(input.parallelism)
-            .withSalt(input.salt.toBytes())
-            .build());
-    byte[] cipherKey = new byte[32];
     // Keyboards differ in how they compose accented letters.
-    kdf.generateBytes(
-        Normalizer.normalize(CharBuffer.wrap(passphrase), Normalizer.Form.NFC)
-            .getBytes(StandardCharsets.UTF_8),
-        cipherKey);
+    byte[] cipherKey =
+        new Argon2id(input.memoryKib, input.iterations, input.parallelism)
+            .deriveKey(
+                Normalizer.normalize(CharBuffer.wrap(passphrase), Normalizer.Form.NFC)
+                    .getBytes(StandardCharsets.UTF_8),
+                input.salt.toBytes());
     try {
       Cipher cipher = Cipher.getInstance("ChaCha20-Poly1305");
       // Each salt gives a new key that encrypts one message, so a constant nonce is safe.

@@ -89,7 +89,7 @@ public final class KeyValueLog implements AutoCloseable {
     this.checkpointPosition = checkpointFile.read().map(CHECKPOINT_CODEC::decode).orElse(0L);
     log.replay(
         checkpointPosition,
-        (_, bytes) -> {
+        (unused, bytes) -> {
           if (RECORD_CODEC.decode(bytes) instanceof Commit commit) {
             rootPosition = Objects.requireNonNullElse(commit.rootPosition, NO_POSITION);
           }

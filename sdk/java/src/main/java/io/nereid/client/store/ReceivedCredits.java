@@ -6,6 +6,7 @@ import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.config.JsonFiles;
@@ -69,7 +70,7 @@ public final class ReceivedCredits {
       deleteCoveredFiles();
     }
     List<CreditRecord> needed = StoredCredits.selectForExit(credits, booksHeight);
-    CreditRecord last = needed.getLast();
+    CreditRecord last = Backports.getLast(needed);
     long height = StoredCredits.getHeight(last);
     if (height > booksHeight || last.getCreditSequence() > latestSequence) {
       // Names sort by age, and tell which files the books cover.

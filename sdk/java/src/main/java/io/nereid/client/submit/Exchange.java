@@ -231,7 +231,7 @@ final class Exchange implements HttpClient.Listener {
                 outcome,
                 (keys, item) -> item.verify(submission.transfer(), keys),
                 Deadline.after(loop, TIMEOUT)),
-        _ -> {
+        unused -> {
           deliver(index, outcome);
           finishCheck();
         },

@@ -95,7 +95,7 @@ public final class Submitter {
     Map<Integer, List<Integer>> indexesByZone = new TreeMap<>();
     for (int i = 0; i < authorizations.size(); i++) {
       int zone = authorizations.get(i).request().channel().zone();
-      indexesByZone.computeIfAbsent(zone, _ -> new ArrayList<>()).add(i);
+      indexesByZone.computeIfAbsent(zone, unused -> new ArrayList<>()).add(i);
     }
     ChannelView[] views = new ChannelView[authorizations.size()];
     List<CompletableFuture<Void>> reads = new ArrayList<>();
@@ -112,7 +112,7 @@ public final class Submitter {
           }
         });
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> Arrays.asList(views));
+        .thenApply(unused -> Arrays.asList(views));
   }
 
   private static void storeViews(

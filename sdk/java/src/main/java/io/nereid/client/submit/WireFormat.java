@@ -35,7 +35,7 @@ public enum WireFormat {
     byte[] body =
         this == BATCH
             ? BatchFormat.SUBMISSIONS.encode(submissions)
-            : Json.encode(submissions.getFirst());
+            : Json.encode(submissions.get(0));
     return new HttpRequest(
         "POST", path, Map.of(), Map.of("content-type", contentType), new Bytes(body));
   }

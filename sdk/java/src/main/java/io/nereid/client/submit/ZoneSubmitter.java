@@ -128,8 +128,8 @@ final class ZoneSubmitter implements Exchange.Owner {
   @Override
   public void onOutcome(Exchange exchange, QueuedTransfer transfer, Outcome outcome) {
     inFlightCount--;
-    if (outcome instanceof Outcome.Failed(ApiError error) && !error.outcomeKnown()) {
-      handleError(exchange, transfer, error);
+    if (outcome instanceof Outcome.Failed failed && !failed.error().outcomeKnown()) {
+      handleError(exchange, transfer, failed.error());
       return;
     }
     failureCount = 0;
@@ -227,7 +227,7 @@ final class ZoneSubmitter implements Exchange.Owner {
         countQueued() >= options.format().getMaxItems()
             ? 0
             : Math.min(
-                MAX_SPACING_NANOS, Math.powExact((long) exchanges.size(), 3) * SPACING_UNIT_NANOS);
+                MAX_SPACING_NANOS, (long) Math.pow(exchanges.size(), 3) * SPACING_UNIT_NANOS);
     return Math.max(resumeTime - now, lastSendTime + spacing - now);
   }
 

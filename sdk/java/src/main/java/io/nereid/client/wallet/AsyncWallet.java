@@ -210,7 +210,7 @@ public final class AsyncWallet implements AutoCloseable {
    */
   public Optional<String> findNearDuplicate(Payment payment) {
     return Optional.ofNullable(payments.getChecks().findMisdecodedPayment(payment))
-        .map(_ -> MisdecodedText.decodeAsAscii(payment.toKey().reference()))
+        .map(unused -> MisdecodedText.decodeAsAscii(payment.toKey().reference()))
         .or(
             () ->
                 store
@@ -230,9 +230,9 @@ public final class AsyncWallet implements AutoCloseable {
             view ->
                 payments
                     .waitUntilIdle(timeout)
-                    .thenCompose(_ -> history.indexGap(timeout))
-                    .thenCompose(_ -> history.indexPendingStates(timeout))
-                    .thenApply(_ -> createBalance(view)));
+                    .thenCompose(unused -> history.indexGap(timeout))
+                    .thenCompose(unused -> history.indexPendingStates(timeout))
+                    .thenApply(unused -> createBalance(view)));
   }
 
   /** Like {@link #refreshEvidence}, and finds the channel's exit and the key's other channels. */
@@ -241,7 +241,7 @@ public final class AsyncWallet implements AutoCloseable {
         context.otherChannels().discoverChannels(createDeadline(timeout));
     CompletableFuture<?> exit = Futures.emptyOn(ErrorCode.UNAVAILABLE, getExitStatus(timeout));
     return refreshEvidence(timeout)
-        .thenCombine(CompletableFuture.allOf(channels, exit), (source, _) -> source);
+        .thenCombine(CompletableFuture.allOf(channels, exit), (source, unused) -> source);
   }
 
   /** Stores the latest evidence of the zone or, if it is silent, of the watchtowers. */
@@ -254,7 +254,7 @@ public final class AsyncWallet implements AutoCloseable {
                 getAddress().zone(), createDeadline(timeout).clamp(SealMonitor.CHECK_INTERVAL));
     return refresher
         .refreshFromAnySource(createDeadline(timeout))
-        .thenCombine(head, (source, _) -> source);
+        .thenCombine(head, (source, unused) -> source);
   }
 
   public EvidenceBackup exportEvidence() {
@@ -289,10 +289,10 @@ public final class AsyncWallet implements AutoCloseable {
             getReader()
                 .verifyEvidence(new ChannelEvidence(backup.evidence().state(), null), timeout))
         .thenCompose(
-            _ ->
+            unused ->
                 store.commitAfter(
                     getReader().verifyRecords(Chain.CREDITS, credits, createDeadline(timeout)),
-                    _ -> credits.forEach(store.getCredits()::add)));
+                    ignored -> credits.forEach(store.getCredits()::add)));
   }
 
   /**

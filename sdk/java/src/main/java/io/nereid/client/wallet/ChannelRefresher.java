@@ -56,10 +56,11 @@ final class ChannelRefresher {
             .thenCompose(
                 view ->
                     firstEvidence
-                        .thenCompose(_ -> fetchEvidenceIfBehind(view, deadline))
+                        .thenCompose(unused -> fetchEvidenceIfBehind(view, deadline))
                         .thenCompose(
-                            _ -> history.indexOrphans(view.sequence(), deadline.getRemaining()))
-                        .thenApply(_ -> view));
+                            unused ->
+                                history.indexOrphans(view.sequence(), deadline.getRemaining()))
+                        .thenApply(unused -> view));
     return store.commitAfter(
         current,
         view -> {
@@ -74,7 +75,7 @@ final class ChannelRefresher {
   /** Like {@link #refreshFromZone}, and indexes the key's new payments in other zones. */
   CompletableFuture<ChannelView> refreshAllChannels(Deadline deadline) {
     return refreshFromZone(deadline)
-        .thenCombine(otherChannels.indexOpenChannels(deadline), (view, _) -> view);
+        .thenCombine(otherChannels.indexOpenChannels(deadline), (view, unused) -> view);
   }
 
   /**
@@ -84,13 +85,13 @@ final class ChannelRefresher {
   CompletableFuture<EvidenceSource> refreshFromAnySource(Deadline deadline) {
     Duration share = deadline.getRemaining().dividedBy(2);
     return storeEvidence(zoneReader.getEvidence(share))
-        .thenApply(_ -> EvidenceSource.ZONE)
-        .exceptionallyCompose(_ -> refreshFromWatchtowers(deadline.clamp(share)));
+        .thenApply(unused -> EvidenceSource.ZONE)
+        .exceptionallyCompose(unused -> refreshFromWatchtowers(deadline.clamp(share)));
   }
 
   /** Completes once the verified {@code evidence} is durable. */
   CompletableFuture<Void> storeEvidence(CompletableFuture<ChannelEvidence> evidence) {
-    return store.commitAfter(evidence, store::mergeEvidence).thenApply(_ -> null);
+    return store.commitAfter(evidence, store::mergeEvidence).thenApply(unused -> null);
   }
 
   private CompletableFuture<Void> fetchEvidenceIfBehind(ChannelView view, Deadline deadline) {
@@ -116,7 +117,8 @@ final class ChannelRefresher {
     for (ChannelReader reader : watchtowerReaders) {
       anyAnswered =
           anyAnswered.thenCombine(
-              storeEvidence(reader.getEvidence(timeout)).handle((_, failure) -> failure == null),
+              storeEvidence(reader.getEvidence(timeout))
+                  .handle((unused, failure) -> failure == null),
               Boolean::logicalOr);
     }
     return anyAnswered.thenApply(

@@ -40,7 +40,7 @@ record Deposits(WalletContext wallet) {
     return Futures.emptyOn(ErrorCode.UNAVAILABLE, result)
         .thenCombine(
             discovery,
-            (known, _) -> known.orElse(createResult(Status.UNKNOWN, order, reference, false)));
+            (known, unused) -> known.orElse(createResult(Status.UNKNOWN, order, reference, false)));
   }
 
   private CompletableFuture<Optional<DepositOrder>> findEarlierOrder(
@@ -54,18 +54,19 @@ record Deposits(WalletContext wallet) {
         lookups.add(
             getLedger()
                 .findDeposit(order.computeId(), deadline.getRemaining())
-                .thenApply(found -> found.map(_ -> order)));
+                .thenApply(found -> found.map(unused -> order)));
       }
     }
     return Futures.joinAll(lookups)
-        .thenApply(_ -> lookups.stream().flatMap(lookup -> lookup.join().stream()).findFirst());
+        .thenApply(
+            unused -> lookups.stream().flatMap(lookup -> lookup.join().stream()).findFirst());
   }
 
   private CompletableFuture<Status> submitOrder(
       DepositOrder order, SigningKey accountKey, Deadline deadline) {
     return requireOpenChannel(deadline)
         .thenCompose(
-            _ ->
+            unused ->
                 getLedger()
                     .submitUntilFound(
                         order.sign(accountKey),

@@ -2,6 +2,7 @@ package io.nereid.client.wallet;
 
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.CreditRecord;
@@ -34,7 +35,7 @@ public record EvidenceBackup(
         VERSION,
         networkId,
         address,
-        new ChannelEvidence(state, credits.isEmpty() ? null : credits.getLast()),
+        new ChannelEvidence(state, credits.isEmpty() ? null : Backports.getLast(credits)),
         credits.size() < 2 ? null : List.copyOf(credits.subList(0, credits.size() - 1)));
   }
 

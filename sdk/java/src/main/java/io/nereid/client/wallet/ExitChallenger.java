@@ -98,7 +98,7 @@ public final class ExitChallenger implements AutoCloseable {
                       challenges.ifPresent(debits -> debits.forEach(listener));
                       return Futures.delay(loop, caughtUp ? blockInterval : Duration.ZERO);
                     })
-                .thenApply(_ -> Optional.empty()));
+                .thenApply(unused -> Optional.empty()));
   }
 
   /** Closes the files. The event loop must have stopped. */
@@ -114,12 +114,12 @@ public final class ExitChallenger implements AutoCloseable {
         stalePayers.size() >= MAX_STALE_EXITS
             ? CompletableFuture.completedFuture(null)
             : readReceipts()
-                .thenCompose(_ -> commit())
-                .thenCompose(_ -> ledger.getHead(READ_TIMEOUT))
+                .thenCompose(unused -> commit())
+                .thenCompose(unused -> ledger.getHead(READ_TIMEOUT))
                 .thenCompose(this::readExits);
     return reads
-        .thenCompose(_ -> fileChallenges())
-        .thenCompose(challenges -> commit().thenApply(_ -> challenges));
+        .thenCompose(unused -> fileChallenges())
+        .thenCompose(challenges -> commit().thenApply(unused -> challenges));
   }
 
   private CompletableFuture<Void> readReceipts() {
@@ -129,7 +129,7 @@ public final class ExitChallenger implements AutoCloseable {
             zoneReader
                 .readPage(Chain.CREDITS, from, ChannelReader.MAX_PAGE_SIZE, READ_TIMEOUT)
                 .exceptionallyCompose(
-                    _ ->
+                    unused ->
                         watchtowerReader.readPage(
                             Chain.CREDITS, from, ChannelReader.MAX_PAGE_SIZE, READ_TIMEOUT)))
         .thenAccept(page -> page.ifPresent(this::storeReceipts));
@@ -163,7 +163,7 @@ public final class ExitChallenger implements AutoCloseable {
         reads =
             reads
                 .thenCompose(
-                    _ ->
+                    unused ->
                         ledger.readExits(
                             payerZone, exitCounts.get(payerZone), EXIT_PAGE_SIZE, READ_TIMEOUT))
                 .thenAccept(page -> storeExits(payerZone, page));

@@ -45,7 +45,8 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
                 .thenApply(
                     page -> {
                       page.records().forEach(record -> from[0] = record.terms().sequence() + 1);
-                      return Optional.of(page.headSequence()).filter(_ -> page.records().isEmpty());
+                      return Optional.of(page.headSequence())
+                          .filter(unused -> page.records().isEmpty());
                     }));
   }
 
@@ -69,7 +70,7 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (StateRecord pending : store.listPendingStates()) {
       long sequence = pending.terms().sequence();
-      done = done.thenCompose(_ -> indexState(sequence, timeout));
+      done = done.thenCompose(unused -> indexState(sequence, timeout));
     }
     return done;
   }
@@ -98,9 +99,9 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
                         records.forEach(store::putState);
                         store.shrinkGap(start, start + count - 1);
                       })
-                  .thenApply(records -> Optional.of(records).filter(_ -> next[0] > to));
+                  .thenApply(records -> Optional.of(records).filter(unused -> next[0] > to));
             })
-        .thenApply(_ -> null);
+        .thenApply(unused -> null);
   }
 
   private CompletableFuture<Chain.Page<StateRecord>> storePage(

@@ -64,7 +64,7 @@ final class LedgerOperations {
         ledger.findExit(owner.channel(), timeout),
         exit ->
             exit.filter(view -> view.phase() != ExitView.Phase.QUEUED)
-                .ifPresent(_ -> store.markExiting()));
+                .ifPresent(unused -> store.markExiting()));
   }
 
   /** Files the claim of a signed withdrawal, as watchtowers also do, and waits for its payout. */
@@ -129,26 +129,26 @@ final class LedgerOperations {
               List<Claim> afterExit = new ArrayList<>(zone.isSealed() ? List.of() : proofs);
               if (credits.size() > 1) {
                 afterExit.add(
-                    new Claim.Challenge(owner.channel(), null, credits.getFirst().credit(), null));
+                    new Claim.Challenge(owner.channel(), null, credits.get(0).credit(), null));
               }
               return fileUntilDone(
                       zone.isSealed() ? proofs : List.of(),
                       Deadline.after(network.getLoop(), deadline.getRemaining().dividedBy(2)))
-                  .thenCompose(_ -> fileExit(deadline))
+                  .thenCompose(unused -> fileExit(deadline))
                   .thenCompose(
                       exit ->
                           Futures.emptyOn(
                                   ErrorCode.UNAVAILABLE, ledger.fileClaims(afterExit, deadline))
-                              .thenApply(_ -> exit));
+                              .thenApply(unused -> exit));
             });
   }
 
   private CompletableFuture<?> fileUntilDone(List<Claim> claims, Deadline deadline) {
     return ledger.pollUntilFound(
-        _ ->
+        unused ->
             ledger
                 .fileClaims(claims, deadline)
-                .thenApply(isDone -> Optional.of(true).filter(_ -> isDone)),
+                .thenApply(isDone -> Optional.of(true).filter(ignored -> isDone)),
         deadline);
   }
 
@@ -172,9 +172,9 @@ final class LedgerOperations {
                     });
     // The first submission also raises an earlier exit that had older evidence.
     return Futures.emptyOn(ErrorCode.CLAIM_REJECTED, ledger.submit(claim, deadline.getRemaining()))
-        .thenCompose(_ -> ledger.submitUntilFound(claim, findIncluded, deadline))
+        .thenCompose(unused -> ledger.submitUntilFound(claim, findIncluded, deadline))
         .thenApply(
-            _ ->
+            unused ->
                 lastView.stream()
                     .findAny()
                     .orElseThrow(

@@ -64,12 +64,14 @@ record OtherChannels(NetworkClient network, ReadCredentials owner, WalletStore s
                             : indexStates(zoneReader, channel, timeout))
                         .thenApply(head -> new OtherChannel(zone, head, view.exiting())))
             .exceptionallyCompose(
-                _ -> {
+                unused -> {
                   boolean isSealed = network.getSeals().isSealed(zone);
                   CompletableFuture<Long> head =
                       indexStates(network.createWatchtowerReader(credentials), channel, timeout);
                   // A zone that was lost with its watchtowers must not stop the key for good.
-                  return (isSealed ? head.exceptionally(_ -> channel.indexedSequence()) : head)
+                  return (isSealed
+                          ? head.exceptionally(ignored -> channel.indexedSequence())
+                          : head)
                       .thenApply(sequence -> new OtherChannel(zone, sequence, isSealed));
                 });
     return store.commitAfter(indexed, store::putOtherChannel);

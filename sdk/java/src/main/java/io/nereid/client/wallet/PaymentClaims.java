@@ -1,11 +1,11 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /** Packs proofs of payments into as few ledger claims as possible. */
 final class PaymentClaims {
@@ -20,9 +20,6 @@ final class PaymentClaims {
   }
 
   private static <T> List<Claim> pack(List<T> proofs, Function<List<T>, Claim> factory) {
-    return proofs.stream()
-        .gather(Gatherers.windowFixed(Claim.Payments.MAX_PAYMENTS))
-        .map(factory)
-        .toList();
+    return Backports.partition(proofs, Claim.Payments.MAX_PAYMENTS).stream().map(factory).toList();
   }
 }

@@ -34,15 +34,16 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     return wallet
         .refresher()
         .refreshAllChannels(zoneDeadline)
-        .thenCompose(_ -> search(wallet.zoneHistory(), key, reference, zoneDeadline.getRemaining()))
-        .handle((_, failure) -> Optional.ofNullable(failure).map(Futures::unwrap))
+        .thenCompose(
+            unused -> search(wallet.zoneHistory(), key, reference, zoneDeadline.getRemaining()))
+        .handle((unused, failure) -> Optional.ofNullable(failure).map(Futures::unwrap))
         .thenCompose(
             failure ->
                 (failure.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : search(wallet.watchtowerHistory(), key, reference, reserve)
-                            .exceptionally(_ -> null))
-                    .thenCompose(_ -> describePayment(key, failure.orElse(null), deadline)));
+                            .exceptionally(unused -> null))
+                    .thenCompose(unused -> describePayment(key, failure.orElse(null), deadline)));
   }
 
   /** Returns the stored payments that are unknown or pending. */
@@ -69,7 +70,7 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
       HistoryIndexer history, Payment.Key key, String reference, Duration timeout) {
     StateRecord stored = findRecord(key);
     if (stored == null) {
-      return history.searchPayment(key.recipient(), reference, timeout).thenApply(_ -> null);
+      return history.searchPayment(key.recipient(), reference, timeout).thenApply(unused -> null);
     }
     return stored.status() == StateRecord.Status.PENDING
             && stored.terms().sender().equals(wallet.owner().channel())
@@ -103,7 +104,7 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
         record.terms().isWithdrawal()
             ? ledger.checkWithdrawal(result, deadline)
             : CompletableFuture.completedFuture(result);
-    return wallet.store().commitAfter(current, _ -> {}).thenApply(PaymentLookup::fromResult);
+    return wallet.store().commitAfter(current, unused -> {}).thenApply(PaymentLookup::fromResult);
   }
 
   private @Nullable StateRecord findRecord(Payment.Key key) {

@@ -8,6 +8,7 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -15,7 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,8 @@ final class PaymentQueue implements Pipeline.Listener {
   private final SealMonitor seals;
   private final Pipeline pipeline;
   private final PaymentChecks checks;
-  private final SequencedSet<PaymentCall> openCalls = new LinkedHashSet<>();
-  private final SequencedSet<PaymentCall> queue = new LinkedHashSet<>();
+  private final Set<PaymentCall> openCalls = new LinkedHashSet<>();
+  private final Set<PaymentCall> queue = new LinkedHashSet<>();
   private @Nullable CompletableFuture<Void> idleWaiter;
   private @Nullable String lastReadFailure;
   private long startedRefreshCount;
@@ -84,11 +85,12 @@ final class PaymentQueue implements Pipeline.Listener {
     if (precondition == null) {
       enqueue(call);
     } else {
-      Futures.observe(loop, precondition, _ -> enqueue(call), failure -> failCall(call, failure));
+      Futures.observe(
+          loop, precondition, unused -> enqueue(call), failure -> failCall(call, failure));
     }
     scheduleSealCheck();
     return call.result.whenComplete(
-        (_, _) -> {
+        (unused, ignored) -> {
           timer.cancel();
           openCalls.remove(call);
         });
@@ -138,7 +140,12 @@ final class PaymentQueue implements Pipeline.Listener {
 
   @Override
   public void onRetry(List<PaymentCall> calls) {
-    calls.reversed().forEach(queue::addFirst);
+    if (!calls.isEmpty()) {
+      List<PaymentCall> later = List.copyOf(queue);
+      queue.clear();
+      queue.addAll(calls);
+      queue.addAll(later);
+    }
     onProgress();
   }
 
@@ -168,8 +175,8 @@ final class PaymentQueue implements Pipeline.Listener {
       pipeline.orphanAll();
       resolveInSealedZone();
     } else if (pipeline.catchUp()) {
-      while (!queue.isEmpty() && !pipeline.isFull() && dispatchCall(queue.getFirst())) {
-        queue.removeFirst();
+      while (!queue.isEmpty() && !pipeline.isFull() && dispatchCall(queue.iterator().next())) {
+        Backports.removeFirst(queue);
       }
     } else if (!queue.isEmpty()) {
       refreshChannel();
@@ -252,7 +259,7 @@ final class PaymentQueue implements Pipeline.Listener {
       return;
     }
     long number = ++startedRefreshCount;
-    PaymentCall first = queue.getFirst();
+    PaymentCall first = queue.iterator().next();
     // A store that may lack states would need a search next, so starting it saves a round trip.
     CompletableFuture<Void> search =
         first.searchedSequence == 0 && (store.getLatestSequence() == 0 || store.getGapEnd() > 0)
@@ -262,7 +269,7 @@ final class PaymentQueue implements Pipeline.Listener {
         wallet
             .refresher()
             .refreshAllChannels(Deadline.after(loop, READ_TIMEOUT))
-            .thenCompose(_ -> search)
+            .thenCompose(unused -> search)
             .thenRun(() -> lastCompletedRefresh = number));
   }
 
@@ -308,8 +315,8 @@ final class PaymentQueue implements Pipeline.Listener {
                 .toList());
     observeRead(
         store.commitAfter(
-            searches.exceptionally(_ -> null),
-            _ -> calls.stream().filter(queue::remove).forEach(this::endCallInSealedZone)));
+            searches.exceptionally(unused -> null),
+            unused -> calls.stream().filter(queue::remove).forEach(this::endCallInSealedZone)));
   }
 
   private void endCallInSealedZone(PaymentCall call) {
@@ -334,7 +341,10 @@ final class PaymentQueue implements Pipeline.Listener {
           if (pipeline.getUnconfirmedCount() > 0
               && store.getConfirmedSequence() == confirmedSequence) {
             Futures.observe(
-                loop, seals.checkSeal(wallet.getZone(), READ_TIMEOUT), _ -> onProgress(), _ -> {});
+                loop,
+                seals.checkSeal(wallet.getZone(), READ_TIMEOUT),
+                unused -> onProgress(),
+                unused -> {});
           }
           scheduleSealCheck();
         });
@@ -345,7 +355,7 @@ final class PaymentQueue implements Pipeline.Listener {
     Futures.observe(
         loop,
         read,
-        _ -> {
+        unused -> {
           isReading = false;
           lastReadFailure = null;
           onProgress();

@@ -7,11 +7,9 @@ import io.nereid.client.submit.OutcomeListener;
 import io.nereid.client.submit.Submitter;
 import io.nereid.client.submit.SubmitterObserver;
 import io.nereid.client.submit.SubmitterOptions;
-import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
@@ -21,8 +19,6 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.evidence.Inclusion;
-import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import java.time.temporal.ChronoUnit;
@@ -92,8 +88,8 @@ final class Pipeline {
         new SubmitterObserver() {
           @Override
           public void onOutcome(String url, Submission submission, Outcome outcome) {
-            if (outcome instanceof Outcome.Failed(ApiError error) && error.zoneTime() != null) {
-              clock.setTime(error.zoneTime());
+            if (outcome instanceof Outcome.Failed failed && failed.error().zoneTime() != null) {
+              clock.setTime(failed.error().zoneTime());
             }
           }
         };
@@ -284,28 +280,29 @@ final class Pipeline {
   }
 
   private void acceptOutcome(TrackedTransfer transfer, Outcome outcome) {
-    switch (outcome) {
-      case Outcome.Final(Receipt receipt) ->
-          acceptDebit(transfer, receipt.debit(), StateRecord.Status.FINAL, receipt.credit());
-      case Outcome.Pending(DebitEvidence debit) ->
-          acceptDebit(transfer, debit, StateRecord.Status.PENDING, null);
-      case Outcome.Withdrawal(DebitEvidence debit) ->
-          acceptDebit(transfer, debit, StateRecord.Status.WITHDRAWAL, null);
-      case Outcome.Reclaimed(DebitEvidence debit) ->
-          acceptDebit(transfer, debit, StateRecord.Status.RECLAIMED, null);
-      case Outcome.Delivered(DebitEvidence debit) ->
-          acceptDebit(transfer, debit, StateRecord.Status.DELIVERED, null);
-      case Outcome.Refused(RefusalReason reason, Inclusion inclusion) -> {
-        clock.observeBlock(inclusion.header());
-        transfer.abandonReason = AbandonReason.fromRefusal(reason);
+    if (outcome instanceof Outcome.Final paid) {
+      acceptDebit(
+          transfer, paid.receipt().debit(), StateRecord.Status.FINAL, paid.receipt().credit());
+    } else if (outcome instanceof Outcome.Pending pending) {
+      acceptDebit(transfer, pending.debit(), StateRecord.Status.PENDING, null);
+    } else if (outcome instanceof Outcome.Withdrawal withdrawal) {
+      acceptDebit(transfer, withdrawal.debit(), StateRecord.Status.WITHDRAWAL, null);
+    } else if (outcome instanceof Outcome.Reclaimed reclaimed) {
+      acceptDebit(transfer, reclaimed.debit(), StateRecord.Status.RECLAIMED, null);
+    } else if (outcome instanceof Outcome.Delivered delivered) {
+      acceptDebit(transfer, delivered.debit(), StateRecord.Status.DELIVERED, null);
+    } else if (outcome instanceof Outcome.Refused refused) {
+      clock.observeBlock(refused.inclusion().header());
+      transfer.abandonReason = AbandonReason.fromRefusal(refused.reason());
+    } else if (outcome instanceof Outcome.Conflict) {
+      if (isUnconfirmed(transfer)) {
+        conflictSequence = Math.max(conflictSequence, transfer.getSequence());
       }
-      case Outcome.Conflict _ -> {
-        if (isUnconfirmed(transfer)) {
-          conflictSequence = Math.max(conflictSequence, transfer.getSequence());
-        }
-        transfer.abandonReason = AbandonReason.CONFLICT;
-      }
-      case Outcome.Failed _ -> transfer.abandonReason = AbandonReason.REJECTED;
+      transfer.abandonReason = AbandonReason.CONFLICT;
+    } else if (outcome instanceof Outcome.Failed) {
+      transfer.abandonReason = AbandonReason.REJECTED;
+    } else {
+      throw new AssertionError("no handler for " + outcome.getClass());
     }
     advance();
   }

@@ -1,5 +1,7 @@
 package io.nereid.runtime.disk;
 
+import io.nereid.protocol.core.Backports;
+
 /**
  * Decides what a log writes besides its records. Padding makes small syncs faster, but writes every
  * byte twice, and the watermark adds a page to each sync. A log with large writes omits the first
@@ -28,7 +30,7 @@ final class WritePolicy {
    * syncs change no metadata. The padding grows with the file, which keeps an idle log small.
    */
   int computePadding(long fileSize) {
-    return hasLargeWrites() ? 0 : Math.clamp(fileSize, PAGE_BYTES, MAX_PADDING_BYTES);
+    return hasLargeWrites() ? 0 : Backports.clamp(fileSize, PAGE_BYTES, MAX_PADDING_BYTES);
   }
 
   /** Returns whether to store a watermark that lags the synced data by {@code lagBytes}. */

@@ -1,5 +1,6 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.protocol.core.Backports;
 import io.nereid.runtime.Cancellable;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -9,10 +10,13 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +45,8 @@ final class HttpConnectionPool {
   private final int port;
   private final @Nullable SslContext tlsContext;
   private final @Nullable URI proxy;
-  private final LinkedHashMap<HttpClientConnection, Long> idleSince = new LinkedHashMap<>();
+  private final Deque<HttpClientConnection> idleConnections = new ArrayDeque<>(1);
+  private final Map<HttpClientConnection, Long> idleSince = new HashMap<>();
   private final LinkedHashSet<HttpCall> waitingCalls = new LinkedHashSet<>();
   private final Set<HttpClientConnection> connections = new HashSet<>();
   private @Nullable Cancellable idleTimer;
@@ -64,7 +69,9 @@ final class HttpConnectionPool {
 
   void submit(HttpCall call) {
     if (!idleSince.isEmpty()) {
-      idleSince.pollLastEntry().getKey().send(call);
+      HttpClientConnection connection = idleConnections.removeLast();
+      idleSince.remove(connection);
+      connection.send(call);
     } else if (waitingCalls.size() < MAX_WAITING_CALLS) {
       waitingCalls.add(call);
       connectIfNeeded();
@@ -81,15 +88,18 @@ final class HttpConnectionPool {
 
   void release(HttpClientConnection connection) {
     if (waitingCalls.isEmpty()) {
+      idleConnections.addLast(connection);
       idleSince.put(connection, loop.nanoTime());
       scheduleIdleCheck();
     } else {
-      connection.send(waitingCalls.removeFirst());
+      connection.send(Backports.removeFirst(waitingCalls));
     }
   }
 
   void onClose(HttpClientConnection connection) {
-    idleSince.remove(connection);
+    if (idleSince.remove(connection) != null) {
+      idleConnections.remove(connection);
+    }
     connections.remove(connection);
     connectionCount--;
     connectIfNeeded();
@@ -106,7 +116,7 @@ final class HttpConnectionPool {
 
   private void connectIfNeeded() {
     // Grows with the pool, so that a client that needs thousands still gets them soon.
-    int limit = Math.clamp(connectionCount / 8, MIN_CONNECTING, MAX_CONNECTING);
+    int limit = Backports.clamp(connectionCount / 8, MIN_CONNECTING, MAX_CONNECTING);
     while (connectingCount < Math.min(waitingCalls.size(), limit)
         && connectionCount < MAX_CONNECTIONS) {
       connectingCount++;
@@ -115,10 +125,11 @@ final class HttpConnectionPool {
         Sockets.connect(
             loop, base.getHost(), port, CONNECT_TIMEOUT, this::onConnect, this::onConnectFailure);
       } else {
-        ProxyTunnel.open(
+        Sockets.connectThroughProxy(
             loop,
             proxy,
-            base.getHost() + ":" + port,
+            base.getHost(),
+            port,
             CONNECT_TIMEOUT,
             this::onConnect,
             this::onConnectFailure);
@@ -193,8 +204,11 @@ final class HttpConnectionPool {
   private void closeIdleConnections() {
     idleTimer = null;
     while (!idleSince.isEmpty()
-        && loop.nanoTime() - idleSince.firstEntry().getValue() > IDLE_TIMEOUT.toNanos()) {
-      idleSince.pollFirstEntry().getKey().close();
+        && loop.nanoTime() - Objects.requireNonNull(idleSince.get(idleConnections.getFirst()))
+            > IDLE_TIMEOUT.toNanos()) {
+      HttpClientConnection connection = idleConnections.removeFirst();
+      idleSince.remove(connection);
+      connection.close();
     }
     scheduleIdleCheck();
   }

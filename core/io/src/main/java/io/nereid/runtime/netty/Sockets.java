@@ -3,6 +3,7 @@ package io.nereid.runtime.netty;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
@@ -10,10 +11,13 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +42,7 @@ final class Sockets {
     List<NettyEventLoop> loops = List.copyOf(acceptors.keySet());
     ChannelFuture binding =
         new Bootstrap()
-            .group(loops.getFirst().getExecutor())
+            .group(loops.get(0).getExecutor())
             .channelFactory(
                 () ->
                     Epoll.isAvailable()
@@ -72,32 +76,95 @@ final class Sockets {
         host,
         port,
         address -> {
-          if (address.isUnresolved()) {
-            reportFailure.accept(new UnknownHostException("unknown host"));
-            return;
-          }
           ChannelFuture connecting =
-              new Bootstrap()
-                  .group(loop.getExecutor())
-                  .channelFactory(
-                      () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
-                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(timeout.toMillis()))
-                  .disableResolver()
-                  .handler(new ChannelInboundHandlerAdapter())
-                  .connect(address);
-          connecting.addListener(
-              result -> {
-                if (result.isSuccess()) {
-                  loop.runGuarded(() -> onConnect.accept(connecting.channel()));
-                } else {
-                  loop.execute(() -> reportFailure.accept(result.cause()));
-                }
-              });
+              open(loop, address, timeout, new ChannelInboundHandlerAdapter());
+          reportConnection(
+              loop, connecting, () -> onConnect.accept(connecting.channel()), reportFailure);
+        },
+        reportFailure);
+  }
+
+  /** Like {@link #connect}, through a CONNECT tunnel of the HTTP proxy at {@code proxy}. */
+  static void connectThroughProxy(
+      NettyEventLoop loop,
+      URI proxy,
+      String host,
+      int port,
+      Duration timeout,
+      Consumer<Channel> onConnect,
+      Consumer<IOException> onFailure) {
+    String action = "connect through the proxy " + proxy.getHost() + " to";
+    Consumer<Throwable> reportFailure =
+        cause -> onFailure.accept(describeFailure(action, host, port, cause));
+    resolve(
+        loop,
+        proxy.getHost(),
+        proxy.getPort() < 0 ? 80 : proxy.getPort(),
+        address -> {
+          HttpProxyHandler tunnel = createTunnel(proxy, address);
+          tunnel.setConnectTimeoutMillis(timeout.toMillis());
+          ChannelFuture connecting =
+              open(loop, InetSocketAddress.createUnresolved(host, port), timeout, tunnel);
+          Runnable onOpen = () -> onConnect.accept(connecting.channel());
+          reportConnection(
+              loop,
+              connecting,
+              () -> reportConnection(loop, tunnel.connectFuture(), onOpen, reportFailure),
+              reportFailure);
+        },
+        reportFailure);
+  }
+
+  private static HttpProxyHandler createTunnel(URI proxy, InetSocketAddress address) {
+    if (proxy.getUserInfo() == null) {
+      return new HttpProxyHandler(address);
+    }
+    String[] credentials = proxy.getUserInfo().split(":", 2);
+    return new HttpProxyHandler(
+        address, credentials[0], credentials.length > 1 ? credentials[1] : "");
+  }
+
+  private static ChannelFuture open(
+      NettyEventLoop loop, InetSocketAddress address, Duration timeout, ChannelHandler handler) {
+    return new Bootstrap()
+        .group(loop.getExecutor())
+        .channelFactory(
+            () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(timeout.toMillis()))
+        .disableResolver()
+        .handler(handler)
+        .connect(address);
+  }
+
+  private static void reportConnection(
+      NettyEventLoop loop,
+      Future<?> connecting,
+      Runnable onSuccess,
+      Consumer<Throwable> onFailure) {
+    connecting.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            loop.runGuarded(onSuccess);
+          } else {
+            loop.execute(() -> onFailure.accept(result.cause()));
+          }
         });
   }
 
   private static void resolve(
-      NettyEventLoop loop, String host, int port, Consumer<InetSocketAddress> callback) {
+      NettyEventLoop loop,
+      String host,
+      int port,
+      Consumer<InetSocketAddress> onAddress,
+      Consumer<Throwable> onFailure) {
+    Consumer<InetSocketAddress> callback =
+        address -> {
+          if (address.isUnresolved()) {
+            onFailure.accept(new UnknownHostException("unknown host"));
+          } else {
+            onAddress.accept(address);
+          }
+        };
     if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
       loop.execute(() -> callback.accept(new InetSocketAddress(host, port)));
     } else {

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
@@ -12,6 +13,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +77,7 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
       isInterimResponse = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       keepAlive = HttpUtil.isKeepAlive(head);
       if (!isInterimResponse) {
-        Map<String, String> headers = HttpRequestReader.toMap(head.headers());
+        Map<String, String> headers = toMap(head.headers());
         current.notifyListener(listener -> listener.onHeaders(head.status().code(), headers));
       }
     }
@@ -113,5 +116,16 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
       loop.execute(() -> failed.fail(failure));
     }
     close();
+  }
+
+  static Map<String, String> toMap(HttpHeaders headers) {
+    Map<String, String> map = new LinkedHashMap<>();
+    for (Map.Entry<String, String> header : headers) {
+      map.merge(
+          header.getKey().toLowerCase(Locale.ROOT),
+          header.getValue(),
+          (first, second) -> first + ", " + second);
+    }
+    return map;
   }
 }

@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -74,7 +75,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private static ThreadFactory createThreads(String prefix) {
-    return Thread.ofPlatform().daemon().name(prefix, 0).factory();
+    AtomicInteger threadCount = new AtomicInteger();
+    return task -> {
+      Thread thread = new Thread(task, prefix + threadCount.getAndIncrement());
+      thread.setDaemon(true);
+      return thread;
+    };
   }
 
   /** Queues {@code task}, or drops it if the loop is closed. */
@@ -185,7 +191,23 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     var termination = executor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     if (!isLoopThread()) {
       termination.awaitUninterruptibly();
-      blockingPool.close();
+      awaitBlockingWork();
+    }
+  }
+
+  /** Outlasts an interrupt, since the caller may next release the files that the work uses. */
+  private void awaitBlockingWork() {
+    boolean wasInterrupted = false;
+    while (!blockingPool.isTerminated()) {
+      try {
+        blockingPool.awaitTermination(1, TimeUnit.DAYS);
+      } catch (InterruptedException e) {
+        wasInterrupted = true;
+        blockingPool.shutdownNow();
+      }
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -28,7 +28,7 @@ public final class NettyHttpClient implements HttpClient {
 
   /** Trusts only the authority {@code caCertificatePem}, or the system's if it is null. */
   public NettyHttpClient(NettyEventLoop loop, @Nullable String caCertificatePem) {
-    this(loop, () -> TlsContexts.createHttpClient(caCertificatePem));
+    this(loop, () -> ClientTls.createHttpClient(caCertificatePem));
   }
 
   private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory) {
@@ -41,17 +41,17 @@ public final class NettyHttpClient implements HttpClient {
    */
   public static NettyHttpClient ofNetwork(NettyEventLoop loop, ClientConfig network) {
     NettyHttpClient client = new NettyHttpClient(loop, network.caCertificate());
-    Supplier<SslContext> factory = () -> TlsContexts.createPublicClient(network.caCertificate());
+    Supplier<SslContext> factory = () -> ClientTls.createPublicClient(network.caCertificate());
     client.publicContextFactories =
         network.topology().listPublicHosts().stream()
-            .collect(Collectors.toMap(host -> host, _ -> factory));
+            .collect(Collectors.toMap(host -> host, unused -> factory));
     return client;
   }
 
   /** Returns a source of cheap clients that, like separate devices, never resume a TLS session. */
   public static Supplier<NettyHttpClient> createIsolatedFactory(
       NettyEventLoop loop, @Nullable String caCertificatePem) {
-    SslContext shared = TlsContexts.createHttpClient(caCertificatePem);
+    SslContext shared = ClientTls.createHttpClient(caCertificatePem);
     if (shared.sessionContext() instanceof OpenSslSessionContext sessions) {
       sessions.setSessionCacheEnabled(false);
     }

@@ -1,5 +1,6 @@
 package io.nereid.runtime.disk;
 
+import io.nereid.protocol.core.Backports;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -207,7 +208,7 @@ final class LogSegment {
 
   /** Returns up to {@code byteCount} bytes below {@code limit}, or none if they are unreadable. */
   private ByteBuffer peekBytes(long position, int byteCount, long limit) {
-    ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(limit - position, 0, byteCount));
+    ByteBuffer bytes = ByteBuffer.allocate(Backports.clamp(limit - position, 0, byteCount));
     try {
       file.read(toOffset(position), bytes);
       return bytes;

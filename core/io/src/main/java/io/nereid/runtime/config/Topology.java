@@ -137,7 +137,7 @@ public record Topology(
   /** Returns the node whose certificate, connections and data directory {@code node} uses. */
   public NodeId getGroupReplica(NodeId node) {
     return node.role() == NodeId.Role.ZONE
-        ? NodeId.ofReplica(getGroup(node.zone()).getFirst(), node.index())
+        ? NodeId.ofReplica(getGroup(node.zone()).get(0), node.index())
         : node;
   }
 

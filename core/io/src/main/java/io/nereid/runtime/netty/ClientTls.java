@@ -1,0 +1,67 @@
+package io.nereid.runtime.netty;
+
+import io.nereid.runtime.tls.Pem;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/** The TLS contexts of HTTP clients. */
+final class ClientTls {
+  private ClientTls() {}
+
+  /** Trusts only the authority {@code authorityPem}, or the system's authorities if it is null. */
+  static SslContext createHttpClient(@Nullable String authorityPem) {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    // Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2.
+    return build(
+        authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)),
+        SslProvider.OPENSSL,
+        "TLSv1.3",
+        "TLSv1.2");
+  }
+
+  /** Trusts the system's authorities and {@code authorityPem}. */
+  static SslContext createPublicClient(String authorityPem) {
+    try {
+      TrustManagerFactory system = TrustManagerFactory.getInstance("PKIX");
+      system.init((KeyStore) null);
+      List<X509Certificate> authorities =
+          new ArrayList<>(
+              List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
+      authorities.add(Pem.parseCertificate(authorityPem));
+      return build(
+          SslContextBuilder.forClient()
+              .endpointIdentificationAlgorithm("HTTPS")
+              .trustManager(authorities),
+          SslProvider.OPENSSL,
+          "TLSv1.3");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot read the system's certificate authorities", e);
+    }
+  }
+
+  /** Uses BoringSSL where its native library loads, and else the JDK. */
+  static SslContext build(
+      SslContextBuilder builder, SslProvider nativeProvider, String... protocols) {
+    try {
+      return builder
+          .sslProvider(OpenSsl.isAvailable() ? nativeProvider : SslProvider.JDK)
+          .protocols(protocols)
+          .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
