@@ -1,5 +1,8 @@
 package io.nereid.cli;
 
+import java.nio.file.Files;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import static io.nereid.cli.MerchantFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -205,6 +208,45 @@ class MerchantServerIT {
   }
 
   @Test
+void eachDocumentedRouteNeedsItsScope() throws IOException {
+shop.startServer(shop.wallet, shop.database);
+String path = null;
+String method = null;
+int routeCount = 0;
+for (String line : Files.readAllLines(Path.of("../../docs/merchant-openapi.yaml"))) {
+if (line.startsWith("  /")) {
+path = line.replaceAll("[ :]", "").replaceAll("\\{\\w+}", "1");
+} else if (line.matches(" {4}(get|post|delete):")) {
+method = line.replaceAll("[ :]", "").toUpperCase(Locale.ROOT);
+} else if (line.contains("security: ")) {
+String scope = line.replaceAll(".*\\[(\\w+)].*", "$1");
+String key = shop.createKey("key" + routeCount++, null, Stream.of(ApiKey.Scope.values()).filter(other -> !other.name().equalsIgnoreCase(scope)).toArray(ApiKey.Scope[]::new));
+assertError(shop.call(key, method, path, null, null), "forbidden", "'" + scope + "'");
+assertError(shop.call("nrk_unknown", method, path, null, null), "unauthorized", "unknown");
+}
+}
+assertThat(routeCount).isEqualTo(16);
+}
+
+@Test
+void retentionDeletesOnlyDeliveredEvents() {
+CompletableFuture<Boolean> answer = new CompletableFuture<>();
+shop.isRejected = event -> event.get("sequence").asLong() == 2 && answer.join();
+shop.eventRetention = Duration.ZERO;
+shop.startServer(shop.wallet, shop.database);
+shop.pay(alice, 1, "delivered");
+shop.waitForWebhooks("payment_unmatched", 1);
+shop.pay(alice, 1, "undelivered");
+
+try {
+waitUntil(() -> joinFields(shop.get("/v1/events"), "/events/0/sequence"), "2"::equals);
+} finally { answer.complete(false); }
+
+shop.waitForWebhooks("payment_unmatched", 2);
+waitUntil(() -> shop.get("/v1/events").get("events"), JsonNode::isEmpty);
+}
+
+@Test
   void requestsAreIdempotentAndBadOnesChangeNothing() {
     shop.startServer(shop.wallet, shop.database);
     shop.pay(alice, 10, "order");

@@ -1,0 +1,423 @@
+openapi: 3.1.0
+info:
+  title: Nereid merchant server
+  version: '1'
+  description: >-
+    The API of `nereid merchant serve`; merchants.md explains it. Amounts are minor units. 64-bit integers are decimal
+    strings in responses, and strings or numbers in requests. A request with an unknown field is refused.
+servers:
+  - url: http://127.0.0.1:7390
+paths:
+  /v1/invoices:
+    post:
+      operationId: createInvoice
+      description: Create an invoice. A repeat with the same reference, amount and description returns the first.
+      security: [{ apiKey: [invoice] }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewInvoice' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Invoice' } } }
+        default: { $ref: '#/components/responses/Error' }
+    get:
+      operationId: getInvoice
+      description: Read an invoice.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - { name: reference, in: query, required: true, schema: { type: string } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Invoice' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/payments/{sequence}:
+    get:
+      operationId: getPayment
+      description: Read a received payment and its receipt from the zone.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/sequence'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Payment' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/refunds:
+    post:
+      operationId: createRefund
+      description: Queue a refund, and wait for it to finish.
+      security: [{ apiKey: [refund] }]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/waitMillis'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewRefund' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/OutgoingPayment' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/refunds/{id}:
+    get:
+      operationId: getRefund
+      description: Read a refund.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/OutgoingPayment' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/refunds/{id}/retry:
+    post:
+      operationId: retryRefund
+      description: Queue a failed refund again. Any other refund is unchanged.
+      security: [{ apiKey: [refund] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/waitMillis'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/OutgoingPayment' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/payouts:
+    post:
+      operationId: createPayout
+      description: Queue all the rows, or none.
+      security: [{ apiKey: [payout] }]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewPayout' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Payout' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/payouts/{id}:
+    get:
+      operationId: getPayout
+      description: Read a payout's progress.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Payout' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/payouts/{id}/rows:
+    get:
+      operationId: listPayoutRows
+      description: Read a payout's rows.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/PayoutRows' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/events:
+    get:
+      operationId: listEvents
+      description: Page through the events, in order.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Events' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/dead-letters:
+    get:
+      operationId: listDeadLetters
+      description: Page through the events that the endpoint has rejected.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/DeadLetters' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/dead-letters/replay:
+    post:
+      operationId: replayDeadLetters
+      description: Retry every dead letter now.
+      security: [{ apiKey: [webhook] }]
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Count' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/dead-letters/{sequence}:
+    delete:
+      operationId: deleteDeadLetter
+      description: Stop retrying an event.
+      security: [{ apiKey: [webhook] }]
+      parameters:
+        - $ref: '#/components/parameters/sequence'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Count' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/balance:
+    get:
+      operationId: getBalance
+      description: Read the balance that the zone's signed states prove.
+      security: [{ apiKey: [read] }]
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Balance' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/summaries/{date}:
+    get:
+      operationId: getSummary
+      description: Read a day's totals from the signed states.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - { name: date, in: path, required: true, schema: { type: string, format: date } }
+        - { name: time_zone, in: query, schema: { type: string, default: UTC } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/DailySummary' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/status:
+    get:
+      operationId: getStatus
+      description: Read this server's role, and the leader's progress.
+      security: [{ apiKey: [read] }]
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Status' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /healthz:
+    get:
+      operationId: checkHealth
+      description: For a load balancer. It needs no API key.
+      responses:
+        '200': { description: The database answers. }
+        default: { $ref: '#/components/responses/Error' }
+webhooks:
+  event:
+    post:
+      description: One event, or a list if `--webhook-batch-size` is above 1.
+      parameters:
+        - { name: webhook-id, in: header, required: true, schema: { type: string } }
+        - { name: webhook-timestamp, in: header, required: true, schema: { type: string } }
+        - { name: webhook-signature, in: header, required: true, schema: { type: string } }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              oneOf: [{ $ref: '#/components/schemas/Event' }, { $ref: '#/components/schemas/Events' }]
+      responses:
+        2XX: { description: Every event is stored. }
+components:
+  securitySchemes:
+    apiKey: { type: http, scheme: bearer, description: From `nereid merchant create-key`. }
+  parameters:
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: It becomes the id, and never expires. The payer of a refunded payment sees it.
+      schema: { type: string, pattern: '^[\w-][\w.-]{0,55}$' }
+    waitMillis: { name: wait_millis, in: query, schema: { type: integer, minimum: 0, maximum: 30000, default: 5000 } }
+    id: { name: id, in: path, required: true, schema: { type: string } }
+    sequence: { name: sequence, in: path, required: true, schema: { type: integer, minimum: 1 } }
+    after: { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+  responses:
+    Error:
+      description: A 4xx has changed nothing. After a 429, a 503 or no answer, repeat the request.
+      content: { application/json: { schema: { $ref: '#/components/schemas/Error' } } }
+  schemas:
+    Integer: { type: [string, integer], pattern: '^-?\d+$' }
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: { enum: [malformed, request_too_large, unauthorized, forbidden, daily_limit_exceeded, not_found, conflict, overloaded, unavailable] }
+        message: { type: string }
+    NewInvoice:
+      type: object
+      required: [reference, amount]
+      properties:
+        reference: { type: string, description: At most 128 bytes. }
+        amount: { $ref: '#/components/schemas/Integer' }
+        description: { type: string, description: At most 256 bytes. }
+        expires_in_seconds: { type: integer, minimum: 1, maximum: 31622400, default: 900 }
+    Invoice:
+      type: object
+      required: [reference, amount, description, expires_at, status]
+      properties:
+        reference: { type: string }
+        amount: { $ref: '#/components/schemas/Integer' }
+        description: { type: string }
+        expires_at: { type: string, format: date-time }
+        status: { enum: [open, paid, expired] }
+        payment_sequence: { $ref: '#/components/schemas/Integer' }
+        uri: { type: string, description: What the shopper pays. Absent in events. }
+    Payment:
+      type: object
+      required: [type, sequence, time, id, reference, amount, decimal_amount, status]
+      properties:
+        type: { enum: [payment_received, refund_received, deposit, reclaim] }
+        sequence: { $ref: '#/components/schemas/Integer' }
+        time: { type: string, format: date-time }
+        id: { type: string }
+        counterparty: { type: string }
+        reference: { type: string, description: The payer's text. It may hold any character. }
+        amount: { $ref: '#/components/schemas/Integer' }
+        decimal_amount: { type: string }
+        status: { enum: [final] }
+        refunded_payment_id: { type: string }
+        receipt: { type: object, description: For `nereid receipt verify`. Absent in events. }
+    NewRefund:
+      type: object
+      required: [payment_sequence, amount]
+      properties:
+        payment_sequence: { $ref: '#/components/schemas/Integer' }
+        amount: { $ref: '#/components/schemas/Integer' }
+    OutgoingPayment:
+      type: object
+      required: [kind, id, row_index, recipient, amount, reference, attempt_count, status]
+      properties:
+        kind: { enum: [refund, payout] }
+        id: { type: string }
+        row_index: { type: integer }
+        recipient: { type: string }
+        amount: { $ref: '#/components/schemas/Integer' }
+        reference: { type: string }
+        payment_sequence: { $ref: '#/components/schemas/Integer' }
+        attempt_count: { type: integer }
+        status: { enum: [queued, pending, final, failed] }
+        reason: { type: string, description: Why it has failed or is still queued. }
+        transfer_id: { type: string }
+    NewPayoutRow:
+      type: object
+      required: [recipient, amount, reference]
+      properties:
+        recipient: { type: string }
+        amount: { $ref: '#/components/schemas/Integer' }
+        reference: { type: string }
+    NewPayout:
+      type: object
+      required: [rows]
+      properties:
+        rows: { type: array, minItems: 1, maxItems: 2000, items: { $ref: '#/components/schemas/NewPayoutRow' } }
+    Payout:
+      type: object
+      required: [id, completed, row_count, final_count, failed_count]
+      properties:
+        id: { type: string }
+        completed: { type: boolean }
+        row_count: { $ref: '#/components/schemas/Integer' }
+        final_count: { $ref: '#/components/schemas/Integer' }
+        failed_count: { $ref: '#/components/schemas/Integer' }
+    PayoutRows:
+      type: object
+      required: [rows]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/OutgoingPayment' } }
+    Event:
+      type: object
+      required: [sequence, id, type]
+      properties:
+        sequence: { $ref: '#/components/schemas/Integer' }
+        id: { type: string }
+        type: { enum: [invoice_paid, payment_late, payment_duplicate, payment_wrong_amount, payment_unmatched, deposit, invoice_expired, refund_final, refund_failed, payout_completed] }
+        invoice: { $ref: '#/components/schemas/Invoice' }
+        payment: { $ref: '#/components/schemas/Payment' }
+        refund: { $ref: '#/components/schemas/OutgoingPayment' }
+        payout: { $ref: '#/components/schemas/Payout' }
+    Events:
+      type: object
+      required: [events]
+      properties:
+        events: { type: array, items: { $ref: '#/components/schemas/Event' } }
+    DeadLetter:
+      type: object
+      required: [event, failure, retry_at]
+      properties:
+        event: { $ref: '#/components/schemas/Event' }
+        failure: { type: string }
+        retry_at: { type: string, format: date-time }
+    DeadLetters:
+      type: object
+      required: [dead_letters]
+      properties:
+        dead_letters: { type: array, items: { $ref: '#/components/schemas/DeadLetter' } }
+    Count:
+      type: object
+      required: [count]
+      properties:
+        count: { type: integer }
+    Totals:
+      type: object
+      required: [debit_total, credit_total, deposit_total]
+      properties:
+        debit_total: { $ref: '#/components/schemas/Integer' }
+        credit_total: { $ref: '#/components/schemas/Integer' }
+        deposit_total: { $ref: '#/components/schemas/Integer' }
+    Balance:
+      type: object
+      required: [address, totals, balance, sequence, credit_sequence, exiting, in_flight_count]
+      properties:
+        address: { type: string }
+        totals: { $ref: '#/components/schemas/Totals' }
+        balance: { $ref: '#/components/schemas/Integer' }
+        sequence: { $ref: '#/components/schemas/Integer' }
+        credit_sequence: { $ref: '#/components/schemas/Integer' }
+        exiting: { type: boolean }
+        in_flight_count: { type: integer }
+    Position:
+      type: object
+      required: [totals, sequence, credit_sequence, ledger_credits, exit_payouts, balance]
+      properties:
+        totals: { $ref: '#/components/schemas/Totals' }
+        sequence: { $ref: '#/components/schemas/Integer' }
+        credit_sequence: { $ref: '#/components/schemas/Integer' }
+        ledger_credits: { $ref: '#/components/schemas/Integer' }
+        exit_payouts: { $ref: '#/components/schemas/Integer' }
+        balance: { $ref: '#/components/schemas/Integer' }
+    DailySummary:
+      type: object
+      required: [date, credit_count, debit_count, received, deposited, sent, ledger_credits, exit_payouts, opening, closing]
+      properties:
+        date: { type: string, format: date }
+        credit_count: { $ref: '#/components/schemas/Integer' }
+        debit_count: { $ref: '#/components/schemas/Integer' }
+        received: { $ref: '#/components/schemas/Integer' }
+        deposited: { $ref: '#/components/schemas/Integer' }
+        sent: { $ref: '#/components/schemas/Integer' }
+        ledger_credits: { $ref: '#/components/schemas/Integer' }
+        exit_payouts: { $ref: '#/components/schemas/Integer' }
+        opening: { $ref: '#/components/schemas/Position' }
+        closing: { $ref: '#/components/schemas/Position' }
+    Status:
+      type: object
+      required: [address, currency, leader, credit_cursor, last_event, webhook_cursor, dead_letter_count]
+      properties:
+        address: { type: string }
+        currency: { type: object }
+        leader: { type: boolean }
+        credit_cursor: { $ref: '#/components/schemas/Integer' }
+        last_event: { $ref: '#/components/schemas/Integer' }
+        webhook_cursor: { $ref: '#/components/schemas/Integer' }
+        dead_letter_count: { $ref: '#/components/schemas/Integer' }
