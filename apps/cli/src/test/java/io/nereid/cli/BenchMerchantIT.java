@@ -1,13 +1,17 @@
 package io.nereid.cli;
 
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
 @Timeout(600)
 class BenchMerchantIT extends ReleaseArchiveFixture {
   @Test
   void recordsEachOrderOnceAcrossTakeoverAndRestart() throws Exception {
-    Run run = startProcess("./nereid bench merchant --rate 10 --warm-up 0s --duration 4s --payout-rows 50 --backlog 60 --history 1000");
+    Run run =
+        startProcess(
+            "./nereid bench merchant --rate 10 --warm-up 0s --duration 4s --payout-rows 50 --backlog 60 --history 1000");
 
     assertThat(run.waitForOutput(0)).contains("Each of 100 orders was recorded once.");
   }

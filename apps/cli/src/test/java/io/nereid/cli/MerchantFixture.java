@@ -54,7 +54,7 @@ final class MerchantFixture implements AutoCloseable {
   volatile Predicate<JsonNode> isRejected = _ -> false;
 
   volatile String url;
-Duration eventRetention = Duration.ofDays(1);
+  Duration eventRetention = Duration.ofDays(1);
 
   private final LocalCluster cluster;
   private final Path directory;
@@ -123,7 +123,8 @@ Duration eventRetention = Duration.ofDays(1);
             files,
             signer,
             new WebhookEndpoint(getWebhookUrl(), secret, 4, 8),
-            Set.of(autoRefunds), eventRetention);
+            Set.of(autoRefunds),
+            eventRetention);
     MerchantServer server =
         closeLater(
             new MerchantServer(

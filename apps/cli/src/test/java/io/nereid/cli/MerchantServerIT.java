@@ -1,8 +1,5 @@
 package io.nereid.cli;
 
-import java.nio.file.Files;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import static io.nereid.cli.MerchantFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +32,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -43,8 +41,10 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -208,45 +208,53 @@ class MerchantServerIT {
   }
 
   @Test
-void eachDocumentedRouteNeedsItsScope() throws IOException {
-shop.startServer(shop.wallet, shop.database);
-String path = null;
-String method = null;
-int routeCount = 0;
-for (String line : Files.readAllLines(Path.of("../../docs/merchant-openapi.yaml"))) {
-if (line.startsWith("  /")) {
-path = line.replaceAll("[ :]", "").replaceAll("\\{\\w+}", "1");
-} else if (line.matches(" {4}(get|post|delete):")) {
-method = line.replaceAll("[ :]", "").toUpperCase(Locale.ROOT);
-} else if (line.contains("security: ")) {
-String scope = line.replaceAll(".*\\[(\\w+)].*", "$1");
-String key = shop.createKey("key" + routeCount++, null, Stream.of(ApiKey.Scope.values()).filter(other -> !other.name().equalsIgnoreCase(scope)).toArray(ApiKey.Scope[]::new));
-assertError(shop.call(key, method, path, null, null), "forbidden", "'" + scope + "'");
-assertError(shop.call("nrk_unknown", method, path, null, null), "unauthorized", "unknown");
-}
-}
-assertThat(routeCount).isEqualTo(16);
-}
+  void eachDocumentedRouteNeedsItsScope() throws IOException {
+    shop.startServer(shop.wallet, shop.database);
+    String path = null;
+    String method = null;
+    int routeCount = 0;
+    for (String line : Files.readAllLines(Path.of("../../docs/merchant-openapi.yaml"))) {
+      if (line.startsWith("  /")) {
+        path = line.replaceAll("[ :]", "").replaceAll("\\{\\w+}", "1");
+      } else if (line.matches(" {4}(get|post|delete):")) {
+        method = line.replaceAll("[ :]", "").toUpperCase(Locale.ROOT);
+      } else if (line.contains("security: ")) {
+        String scope = line.replaceAll(".*\\[(\\w+)].*", "$1");
+        String key =
+            shop.createKey(
+                "key" + routeCount++,
+                null,
+                Stream.of(ApiKey.Scope.values())
+                    .filter(other -> !other.name().equalsIgnoreCase(scope))
+                    .toArray(ApiKey.Scope[]::new));
+        assertError(shop.call(key, method, path, null, null), "forbidden", "'" + scope + "'");
+        assertError(shop.call("nrk_unknown", method, path, null, null), "unauthorized", "unknown");
+      }
+    }
+    assertThat(routeCount).isEqualTo(16);
+  }
 
-@Test
-void retentionDeletesOnlyDeliveredEvents() {
-CompletableFuture<Boolean> answer = new CompletableFuture<>();
-shop.isRejected = event -> event.get("sequence").asLong() == 2 && answer.join();
-shop.eventRetention = Duration.ZERO;
-shop.startServer(shop.wallet, shop.database);
-shop.pay(alice, 1, "delivered");
-shop.waitForWebhooks("payment_unmatched", 1);
-shop.pay(alice, 1, "undelivered");
+  @Test
+  void retentionDeletesOnlyDeliveredEvents() {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    shop.isRejected = event -> event.get("sequence").asLong() == 2 && answer.join();
+    shop.eventRetention = Duration.ZERO;
+    shop.startServer(shop.wallet, shop.database);
+    shop.pay(alice, 1, "delivered");
+    shop.waitForWebhooks("payment_unmatched", 1);
+    shop.pay(alice, 1, "undelivered");
 
-try {
-waitUntil(() -> joinFields(shop.get("/v1/events"), "/events/0/sequence"), "2"::equals);
-} finally { answer.complete(false); }
+    try {
+      waitUntil(() -> joinFields(shop.get("/v1/events"), "/events/0/sequence"), "2"::equals);
+    } finally {
+      answer.complete(false);
+    }
 
-shop.waitForWebhooks("payment_unmatched", 2);
-waitUntil(() -> shop.get("/v1/events").get("events"), JsonNode::isEmpty);
-}
+    shop.waitForWebhooks("payment_unmatched", 2);
+    waitUntil(() -> shop.get("/v1/events").get("events"), JsonNode::isEmpty);
+  }
 
-@Test
+  @Test
   void requestsAreIdempotentAndBadOnesChangeNothing() {
     shop.startServer(shop.wallet, shop.database);
     shop.pay(alice, 10, "order");

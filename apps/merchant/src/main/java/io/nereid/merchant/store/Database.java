@@ -2,7 +2,6 @@ package io.nereid.merchant.store;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
-import com.zaxxer.hikari.pool.HikariPool;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -58,7 +57,7 @@ public final class Database implements AutoCloseable {
     }
     try {
       this.pool = new HikariDataSource(config);
-    } catch (HikariPool.PoolInitializationException e) {
+    } catch (RuntimeException e) {
       throw new StoreException(e);
     }
   }

@@ -23,6 +23,12 @@ public final class ChainFeed<R> implements AutoCloseable {
   private static final int PAGE_SIZE = ChannelReader.MAX_PAGE_SIZE;
   private static final int PREFETCHED_PAGES = 3;
 
+  /**
+   * A stream catches up one small page at a time, which a busy channel outruns. After a page of
+   * older records than this, the feed turns to prefetched pages.
+   */
+  private static final long MAX_STREAM_LAG_MILLIS = 500;
+
   private final EventLoop loop;
   private final ChannelReader reader;
   private final Chain<R> chain;
@@ -43,6 +49,7 @@ public final class ChainFeed<R> implements AutoCloseable {
 
   private boolean isFailureReported;
   private int emptyStreamCount;
+  private int laggingRecordCount;
   private boolean isBusy;
   private boolean isClosed;
 
@@ -191,7 +198,12 @@ public final class ChainFeed<R> implements AutoCloseable {
   private void acceptStreamed(List<R> records) {
     emptyStreamCount = 0;
     unverified.addAll(records);
-    if (buffer.size() + unverified.size() >= PAGE_SIZE) {
+    long oldestTime = loop.currentTimeMillis() - MAX_STREAM_LAG_MILLIS;
+    for (R record : records) {
+      laggingRecordCount = chain.getTime(record) < oldestTime ? laggingRecordCount + 1 : 0;
+    }
+    if (buffer.size() + unverified.size() >= PAGE_SIZE || laggingRecordCount >= PAGE_SIZE) {
+      laggingRecordCount = 0;
       closeStream();
     }
     fillBuffer();

@@ -224,11 +224,14 @@ public final class MerchantBenchmark {
             index,
             "/v1/refunds",
             Map.of("payment_sequence", 2 + index * 7_919L % liveCount, "amount", 1))
-        .thenCompose(refund -> switch (refund.get("status").asString()) {
-case "final" -> CompletableFuture.completedFuture(null);
-case "failed" -> throw new VerificationException("a refund has failed: " + refund);
-default -> sendRefund(site, index);
-});
+        .thenCompose(
+            refund ->
+                switch (refund.get("status").asString()) {
+                  case "final" -> CompletableFuture.completedFuture(null);
+                  case "failed" ->
+                      throw new VerificationException("a refund has failed: " + refund);
+                  default -> sendRefund(site, index);
+                });
   }
 
   private void runPayout(MerchantSite site, List<Address> recipients) {
