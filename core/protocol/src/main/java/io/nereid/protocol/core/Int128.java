@@ -8,9 +8,12 @@ import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.codec.Writable;
 import java.math.BigInteger;
+import java.util.regex.Pattern;
 
 /** A signed 128-bit integer, for cumulative totals. Arithmetic throws on overflow. */
 public record Int128(long high, long low) implements Comparable<Int128>, Writable {
+  private static final Pattern DECIMAL = Pattern.compile("-?[0-9]{1,39}");
+
   public static final Int128 ZERO = new Int128(0, 0);
   public static final Codec<Int128> CUSTOM_CODEC =
       Codec.from((out, value) -> value.writeTo(out), Int128::read);
@@ -29,7 +32,7 @@ public record Int128(long high, long low) implements Comparable<Int128>, Writabl
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Int128 parse(String decimal) {
-    BigInteger value = decimal.matches("-?[0-9]{1,39}") ? new BigInteger(decimal) : null;
+    BigInteger value = DECIMAL.matcher(decimal).matches() ? new BigInteger(decimal) : null;
     if (value == null || value.bitLength() > 127) {
       throw new MalformedException("'" + decimal + "' is not a 128-bit decimal integer");
     }

@@ -32,6 +32,11 @@ final class InputScheduler {
     this.loop = loop;
   }
 
+  /** Returns how long the oldest held input has waited for its turn. */
+  long getQueueDelayNanos() {
+    return waitingGates.isEmpty() ? 0 : loop.nanoTime() - waitingGates.element().queueTime;
+  }
+
   private void runMetered(Gate gate) {
     if (!isResetScheduled) {
       isResetScheduled = true;
@@ -70,6 +75,7 @@ final class InputScheduler {
     private final Channel channel;
     private final Runnable onInput;
     private final Deque<Object> input = new ArrayDeque<>(2);
+    private long queueTime;
     private boolean isPaused;
     private boolean hasInputEnded;
 
@@ -94,6 +100,7 @@ final class InputScheduler {
       } else if (spentNanos < budgetNanos && waitingGates.isEmpty()) {
         runMetered(this);
       } else {
+        queueTime = loop.nanoTime();
         waitingGates.add(this);
       }
     }

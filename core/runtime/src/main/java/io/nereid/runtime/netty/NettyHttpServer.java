@@ -30,6 +30,11 @@ public final class NettyHttpServer {
   private static final int SMALL_BODY_BYTES = 4 << 10;
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(500);
 
+  private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(250);
+
+  /** A connection that has been idle for less is probably between two requests of one visit. */
+  private static final Duration MIN_EVICTION_IDLE_TIME = Duration.ofSeconds(2);
+
   private final NettyEventLoop loop;
   private final Router router;
   private final HttpLimits limits;
@@ -81,7 +86,7 @@ public final class NettyHttpServer {
   /** Deals the connections of one port to {@code servers}, each on its own loop, in turn. */
   public static InetSocketAddress listen(InetSocketAddress address, List<NettyHttpServer> servers) {
     Map<NettyEventLoop, Consumer<Channel>> acceptors = new LinkedHashMap<>();
-    servers.forEach(server -> acceptors.put(server.loop, server::accept));
+    servers.forEach(server -> acceptors.put(server.loop, server::acceptUnlessOverloaded));
     return (InetSocketAddress)
         Sockets.listen(acceptors, servers.getFirst().checkAddress(address)).localAddress();
   }
@@ -121,6 +126,21 @@ public final class NettyHttpServer {
           sum.apply(server -> server.responsesByStatusClass[statusClass]),
           "status",
           statusClass + "xx");
+    }
+  }
+
+  /** Refuses before the handshake, which costs most, so that admitted clients can finish. */
+  private void acceptUnlessOverloaded(Channel channel) {
+    boolean wouldEvictActiveClient =
+        connectionCount.get() >= limits.maxConnections()
+            && !idleConnections.isEmpty()
+            && loop.nanoTime() - idleConnections.getFirst().getWaitingSince()
+                < MIN_EVICTION_IDLE_TIME.toNanos();
+    if (wouldEvictActiveClient || scheduler.getQueueDelayNanos() > MAX_QUEUE_DELAY.toNanos()) {
+      droppedConnections++;
+      channel.close();
+    } else {
+      accept(channel);
     }
   }
 

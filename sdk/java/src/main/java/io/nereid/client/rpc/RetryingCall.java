@@ -32,6 +32,9 @@ final class RetryingCall<T> {
   private static final Duration INITIAL_SILENCE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MAX_EXCHANGE_DURATION = Duration.ofHours(1);
 
+  /** Each costs a handshake, so trying every gateway at once would multiply an overload. */
+  private static final int MAX_IMMEDIATE_RETRIES = 2;
+
   private final EventLoop loop;
   private final HttpClient http;
   private final ServerSelector servers;
@@ -125,7 +128,8 @@ final class RetryingCall<T> {
     lastFailure = url + ": " + failure;
     failureCount++;
     boolean hasOtherServer = !url.equals(servers.getUrl());
-    int excessFailures = failureCount - servers.getUrls().size() + 1;
+    int excessFailures =
+        failureCount - Math.min(servers.getUrls().size() - 1, MAX_IMMEDIATE_RETRIES);
     setTimer(
         hasOtherServer && excessFailures <= 0
             ? Duration.ZERO

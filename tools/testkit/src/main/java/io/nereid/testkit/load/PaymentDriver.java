@@ -99,7 +99,7 @@ final class PaymentDriver {
 
   void offer(Payment payment) {
     context.observer().onOffered(payment, getAgeNanos(payment));
-    if (++outstandingCount > MAX_OUTSTANDING) {
+    if (++outstandingCount > MAX_OUTSTANDING || path.isDropped(payment)) {
       finish(payment, Status.ABANDONED, "generator_backlog", null);
       return;
     }

@@ -18,6 +18,11 @@ interface SubmissionPath {
   /** {@code sendTime} is the loop's {@code nanoTime} at the payment's scheduled send. */
   default void prepare(Payment payment, long sendTime) {}
 
+  /** Returns true if {@link #prepare} had no capacity left for {@code payment}. */
+  default boolean isDropped(Payment payment) {
+    return false;
+  }
+
   default String getReference(Payment payment) {
     return "";
   }

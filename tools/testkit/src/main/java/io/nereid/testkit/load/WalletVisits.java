@@ -24,6 +24,9 @@ public final class WalletVisits implements AutoCloseable {
   /** A visit connects and reads its channel this long before its scheduled send. */
   public static final Duration LEAD_TIME = Duration.ofMillis(500);
 
+  /** Each holds a descriptor. Further payments are misses. */
+  private static final int MAX_OPEN_VISITS = 8_000;
+
   /** The reads of a visit. */
   public enum Read {
     BALANCE,
@@ -101,6 +104,9 @@ public final class WalletVisits implements AutoCloseable {
 
     @Override
     public void prepare(Payment payment, long sendTime) {
+      if (visitsByIndex.size() >= MAX_OPEN_VISITS) {
+        return;
+      }
       nextLoopIndex = (nextLoopIndex + 1) % loops.size();
       Visit visit = new Visit(visitContexts.get(nextLoopIndex), payment);
       String reference = new OrderReference(payment.index(), clock.toMicros(sendTime)).toString();
@@ -108,6 +114,11 @@ public final class WalletVisits implements AutoCloseable {
       visitsByIndex.put(payment.index(), new OpenVisit(visit, reference, mailbox));
       long signedSequence = context.accounts().getSequence(payment.sender());
       mailbox.post(() -> visit.start(signedSequence));
+    }
+
+    @Override
+    public boolean isDropped(Payment payment) {
+      return !visitsByIndex.containsKey(payment.index());
     }
 
     @Override
@@ -129,8 +140,10 @@ public final class WalletVisits implements AutoCloseable {
 
     @Override
     public void finish(Payment payment) {
-      OpenVisit open = Objects.requireNonNull(visitsByIndex.remove(payment.index()));
-      open.mailbox.post(open.visit::finish);
+      OpenVisit open = visitsByIndex.remove(payment.index());
+      if (open != null) {
+        open.mailbox.post(open.visit::finish);
+      }
     }
 
     private OpenVisit getVisit(Payment payment) {
