@@ -17,11 +17,25 @@ The recipient's zone can refuse nothing, so the sender's must shed.
 | The recipient serves its own shoppers first | The link's backlog then grows without bound, and neighbors wait in it |
 | The recipient grants each sender a rate | It must estimate its capacity and divide it among 47 links |
 | A window at all times | It would cap a burst on a healthy link, and shed during every failover |
-| **A window once a responsive peer lags by 500 ms**, sized by what it credits in 200 ms | Chosen. It needs no message. The largest recipients are shed first |
+| Shedding once a responsive peer lags by 500 ms, beyond what it credits in 200 ms | Built first. A link is ordered, so neighbors waited for that window, and for the hot zone's own queue |
+| That, with a shorter window | Not built. Retries arrive in bursts 125 ms apart, so the zone would idle between them |
+| **A queue for the hot recipients in front of a short window**, for each destination and the zone itself | Chosen. It needs no message, and a waiting payment costs no verification |
 
-One run of `hot-zone --zones 2 --rate 500`, with the zone's three replicas on one CPU of a busy 32-core VM: 32,000/s were offered and 6,141/s became
-final, against 10,971/s at an offer of 16,000. The slowest payment of its own shopper took 726 ms, and the slowest to a neighbor 464 ms. A link is
-ordered, so neighbors wait for the window's 200 ms. A p99 of 100 ms for them needs a window that follows the link's base latency.
+The window is the credit rate times a target latency, plus a constant. The constant makes it grow while the latency is below the target, and gives each
+sender an equal share above it. The target follows the lowest latency of the term: an estimate from recent samples would rise with the other senders'
+queues. The cost is that a hot merchant is also limited while its zone is slow for another reason, such as a slow disk.
+
+`hot-zone --zones 2 --rate 500`, with the zone's three replicas on one CPU of a 32-core VM whose load average was 10 to 27. The scenario chooses the offer.
+
+| Build | Offered a second | Final a second | Neighbors' p50, p99 in ms | Longest visit from the zone, to it |
+| --- | --- | --- | --- | --- |
+| Shedding | 32,000 | 7,655 | Not recorded | 1,223, 478 |
+| Shedding | 8,000 | 6,656 | 63, 333 | 869, 414 |
+| Queue | 32,000 | 9,894 | 38, 182 | 302, 207 |
+| Queue | 16,000 | 7,382 | 46, 403 | 864, 340 |
+
+Each p99 is of 108 to 220 payments, and **misses the target of 100 ms**. The JVMs are half a minute old: in a profile of a further run (p50 34, p99 157)
+the JIT compilers took a fifth of that CPU.
 
 ## Dust
 

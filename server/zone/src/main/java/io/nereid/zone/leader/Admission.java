@@ -72,18 +72,17 @@ final class Admission {
       OpenReplies replies,
       Links links,
       Supplier<Int128> netDebitCap,
-      Consumer<Request> onSequenceTaken) {
+      Consumer<Request> onSequenceTaken, Runnable onQueued) {
     this.context = context;
     this.loop = loop;
     this.state = state;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
-    this.channelLimit = new ChannelLimit(context, loop, state, links, queue::add);
+    this.channelLimit = new ChannelLimit(context, loop, state, links, request -> { queue.add(request); onQueued.run(); });
     this.recipientShares =
-        new RecipientShares(
-            context.getZoneCount(), links, () -> overload.isContended(queue.size()));
+        new RecipientShares(context, loop, replies, links, this::startRequest, this::shedRequest);
     this.outflowShares = new OutflowShares(state, netDebitCap);
-    this.rejections = new DelayedRejections(loop, () -> overload.isHalfEmpty(queue.size()));
+    this.rejections = new DelayedRejections(loop, () -> overload.isHalfEmpty(queue.size()) && recipientShares.isHalfEmpty());
     loop.scheduleRepeating(OverloadControl.INTERVAL, overload::startInterval);
     loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
   }
@@ -108,28 +107,25 @@ final class Admission {
       rejections.reject(replies.track(reply));
       return;
     }
-    ApiError error = findError(submission);
-    if (error != null) {
-      reply.fail(error);
-      return;
-    }
     if (exceedsShare(submission.terms())) {
-      shedRequest(reply);
-      return;
-    }
-    Request request =
-        new Request(
-            replies,
-            recipientShares.trackPayment(submission.terms(), reply),
-            submission,
-            loop.nanoTime());
-    if (channelLimit.tryEnqueue(request)) {
-      overload.onQueued(submission.terms().nextStateHash());
-    } else {
-      context.metrics().shedCount++;
-      rejections.reject(request);
-    }
-  }
+shedRequest(reply);
+return;
+}
+ApiError error = findError(submission);
+if (error != null) {
+reply.fail(error);
+return;
+}
+overload.onQueued(submission.terms().nextStateHash());
+recipientShares.enqueue(submission, reply);
+}
+
+private void startRequest(Request request) {
+if (!channelLimit.tryEnqueue(request)) {
+context.metrics().shedCount++;
+rejections.reject(request);
+}
+}
 
   int getQueueLength() {
     return queue.size();
@@ -151,7 +147,7 @@ final class Admission {
     for (Request first : verified) {
       Request request = first;
       while (request != null && isAdmissible(request, batchTime)) {
-        admitted.add(request);
+        admitted.add(request); request.isProposed = true;
         outflowShares.onProposed(request);
         proposedStates.add(request.terms().nextStateHash());
         Held successor = held.isEmpty() ? null : held.remove(request.terms().nextStateHash());
@@ -190,7 +186,7 @@ final class Admission {
   /** Reports that the outcomes of one result of {@link #admit} are released. */
   void onReleased(List<Request> admitted) {
     if (!admitted.isEmpty()) {
-      overload.onReleased(admitted.size(), loop.nanoTime() - admitted.getLast().arrivalNanos);
+      overload.onReleased(admitted.size(), loop.nanoTime() - admitted.getLast().startNanos);
     }
   }
 

@@ -92,8 +92,7 @@ public final class Leader {
             state,
             replies,
             links,
-            ledger::getNetDebitCap,
-            this::resolveTakenSequence);
+            ledger::getNetDebitCap, this::resolveTakenSequence, this::wakeSequencer);
     sequencer =
         new Sequencer(context, generation, clock, ledger, links, admission, releases, group);
     reads =
@@ -130,7 +129,6 @@ public final class Leader {
       return;
     }
     admission.enqueue(submission, reply, getReads().hasLookupCapacity());
-    sequencer.wake();
   }
 
   public ZoneReads getReads() {

@@ -31,7 +31,10 @@ final class Link {
   /** Longer than an election, so that a failover delays payments without refusing any. */
   private static final long DOWN_NANOS = Duration.ofMillis(2_500).toNanos();
 
-  /** Tells the peer's followers who leads, and connects them, so that a failover needs no dial. */
+  /** A debit that a responsive peer has not credited for this long shows congestion. */
+private static final Duration LAGGING_AGE = Duration.ofMillis(500);
+
+/** Tells the peer's followers who leads, and connects them, so that a failover needs no dial. */
   private static final long BROADCAST_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
@@ -51,7 +54,7 @@ final class Link {
   private final SegmentInbox<DebitSegment> debits;
   private final SegmentInbox<CreditSegment> credits;
   private final PeerChannels channels;
-  private final LinkWindow window;
+  
 
   /** Countersignatures that are not in the log yet; at most the link's pending transfers. */
   private final Deque<CreditSegment> confirmations = new ArrayDeque<>();
@@ -107,7 +110,7 @@ final class Link {
             this::drainCredits);
     channels =
         new PeerChannels(loop, state, peer, keys -> sendRecipients(keys, List.of()), onArrival);
-    window = new LinkWindow(context.getZoneCount() - 1, loop.nanoTime());
+    
     lastHeardNanos = loop.nanoTime();
     lastPollNanos = lastHeardNanos;
     // A new leader is connected to its peers' leaders only. Dialling all their followers at once
@@ -124,9 +127,10 @@ final class Link {
     return channels;
   }
 
-  LinkWindow getWindow() {
-    return window;
-  }
+  /** Returns false for a silent peer, whose election says nothing about its capacity. */
+boolean isLagging() {
+return loop.nanoTime() - lastHeardNanos < 2 * HEARTBEAT_NANOS && getPendingAge().compareTo(LAGGING_AGE) > 0;
+}
 
   long countUncredited() {
     return state.getLink(peer).sentCount() + 1 - credits.getNextSequence();
@@ -195,11 +199,6 @@ final class Link {
       markedSequence = released.sentCount();
       markedNanos = now;
     }
-    // A silent peer is electing a leader, which says nothing about its capacity.
-    window.update(
-        now,
-        now - lastHeardNanos < 2 * HEARTBEAT_NANOS
-            && getPendingAge().compareTo(LinkWindow.CONGESTED_AGE) > 0);
     if (now - lastSentNanos >= HEARTBEAT_NANOS) {
       send(null, null, true);
     }
@@ -279,7 +278,6 @@ final class Link {
         return;
       }
       credits.advance();
-      window.recordCredits(segment.credits().size());
       confirmations.add(segment);
       creditListener.onCredits(segment, tree);
     }

@@ -69,10 +69,7 @@ final class OverloadControl {
         && (!isCongested || countInProgress(queueLength) <= getWindow() / 2);
   }
 
-  /** Returns whether the zone is overloaded, and half of the queue or the window is in use. */
-  boolean isContended(int queueLength) {
-    return (isCongested || isShedding()) && !isHalfEmpty(queueLength);
-  }
+  
 
   /** Returns whether a request was shed recently, so that pipelines have gaps. */
   boolean isShedding() {

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Request extends OpenReplies.Tracked<Outcome> {
   final Submission submission;
   final long arrivalNanos;
+
+/** When its wait in {@link RecipientShares} ended. */
+long startNanos;
+
+boolean isProposed;
   PeerChannels.RecipientStatus recipientStatus = PeerChannels.RecipientStatus.UNKNOWN;
 
   /** Set by {@link ChannelLimit} if the state machine must not accept the transfer. */

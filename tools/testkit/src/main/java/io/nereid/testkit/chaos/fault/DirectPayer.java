@@ -1,5 +1,6 @@
 package io.nereid.testkit.chaos.fault;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -20,6 +21,7 @@ final class DirectPayer {
   private final ChaosRun run;
   private final DirectClient client;
   private final Address channel;
+private long lastLatencyMillis;
 
   DirectPayer(ChaosRun run, int zone) {
     this.run = run;
@@ -42,14 +44,17 @@ final class DirectPayer {
             .call(
                 _ ->
                     CompletableFuture.completedFuture(client.signPayment(head, recipient, amount)));
-    return callLeader(
-        leader ->
-            client
-                .submit(leader, submission)
-                .thenApply(
-                    outcome ->
-                        Optional.of(outcome).filter(it -> !(it instanceof Outcome.Pending))));
-  }
+    AtomicLong sendTime = new AtomicLong();
+return callLeader(leader -> {
+sendTime.compareAndSet(0, System.nanoTime());
+return client.submit(leader, submission).thenApply(outcome -> {
+lastLatencyMillis = Waits.measureMillis(sendTime.get());
+return Optional.of(outcome).filter(it -> !(it instanceof Outcome.Pending));
+});});
+}
+
+/** Returns the time from the last payment's first submission to its verdict. */
+long getLastLatencyMillis() { return lastLatencyMillis; }
 
   /** Repeats {@code call} while it fails or yields nothing. */
   private <T> T callLeader(Function<NodeId, CompletableFuture<Optional<T>>> call) {
