@@ -23,6 +23,28 @@ Only the chosen ones were built.
 | How to find a deposit? | Binary search on `deposit_total` | Needs no index, but reads O(log n) blocks for each deposit of the channel |
 | | **An index key** | Chosen, as for recipient with reference, and for refunds. A debit with a reference costs one more index record, and an older index is rebuilt |
 
+## A leader's reads without the log
+
+A leader's read waited for a batch to commit, and then for a probe of the watchtowers. Its token was verified alone, with two thread hand-offs, and its
+answer took two more.
+
+| Option | Verdict |
+| --- | --- |
+| A leader lease | Not built. It rests on clocks, and a rebuilt zone still needs the probe |
+| Raft's read index beside the probe | Not built. Four more messages a round |
+| **The probe alone**, answered with each watchtower's stored height | Chosen. A read must reflect released blocks only, and each is on one of any two watchtowers |
+
+The value is taken when the probe leaves. If a watchtower then reports a block that the leader has applied since, a successor may have released it
+first, so the value is taken again. Reads keep the rounds' pacing, since a probe for each read would cost six messages.
+
+`LatencyBenchmark`, in virtual ms through a gateway, with 3 ms round trips. The client and the gateway account for 6 ms.
+
+| Disk latency | p50, p99 before | After |
+| --- | --- | --- |
+| 0.5 ms | 17.0, 19.8 | 11.7, 14.1 |
+| 5 ms | 24.8, 31.3 | 14.4, 25.3 |
+| 20 ms | 56.3, 86.4 | 32.3, 73.1 |
+
 ## What went wrong
 
 - Four simulation tests hung once reads were strict, and passed when the checker's last reads and the wallet's exit asked for stale data. A sealed zone can be left with one watchtower.

@@ -1,5 +1,6 @@
 package io.nereid.peer.api;
 
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
@@ -15,7 +16,10 @@ public interface ChannelHistory {
     return this;
   }
 
-  void readStates(PageQuery query, Reply<StatePage> reply);
+  /** Verifies {@code token} in a signature batch that this server runs anyway, and replies whether it is valid. Returns false if there is no room in one. */
+default boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) { return false; }
+
+void readStates(PageQuery query, Reply<StatePage> reply);
 
   void readCredits(PageQuery query, Reply<CreditPage> reply);
 

@@ -49,7 +49,7 @@ public final class ChannelReads {
     this.loop = env.loop();
     this.networkId = networkId;
     this.history = history;
-    this.authorizer = new ReadAuthorizer(loop);
+    this.authorizer = new ReadAuthorizer(loop, history);
     Router router = env.router();
     router.addRoute(
         "GET",
@@ -187,13 +187,13 @@ public final class ChannelReads {
       }
       cost += countRecords(value);
       openCost += countRecords(value);
-      loop.compute(
-          () -> encoder.apply(value),
-          body -> {
-            close();
-            exchange.respond(200, headers, body);
-          });
-    }
+      if (value instanceof ChannelView) {
+sendBody(encoder.apply(value)); // Cheaper than the two hand-offs to a worker.
+} else {
+loop.compute(() -> encoder.apply(value), this::sendBody);
+}}
+
+private void sendBody(byte[] body) { close(); exchange.respond(200, headers, body); }
 
     @Override
     public void fail(ApiError error) {

@@ -20,11 +20,12 @@ final class ReadAuthorizer {
   private record Check(List<ReadAuthorization> tokens, Reply<Boolean> reply) {}
 
   private final EventLoop loop;
+private final ChannelHistory history;
   private final Set<ReadAuthorization> verifiedTokens = new HashSet<>();
   private List<Check> queue = new ArrayList<>();
   private boolean verifying;
 
-  ReadAuthorizer(EventLoop loop) {
+  ReadAuthorizer(EventLoop loop, ChannelHistory history) { this.history = history;
     this.loop = loop;
   }
 
@@ -34,8 +35,9 @@ final class ReadAuthorizer {
       reply.succeed(true);
       return;
     }
-    queue.add(new Check(tokens, reply));
-    verifyQueued();
+    Check check = new Check(tokens, reply);
+if (tokens.size() > 1 || !history.tryVerifyToken(tokens.getFirst(), reply.continueWith(valid -> complete(check, valid)))) {
+queue.add(check); verifyQueued(); }
   }
 
   private void verifyQueued() {

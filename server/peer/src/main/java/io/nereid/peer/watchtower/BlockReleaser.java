@@ -48,7 +48,7 @@ public final class BlockReleaser {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record PendingBlock(BlockId id, byte[] payload, long startOffset) {}
 
-  private record Confirmation(long round, long height, Runnable callback) {}
+  private record Confirmation(long round, long height, LongConsumer callback) {}
 
   /** What the leader knows about one watchtower. */
   private static final class Target {
@@ -60,7 +60,11 @@ public final class BlockReleaser {
     long syncedHeight;
     long sentHeight;
     long confirmedRound;
-    int stalledTicks;
+
+/** The end of its chain when it confirmed that round. */
+long storedHeight;
+
+int stalledTicks;
     int retransmitTicks = MIN_RETRANSMIT_TICKS;
     long nextRecoveryTick;
 
@@ -70,7 +74,9 @@ public final class BlockReleaser {
       this.incarnations = Collections.nCopies(watchtowerCount, 0L);
     }
 
-    boolean isCurrentFor(Target other) {
+    boolean formsQuorumWith(Target other) { return isCurrentFor(other) && other.isCurrentFor(this); }
+
+private boolean isCurrentFor(Target other) {
       return active && incarnations.get(index).equals(other.incarnations.get(index));
     }
   }
@@ -98,7 +104,6 @@ public final class BlockReleaser {
   private long appendedHeight;
   private long appendedBytes;
   private long startedRound;
-  private long confirmedRound;
   private long tickCount;
   private boolean stopped;
 
@@ -156,12 +161,12 @@ public final class BlockReleaser {
 
   /**
    * Runs {@code callback} once every block appended so far is released, and two watchtowers have
-   * confirmed the key generation after this call. The caller bounds the number of waiting calls.
+   * confirmed the key generation after this call. It receives an appended height above which no leader had released a block before this call. The caller bounds the number of waiting calls.
    */
-  public void confirm(Runnable callback) {
-    if (!stopped) {
-      confirmations.add(new Confirmation(startedRound + 1, appendedHeight, callback));
-      startRoundIfNeeded();
+public void confirmChain(LongConsumer callback) {
+if (!stopped) {
+confirmations.add(new Confirmation(++startedRound, appendedHeight, callback));
+sendProbe();
     }
   }
 
@@ -206,7 +211,7 @@ public final class BlockReleaser {
       // A height counts only with the standing and the incarnations that it was sent with.
       target.active = active;
       target.incarnations = acknowledgement.incarnations();
-      target.syncedHeight = 0;
+      target.syncedHeight = 0; target.confirmedRound = 0;
       target.retransmitTicks = MIN_RETRANSMIT_TICKS;
     }
     BlockId synced = acknowledgement.synced();
@@ -222,9 +227,11 @@ public final class BlockReleaser {
               MAX_RETRANSMIT_TICKS);
       target.stalledTicks = 0;
     }
-    if (active && acknowledgement.nonce() == nonceBase + startedRound) {
-      target.confirmedRound = startedRound;
-    }
+    long round = acknowledgement.nonce() - nonceBase;
+if (active && !acknowledgement.needsRecoveryPoint() && round > target.confirmedRound && round <= startedRound && acknowledgement.storedHeight() <= appendedHeight) {
+target.confirmedRound = round;
+target.storedHeight = acknowledgement.storedHeight();
+}
     if (sameGeneration
         && acknowledgement.needsRecoveryPoint()
         && tickCount >= target.nextRecoveryTick) {
@@ -260,7 +267,7 @@ public final class BlockReleaser {
     long quorumHeight = releasedHeight;
     for (Target first : targets) {
       for (Target second : targets.subList(0, first.index)) {
-        if (first.isCurrentFor(second) && second.isCurrentFor(first)) {
+        if (first.formsQuorumWith(second)) {
           quorumHeight = Math.max(quorumHeight, Math.min(first.syncedHeight, second.syncedHeight));
         }
       }
@@ -281,30 +288,15 @@ public final class BlockReleaser {
   }
 
   private void completeConfirmations() {
-    if (confirmedRound < startedRound
-        && targets.stream().filter(target -> target.confirmedRound == startedRound).count()
-            >= Topology.WATCHTOWER_QUORUM) {
-      confirmedRound = startedRound;
-      startRoundIfNeeded();
-    }
-    while (!confirmations.isEmpty()
-        && confirmations.getFirst().round <= confirmedRound
-        && confirmations.getFirst().height <= releasedHeight) {
-      confirmations.removeFirst().callback.run();
-    }
-  }
+for (Target first : targets) {
+for (Target second : targets.subList(0, first.index)) {
+while (!confirmations.isEmpty()
+&& confirmations.getFirst().round <= Math.min(first.confirmedRound, second.confirmedRound)
+&& confirmations.getFirst().height <= releasedHeight && first.formsQuorumWith(second)) {
+confirmations.removeFirst().callback.accept(Math.max(first.storedHeight, second.storedHeight));
+}}}}
 
-  /** One round is in flight at a time, and the calls made during it share the next. */
-  private void startRoundIfNeeded() {
-    if (confirmedRound == startedRound
-        && !confirmations.isEmpty()
-        && confirmations.getLast().round > startedRound) {
-      startedRound++;
-      sendProbe();
-    }
-  }
-
-  private void flushJournal() {
+private void flushJournal() {
     long height = releasedHeight;
     if (journal == null) {
       journaledHeight = height;

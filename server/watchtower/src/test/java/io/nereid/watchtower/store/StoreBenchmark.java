@@ -269,7 +269,7 @@ final class StoreBenchmark {
     }
 
     private void readHistory(int channelIndex, long scheduledNanos) {
-      releaser.confirm(() -> {});
+      releaser.confirmChain(_ -> {});
       client.queryStates(
           new PageQuery(ScriptedZone.getChannel(zone, channelIndex), 1, PAGE_LIMIT, null),
           new KnownHead(0, 0),

@@ -83,7 +83,7 @@ final class StoreFixture {
     /** Returns whether a read would be confirmed within a second. */
     boolean tryConfirm() {
       boolean[] confirmed = {false};
-      releaser.confirm(() -> confirmed[0] = true);
+      releaser.confirmChain(_ -> confirmed[0] = true);
       return simulation.tryRunUntil(() -> confirmed[0], Duration.ofSeconds(1));
     }
   }

@@ -1,5 +1,6 @@
 package io.nereid.zone.api;
 
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.ChannelHistory;
@@ -184,7 +185,12 @@ public final class ZoneApi implements ChannelHistory {
   }
 
   @Override
-  public void readStates(PageQuery query, Reply<StatePage> reply) {
+public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
+Leader leader = findLeader();
+return leader != null && leader.getReads().tryVerifyToken(token, reply);
+}
+
+@Override public void readStates(PageQuery query, Reply<StatePage> reply) {
     withLeader(reply, leader -> leader.getReads().readStates(query, reply));
   }
 

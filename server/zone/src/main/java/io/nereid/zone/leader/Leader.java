@@ -93,8 +93,8 @@ public final class Leader {
             replies,
             links,
             ledger::getNetDebitCap, this::resolveTakenSequence, this::wakeSequencer);
-    sequencer =
-        new Sequencer(context, generation, clock, ledger, links, admission, releases, group);
+    ReadBarrier barrier = new ReadBarrier(state, releases, this::wakeSequencer);
+sequencer = new Sequencer(context, generation, clock, ledger, links, admission, releases, barrier, group);
     reads =
         new ZoneReads(
             context,
@@ -102,9 +102,7 @@ public final class Leader {
             machine,
             key,
             clock,
-            sequencer,
-            releases,
-            new PendingDebits(context, loop, links, recent),
+            barrier, new PendingDebits(context, loop, links, recent),
             replies);
     gateways = new GatewaySessions(context, loop, state, watchers, reads);
 
@@ -219,8 +217,6 @@ public final class Leader {
       outcomes.onDecision(request, result.decisions().get(i), lastBlock);
     }
     releases.runWhenReleased(() -> admission.onReleased(proposal.requests()));
-    proposal.barriers().forEach(Runnable::run);
-
     isUploadDue |= machine.getState().getEntryCount() / entriesPerUpload > uploadCount;
     if (snapshot != null) {
       uploadSnapshot(snapshot);

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import java.util.function.LongConsumer;
 import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.core.SigningKey;
@@ -91,9 +92,8 @@ final class ReleaseQueue {
     }
   }
 
-  /** Also waits until two watchtowers have confirmed that this key generation is current. */
-  void runWhenConfirmed(Runnable action) {
-    releaser.confirm(action);
+  /** See {@link BlockReleaser#confirmChain}. */
+void confirmChain(LongConsumer callback) { releaser.confirmChain(callback);
   }
 
   void stop() {

@@ -22,9 +22,9 @@ final class Sequencer {
 
   private static final int MAX_SEGMENT_TRANSFERS = 2_048;
 
-  /** A batch in the log, with the requests of its submissions and the reads that it orders. */
+  /** A batch in the log, with the requests of its submissions. */
   record Proposal(
-      Batch batch, List<Request> requests, List<Runnable> barriers, long proposedNanos) {}
+      Batch batch, List<Request> requests, long proposedNanos) {}
 
   private final ZoneContext context;
   private final EventLoop loop;
@@ -34,10 +34,10 @@ final class Sequencer {
   private final Links links;
   private final Admission admission;
   private final ReleaseQueue releases;
+private final ReadBarrier reads;
   private final GroupSequencer group;
   private final Deque<Proposal> uncommitted = new ArrayDeque<>();
-  private List<Runnable> barriers = new ArrayList<>();
-  private List<Runnable> roundBarriers = List.of();
+  
   private @Nullable Round round;
   private long lastStartNanos;
 
@@ -48,8 +48,7 @@ final class Sequencer {
       LedgerFollower ledger,
       Links links,
       Admission admission,
-      ReleaseQueue releases,
-      GroupSequencer group) {
+      ReleaseQueue releases, ReadBarrier reads, GroupSequencer group) {
     this.context = context;
     this.loop = context.env().loop();
     this.generation = generation;
@@ -57,17 +56,13 @@ final class Sequencer {
     this.ledger = ledger;
     this.links = links;
     this.admission = admission;
-    this.releases = releases;
+    this.releases = releases; this.reads = reads;
     this.group = group;
     lastStartNanos = loop.nanoTime();
     group.addZone(this);
   }
 
-  /** Runs {@code barrier} when a batch that starts after this call is applied. */
-  void addBarrier(Runnable barrier) {
-    barriers.add(barrier);
-    wake();
-  }
+  
 
   /** Schedules a round if there is input and room for it. */
   void wake() {
@@ -88,7 +83,7 @@ final class Sequencer {
   boolean isReady() {
     return !releases.isFull()
         && (admission.getQueueLength() > 0
-            || !barriers.isEmpty()
+            || reads.hasInput()
             || ledger.hasInput()
             || links.hasArrivals()
             || (loop.nanoTime() - lastStartNanos >= CONFIRMATION_DELAY.toNanos()
@@ -105,8 +100,7 @@ final class Sequencer {
     round = started;
     links.takeSegments(started, MAX_SEGMENT_TRANSFERS);
     admission.takeRequests(started, MAX_SUBMISSIONS);
-    roundBarriers = barriers;
-    barriers = new ArrayList<>();
+    reads.startRound(verifier);
   }
 
   /** Returns the batch of the verified round, which must be proposed, or null if it is empty. */
@@ -117,10 +111,11 @@ final class Sequencer {
     context.metrics().verificationTime.accept(loop.nanoTime() - lastStartNanos);
     long time = clock.getTime();
     List<Request> requests = admission.admit(verified.requests, time, MAX_SUBMISSIONS);
-    if (requests.isEmpty()
+    reads.finishRound();
+if (requests.isEmpty()
         && verified.arrivals.isEmpty()
         && verified.confirmations.isEmpty()
-        && roundBarriers.isEmpty()
+        
         && !ledger.hasInput()) {
       return null;
     }
@@ -138,7 +133,7 @@ final class Sequencer {
             verified.confirmations,
             requests.stream().map(request -> request.submission).toList(),
             Admission.listRefusals(requests));
-    uncommitted.add(new Proposal(batch, requests, roundBarriers, loop.nanoTime()));
+    uncommitted.add(new Proposal(batch, requests,  loop.nanoTime()));
     context.metrics().batchCount++;
     return new ZoneBatch(context.getZone(), generation, batch);
   }

@@ -1,5 +1,7 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.api.ChannelHistory;
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.watchtower.KnownHead;
@@ -30,9 +32,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Linearizable reads. A read takes its value when a later batch is applied, and is answered once
- * that state is released and two watchtowers have confirmed the key generation. History comes from
- * the watchtowers. Owned by the event loop.
+ * Linearizable reads, each behind the {@link ReadBarrier}. History comes from the watchtowers. Owned by the event loop.
  */
 public final class ZoneReads {
   private static final ApiError HISTORY_UNAVAILABLE =
@@ -53,8 +53,7 @@ public final class ZoneReads {
   private final ZoneState state;
   private final SigningKey key;
   private final ZoneClock clock;
-  private final Sequencer sequencer;
-  private final ReleaseQueue releases;
+  private final ReadBarrier barrier;
   private final PendingDebits pendingDebits;
   private final OpenReplies replies;
   private final OpenReplies lookups = new OpenReplies();
@@ -65,8 +64,7 @@ public final class ZoneReads {
       ZoneStateMachine machine,
       SigningKey key,
       ZoneClock clock,
-      Sequencer sequencer,
-      ReleaseQueue releases,
+      ReadBarrier barrier,
       PendingDebits pendingDebits,
       OpenReplies replies) {
     this.context = context;
@@ -75,19 +73,23 @@ public final class ZoneReads {
     this.state = machine.getState();
     this.key = key;
     this.clock = clock;
-    this.sequencer = sequencer;
-    this.releases = releases;
+    this.barrier = barrier;
     this.pendingDebits = pendingDebits;
     this.replies = replies;
   }
 
-  public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
-    read(() -> channels.stream().map(this::createView).toList(), replies.track(reply)::succeed);
+  /** See {@link ChannelHistory#tryVerifyToken}. */
+public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
+return barrier.tryVerifyToken(token, () -> replies.track(reply));
+}
+
+public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
+    barrier.addRead(() -> channels.stream().map(this::createView).toList(), replies.track(reply)::succeed);
   }
 
   /** Runs {@code callback} once a read that starts now could be answered. */
   void confirm(Runnable callback) {
-    read(() -> true, _ -> callback.run());
+    barrier.addRead(() -> true, _ -> callback.run());
   }
 
   public void readStates(PageQuery query, Reply<StatePage> reply) {
@@ -96,13 +98,13 @@ public final class ZoneReads {
 
   public void readCredits(PageQuery query, Reply<CreditPage> reply) {
     Reply<CreditPage> tracked = replies.track(reply);
-    read(() -> createView(query.channel()), view -> queryCredits(view, query, tracked));
+    barrier.addRead(() -> createView(query.channel()), view -> queryCredits(view, query, tracked));
   }
 
   /** Reads both heads as of one view, since each further view would wait for another batch. */
   public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
     Reply<ChannelEvidence> tracked = replies.track(reply);
-    read(
+    barrier.addRead(
         () -> createView(channel),
         view ->
             queryStates(
@@ -137,7 +139,7 @@ public final class ZoneReads {
   private <T> void readCheckpoint(
       Supplier<@Nullable T> reader, String description, Reply<T> reply) {
     Reply<T> tracked = replies.track(reply);
-    read(
+    barrier.addRead(
         () -> Optional.ofNullable(reader.get()),
         proof ->
             proof.ifPresentOrElse(
@@ -162,7 +164,7 @@ public final class ZoneReads {
                 tracked.succeed(Outcome.fromRecord(transferId, page.states().getFirst()));
                 return;
               }
-              read(
+              barrier.addRead(
                   () -> Optional.ofNullable(state.findRefusal(transferId)),
                   reason ->
                       tracked.fail(
@@ -203,7 +205,7 @@ public final class ZoneReads {
   }
 
   private void readStates(PageQuery query, ReadPriority priority, Reply<StatePage> reply) {
-    read(() -> createView(query.channel()), view -> queryStates(view, query, priority, reply));
+    barrier.addRead(() -> createView(query.channel()), view -> queryStates(view, query, priority, reply));
   }
 
   private void queryStates(
@@ -234,13 +236,7 @@ public final class ZoneReads {
             bindHistory(reply, reply::succeed));
   }
 
-  private <T> void read(Supplier<T> query, Consumer<T> callback) {
-    sequencer.addBarrier(
-        () -> {
-          T value = query.get();
-          releases.runWhenConfirmed(() -> callback.accept(value));
-        });
-  }
+  
 
   private <T> Consumer<@Nullable T> bindHistory(Reply<?> reply, Consumer<T> callback) {
     return loop.bind(

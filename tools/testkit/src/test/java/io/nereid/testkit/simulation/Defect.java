@@ -87,7 +87,7 @@ enum Defect {
       case READ_FROM_DEPOSED_LEADER ->
           List.of(
               new CodePatch(
-                  ZONE + "leader.ZoneReads", "read", "addBarrier", Defect::runCallbackAtOnce));
+                  ZONE + "leader.ReadBarrier", "finishRound", "confirmChain", Defect::acceptZeroAtOnce));
       case NO_ACKNOWLEDGEMENT ->
           List.of(
               // No leader signs closing totals, so any exit seals its zone.
@@ -151,7 +151,11 @@ enum Defect {
     code.invokeinterface(call.typeSymbol().parameterType(0), "run", ConstantDescs.MTD_void).pop();
   }
 
-  /** Loads {@code segment.firstLinkSequence() - 1}, where the segment is the first parameter. */
+  /** Replaces {@code target.method(callback)} with {@code callback.accept(0L)}. */
+private static void acceptZeroAtOnce(CodeBuilder code, InvokeInstruction call) {
+code.lconst_0().invokeinterface(call.typeSymbol().parameterType(0), "accept", MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_long)).pop(); }
+
+/** Loads {@code segment.firstLinkSequence() - 1}, where the segment is the first parameter. */
   private static void loadPriorLinkSequence(CodeBuilder code) {
     code.aload(code.parameterSlot(0))
         .invokevirtual(

@@ -109,8 +109,7 @@ public final class LeaderEndpoint {
                 context.incarnations().getLocalKeyGeneration(),
                 tracker.getStanding(),
                 tracker.needsRecoveryPoint(),
-                synced,
-                incarnations,
+                synced, chain.getSyncedHeight(), incarnations,
                 nonce));
   }
 }

@@ -1,0 +1,97 @@
+package io.nereid.zone.leader;
+
+import io.nereid.zone.state.ZoneState;
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ReadAuthorization;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Makes reads linearizable without a log entry. Every released block is on one of any two
+ * watchtowers, so if two hold nothing above this leader's chain, no other leader has released more.
+ * The reads of one round share that probe, and their tokens join the round's signature batch. Owned
+ * by the event loop.
+ */
+final class ReadBarrier {
+  /** Bounds what reads add to the latency of the round's payments. */
+  private static final int MAX_ROUND_TOKENS = 64;
+
+  private record TokenCheck(ReadAuthorization token, Reply<Boolean> reply) {}
+
+  private record Read<T>(Supplier<T> query, Consumer<T> callback) {
+    /** Takes the value now, and returns the task that delivers it. */
+    Runnable evaluate() {
+      T value = query.get();
+      return () -> callback.accept(value);
+    }
+  }
+
+  private final ZoneState state;
+  private final ReleaseQueue releases;
+  private final Runnable onInput;
+  private final List<TokenCheck> tokenChecks = new ArrayList<>();
+  private final List<Runnable> tokenCompletions = new ArrayList<>();
+  private List<Read<?>> reads = new ArrayList<>();
+
+  ReadBarrier(ZoneState state, ReleaseQueue releases, Runnable onInput) {
+    this.state = state;
+    this.releases = releases;
+    this.onInput = onInput;
+  }
+
+  /** Returns false if the next round is full. Otherwise replies whether the signatures are valid. */
+  boolean tryVerifyToken(ReadAuthorization token, Supplier<Reply<Boolean>> reply) {
+    if (tokenChecks.size() >= MAX_ROUND_TOKENS) {
+      return false;
+    }
+    tokenChecks.add(new TokenCheck(token, reply.get()));
+    onInput.run();
+    return true;
+  }
+
+  /** Passes on the value of {@code query} in a released state that is current as of this call. */
+  <T> void addRead(Supplier<T> query, Consumer<T> callback) {
+    reads.add(new Read<>(query, callback));
+    onInput.run();
+  }
+
+  boolean hasInput() {
+    return !tokenChecks.isEmpty() || !reads.isEmpty();
+  }
+
+  void startRound(Verifier verifier) {
+    for (TokenCheck tokenCheck : tokenChecks) {
+      Verifier.Check check = verifier.addCheck(1, tokenCheck.token::addTo);
+      tokenCompletions.add(() -> tokenCheck.reply.succeed(check.isValid()));
+    }
+    tokenChecks.clear();
+  }
+
+  void finishRound() {
+    tokenCompletions.forEach(Runnable::run);
+    tokenCompletions.clear();
+    if (reads.isEmpty()) {
+      return;
+    }
+    List<Read<?>> roundReads = reads;
+    reads = new ArrayList<>();
+    long height = state.getHead().height();
+    Runnable answers = evaluateReads(roundReads);
+    releases.confirmChain(
+        storedHeight -> {
+          if (storedHeight <= height) {
+            answers.run();
+          } else {
+            // A successor may have released those blocks before this replica applied them.
+            releases.runWhenReleased(evaluateReads(roundReads));
+          }
+        });
+  }
+
+  private static Runnable evaluateReads(List<Read<?>> roundReads) {
+    List<Runnable> answers = roundReads.stream().map(Read::evaluate).toList();
+    return () -> answers.forEach(Runnable::run);
+  }
+}
