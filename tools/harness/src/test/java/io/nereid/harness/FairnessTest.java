@@ -174,29 +174,31 @@ class FairnessTest {
   }
 
   @Test
-void neighborPassesThePaymentsThatWaitForAHotMerchant() {
-Submission toNeighbor = shopper.sign(new Account(cluster, 1, 1), 1);
-List<Account> recipients = new ArrayList<>(Collections.nCopies(180, merchant));
-recipients.add(shopper); // It must wait behind its predecessors, although its zone is idle.
-List<Submission> pipeline = heavyUser.signPipeline(recipients, 1);
-NodeId leader = cluster.waitForLeader(0);
-cluster.listWatchtowers(1).forEach(Host::pause);
-var inFlight = heavyUser.sendBatch(leader, pipeline.subList(0, 100));
-simulation.runFor(Duration.ofSeconds(1));
-var waiting = heavyUser.sendBatch(leader, pipeline.subList(100, pipeline.size()));
-simulation.runFor(Duration.ofMillis(50));
+  void neighborPassesThePaymentsThatWaitForAHotMerchant() {
+    Submission toNeighbor = shopper.sign(new Account(cluster, 1, 1), 1);
+    List<Account> recipients = new ArrayList<>(Collections.nCopies(180, merchant));
+    recipients.add(shopper); // It must wait behind its predecessors, although its zone is idle.
+    List<Submission> pipeline = heavyUser.signPipeline(recipients, 1);
+    NodeId leader = cluster.waitForLeader(0);
+    cluster.listWatchtowers(1).forEach(Host::pause);
+    var inFlight = heavyUser.sendBatch(leader, pipeline.subList(0, 100));
+    simulation.runFor(Duration.ofSeconds(1));
+    var waiting = heavyUser.sendBatch(leader, pipeline.subList(100, pipeline.size()));
+    simulation.runFor(Duration.ofMillis(50));
 
-var response = shopper.send(leader, toNeighbor);
-simulation.runFor(Duration.ofMillis(50));
-cluster.listWatchtowers(1).forEach(Host::resume);
+    var response = shopper.send(leader, toNeighbor);
+    simulation.runFor(Duration.ofMillis(50));
+    cluster.listWatchtowers(1).forEach(Host::resume);
 
-assertThat(shopper.decodeOutcome(toNeighbor, cluster.await(response))).isInstanceOfSatisfying(Outcome.Final.class,
- outcome -> assertThat(outcome.receipt().debit().linkSequence()).isEqualTo(101));
-assertThat(cluster.await(inFlight)).allMatch(Outcome.Final.class::isInstance);
-assertThat(cluster.await(waiting)).allMatch(Outcome.Final.class::isInstance);
-}
+    assertThat(shopper.decodeOutcome(toNeighbor, cluster.await(response)))
+        .isInstanceOfSatisfying(
+            Outcome.Final.class,
+            outcome -> assertThat(outcome.receipt().debit().linkSequence()).isEqualTo(101));
+    assertThat(cluster.await(inFlight)).allMatch(Outcome.Final.class::isInstance);
+    assertThat(cluster.await(waiting)).allMatch(Outcome.Final.class::isInstance);
+  }
 
-private List<Account> openChannelsUntilRefused(Account sender, int zone, long amount) {
+  private List<Account> openChannelsUntilRefused(Account sender, int zone, long amount) {
     List<Account> opened = new ArrayList<>();
     while (true) {
       Account recipient = new Account(cluster, zone, 0);

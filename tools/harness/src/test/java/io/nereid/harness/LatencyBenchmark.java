@@ -1,12 +1,12 @@
 package io.nereid.harness;
 
-import io.nereid.protocol.api.Outcome;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.simulator.NetworkConditions;
-import io.nereid.simulator.Simulation;
-import io.nereid.runtime.net.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.Outcome;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.NetworkConditions;
+import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,12 +44,19 @@ class LatencyBenchmark {
     if (hasFailedMachine) {
       cluster.listWatchtowers(0).getFirst().crash();
       for (int zone = 0; zone < 2; zone++) {
-        simulation.getHost(NodeId.ofReplica(zone, (cluster.waitForLeader(zone).index() + 1) % 3)).crash();
+        simulation
+            .getHost(NodeId.ofReplica(zone, (cluster.waitForLeader(zone).index() + 1) % 3))
+            .crash();
       }
     }
-    simulation.getNetwork().setConditions(
-        NetworkConditions.RELIABLE.withDelay(Duration.ofNanos(1_400_000), Duration.ofNanos(1_600_000)));
-    simulation.listHosts().forEach(host -> host.getDrive().setLatency(Duration.ofNanos(diskMicros * 1_000L)));
+    simulation
+        .getNetwork()
+        .setConditions(
+            NetworkConditions.RELIABLE.withDelay(
+                Duration.ofNanos(1_400_000), Duration.ofNanos(1_600_000)));
+    simulation
+        .listHosts()
+        .forEach(host -> host.getDrive().setLatency(Duration.ofNanos(diskMicros * 1_000L)));
     simulation.runFor(Duration.ofSeconds(1));
 
     List<CompletableFuture<Duration>> paymentTimes = new ArrayList<>();
@@ -59,30 +66,40 @@ class LatencyBenchmark {
       readTimes.add(timeRequest(reads.get(index)));
       simulation.runFor(Duration.ofNanos((long) (1e6 * simulation.getRandom().nextExponential())));
     }
-    System.out.printf("disk %d us, failed machine %b: payment %s; read %s%n",
-        diskMicros, hasFailedMachine, formatPercentiles(paymentTimes), formatPercentiles(readTimes));
+    System.out.printf(
+        "disk %d us, failed machine %b: payment %s; read %s%n",
+        diskMicros,
+        hasFailedMachine,
+        formatPercentiles(paymentTimes),
+        formatPercentiles(readTimes));
   }
 
   private List<Account> createPayers(int zone) {
     Account funder = new Account(cluster, zone, 1_000_000);
-    List<Account> payers = Stream.generate(() -> new Account(cluster, zone, 0)).limit(PAYERS_PER_ZONE).toList();
+    List<Account> payers =
+        Stream.generate(() -> new Account(cluster, zone, 0)).limit(PAYERS_PER_ZONE).toList();
     cluster.await(funder.sendBatch(cluster.waitForLeader(zone), funder.signPipeline(payers, 100)));
     return payers;
   }
 
   private CompletableFuture<Duration> timeRequest(HttpRequest request) {
     Duration startTime = simulation.getElapsedTime();
-    return cluster.send(GATEWAY, request, Duration.ofSeconds(10)).thenApply(response -> {
-      assertThat(response.status()).isEqualTo(200);
-      if (request.method().equals("POST")) {
-        assertThat(response.decodeJson(Outcome.class)).isInstanceOf(Outcome.Final.class);
-      }
-      return simulation.getElapsedTime().minus(startTime);
-    });
+    return cluster
+        .send(GATEWAY, request, Duration.ofSeconds(10))
+        .thenApply(
+            response -> {
+              assertThat(response.status()).isEqualTo(200);
+              if (request.method().equals("POST")) {
+                assertThat(response.decodeJson(Outcome.class)).isInstanceOf(Outcome.Final.class);
+              }
+              return simulation.getElapsedTime().minus(startTime);
+            });
   }
 
   private String formatPercentiles(List<CompletableFuture<Duration>> times) {
-    double[] millis = times.stream().mapToDouble(time -> cluster.await(time).toNanos() / 1e6).sorted().toArray();
-    return "p50 %.1f ms, p99 %.1f ms".formatted(millis[millis.length / 2], millis[millis.length * 99 / 100]);
+    double[] millis =
+        times.stream().mapToDouble(time -> cluster.await(time).toNanos() / 1e6).sorted().toArray();
+    return "p50 %.1f ms, p99 %.1f ms"
+        .formatted(millis[millis.length / 2], millis[millis.length * 99 / 100]);
   }
 }

@@ -1,51 +1,56 @@
 package io.nereid.harness;
 
-import io.nereid.protocol.api.ChannelView;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.runtime.net.NodeId;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ZoneReadsTest extends ZoneFixture {
   @Test
-void readsAddNoLogEntries() {
-Host leader = waitForLeader(0);
-long priorIndex = leader.getMetrics().getValue("nereid_raft_commit_index");
+  void readsAddNoLogEntries() {
+    Host leader = waitForLeader(0);
+    long priorIndex = leader.getMetrics().getValue("nereid_raft_commit_index");
 
-for (int index = 0; index < 100; index++) { assertThat(alice.readBalance()).isEqualTo(10_000); }
+    for (int index = 0; index < 100; index++) {
+      assertThat(alice.readBalance()).isEqualTo(10_000);
+    }
 
-// Only the ledger's blocks add some.
-assertThat(leader.getMetrics().getValue("nereid_raft_commit_index") - priorIndex).isLessThan(10);
-}
+    // Only the ledger's blocks add some.
+    assertThat(leader.getMetrics().getValue("nereid_raft_commit_index") - priorIndex)
+        .isLessThan(10);
+  }
 
-@Test
-void deposedLeaderThatReachesTheWatchtowersAnswersNoRead() {
-Host deposed = waitForLeader(0);
-HttpRequest read = alice.createRead("", Map.of(), alice.key, null);
-// Without the ledger's blocks, it has no uncommitted batches that would stall the read.
-network.partition(List.of(deposed), List.of(simulation.getHost(NodeId.LEDGER)));
-network.partition(List.of(deposed), cluster.listReplicas(1));
-simulation.runFor(Duration.ofMillis(200));
-network.partition(List.of(deposed), replicas.stream().filter(host -> !host.equals(deposed)).toList());
-deposed.pause();
-pay(alice, bob, 1);
-deposed.resume();
+  @Test
+  void deposedLeaderThatReachesTheWatchtowersAnswersNoRead() {
+    Host deposed = waitForLeader(0);
+    HttpRequest read = alice.createRead("", Map.of(), alice.key, null);
+    // Without the ledger's blocks, it has no uncommitted batches that would stall the read.
+    network.partition(List.of(deposed), List.of(simulation.getHost(NodeId.LEDGER)));
+    network.partition(List.of(deposed), cluster.listReplicas(1));
+    simulation.runFor(Duration.ofMillis(200));
+    network.partition(
+        List.of(deposed), replicas.stream().filter(host -> !host.equals(deposed)).toList());
+    deposed.pause();
+    pay(alice, bob, 1);
+    deposed.resume();
 
-HttpResponse response = cluster.fetch(deposed.getNodeId(), read);
+    HttpResponse response = cluster.fetch(deposed.getNodeId(), read);
 
-assertThatThrownBy(() -> response.decodeJson(ChannelView.class)).hasMessageContaining("does not lead");
-}
+    assertThatThrownBy(() -> response.decodeJson(ChannelView.class))
+        .hasMessageContaining("does not lead");
+  }
 
-@Test
+  @Test
   void reportsTheAgeOfTheOldestPendingTransfer() {
     pay(alice, carol, 5);
     Host leader = waitForLeader(0);

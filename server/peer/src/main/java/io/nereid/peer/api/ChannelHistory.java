@@ -1,8 +1,8 @@
 package io.nereid.peer.api;
 
-import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
 
@@ -16,10 +16,15 @@ public interface ChannelHistory {
     return this;
   }
 
-  /** Verifies {@code token} in a signature batch that this server runs anyway, and replies whether it is valid. Returns false if there is no room in one. */
-default boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) { return false; }
+  /**
+   * Verifies {@code token} in a signature batch that this server runs anyway, and replies whether
+   * it is valid. Returns false if there is no room in one.
+   */
+  default boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
+    return false;
+  }
 
-void readStates(PageQuery query, Reply<StatePage> reply);
+  void readStates(PageQuery query, Reply<StatePage> reply);
 
   void readCredits(PageQuery query, Reply<CreditPage> reply);
 

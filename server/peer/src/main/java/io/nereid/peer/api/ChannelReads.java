@@ -188,12 +188,16 @@ public final class ChannelReads {
       cost += countRecords(value);
       openCost += countRecords(value);
       if (value instanceof ChannelView) {
-sendBody(encoder.apply(value)); // Cheaper than the two hand-offs to a worker.
-} else {
-loop.compute(() -> encoder.apply(value), this::sendBody);
-}}
+        sendBody(encoder.apply(value)); // Cheaper than the two hand-offs to a worker.
+      } else {
+        loop.compute(() -> encoder.apply(value), this::sendBody);
+      }
+    }
 
-private void sendBody(byte[] body) { close(); exchange.respond(200, headers, body); }
+    private void sendBody(byte[] body) {
+      close();
+      exchange.respond(200, headers, body);
+    }
 
     @Override
     public void fail(ApiError error) {

@@ -20,12 +20,13 @@ final class ReadAuthorizer {
   private record Check(List<ReadAuthorization> tokens, Reply<Boolean> reply) {}
 
   private final EventLoop loop;
-private final ChannelHistory history;
+  private final ChannelHistory history;
   private final Set<ReadAuthorization> verifiedTokens = new HashSet<>();
   private List<Check> queue = new ArrayList<>();
   private boolean verifying;
 
-  ReadAuthorizer(EventLoop loop, ChannelHistory history) { this.history = history;
+  ReadAuthorizer(EventLoop loop, ChannelHistory history) {
+    this.history = history;
     this.loop = loop;
   }
 
@@ -36,8 +37,12 @@ private final ChannelHistory history;
       return;
     }
     Check check = new Check(tokens, reply);
-if (tokens.size() > 1 || !history.tryVerifyToken(tokens.getFirst(), reply.continueWith(valid -> complete(check, valid)))) {
-queue.add(check); verifyQueued(); }
+    if (tokens.size() > 1
+        || !history.tryVerifyToken(
+            tokens.getFirst(), reply.continueWith(valid -> complete(check, valid)))) {
+      queue.add(check);
+      verifyQueued();
+    }
   }
 
   private void verifyQueued() {

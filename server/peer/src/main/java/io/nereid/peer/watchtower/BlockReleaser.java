@@ -11,7 +11,6 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
@@ -61,10 +60,10 @@ public final class BlockReleaser {
     long sentHeight;
     long confirmedRound;
 
-/** The end of its chain when it confirmed that round. */
-long storedHeight;
+    /** The end of its chain when it confirmed that round. */
+    long storedHeight;
 
-int stalledTicks;
+    int stalledTicks;
     int retransmitTicks = MIN_RETRANSMIT_TICKS;
     long nextRecoveryTick;
 
@@ -74,9 +73,11 @@ int stalledTicks;
       this.incarnations = Collections.nCopies(watchtowerCount, 0L);
     }
 
-    boolean formsQuorumWith(Target other) { return isCurrentFor(other) && other.isCurrentFor(this); }
+    boolean formsQuorumWith(Target other) {
+      return isCurrentFor(other) && other.isCurrentFor(this);
+    }
 
-private boolean isCurrentFor(Target other) {
+    private boolean isCurrentFor(Target other) {
       return active && incarnations.get(index).equals(other.incarnations.get(index));
     }
   }
@@ -161,12 +162,13 @@ private boolean isCurrentFor(Target other) {
 
   /**
    * Runs {@code callback} once every block appended so far is released, and two watchtowers have
-   * confirmed the key generation after this call. It receives an appended height above which no leader had released a block before this call. The caller bounds the number of waiting calls.
+   * confirmed the key generation after this call. It receives an appended height above which no
+   * leader had released a block before this call. The caller bounds the number of waiting calls.
    */
-public void confirmChain(LongConsumer callback) {
-if (!stopped) {
-confirmations.add(new Confirmation(++startedRound, appendedHeight, callback));
-sendProbe();
+  public void confirmChain(LongConsumer callback) {
+    if (!stopped) {
+      confirmations.add(new Confirmation(++startedRound, appendedHeight, callback));
+      sendProbe();
     }
   }
 
@@ -211,7 +213,8 @@ sendProbe();
       // A height counts only with the standing and the incarnations that it was sent with.
       target.active = active;
       target.incarnations = acknowledgement.incarnations();
-      target.syncedHeight = 0; target.confirmedRound = 0;
+      target.syncedHeight = 0;
+      target.confirmedRound = 0;
       target.retransmitTicks = MIN_RETRANSMIT_TICKS;
     }
     BlockId synced = acknowledgement.synced();
@@ -228,10 +231,14 @@ sendProbe();
       target.stalledTicks = 0;
     }
     long round = acknowledgement.nonce() - nonceBase;
-if (active && !acknowledgement.needsRecoveryPoint() && round > target.confirmedRound && round <= startedRound && acknowledgement.storedHeight() <= appendedHeight) {
-target.confirmedRound = round;
-target.storedHeight = acknowledgement.storedHeight();
-}
+    if (active
+        && !acknowledgement.needsRecoveryPoint()
+        && round > target.confirmedRound
+        && round <= startedRound
+        && acknowledgement.storedHeight() <= appendedHeight) {
+      target.confirmedRound = round;
+      target.storedHeight = acknowledgement.storedHeight();
+    }
     if (sameGeneration
         && acknowledgement.needsRecoveryPoint()
         && tickCount >= target.nextRecoveryTick) {
@@ -288,15 +295,23 @@ target.storedHeight = acknowledgement.storedHeight();
   }
 
   private void completeConfirmations() {
-for (Target first : targets) {
-for (Target second : targets.subList(0, first.index)) {
-while (!confirmations.isEmpty()
-&& confirmations.getFirst().round <= Math.min(first.confirmedRound, second.confirmedRound)
-&& confirmations.getFirst().height <= releasedHeight && first.formsQuorumWith(second)) {
-confirmations.removeFirst().callback.accept(Math.max(first.storedHeight, second.storedHeight));
-}}}}
+    for (Target first : targets) {
+      for (Target second : targets.subList(0, first.index)) {
+        while (!confirmations.isEmpty()
+            && confirmations.getFirst().round
+                <= Math.min(first.confirmedRound, second.confirmedRound)
+            && confirmations.getFirst().height <= releasedHeight
+            && first.formsQuorumWith(second)) {
+          confirmations
+              .removeFirst()
+              .callback
+              .accept(Math.max(first.storedHeight, second.storedHeight));
+        }
+      }
+    }
+  }
 
-private void flushJournal() {
+  private void flushJournal() {
     long height = releasedHeight;
     if (journal == null) {
       journaledHeight = height;

@@ -44,7 +44,8 @@ public final class ReleaseTopics {
    * @param keyGeneration that of the sender's own signing key
    * @param needsRecoveryPoint whether the sender's process still waits for a {@link RecoveryPoint}
    * @param synced the end of a chain that the sender has synced
-   * @param storedHeight the height of its whole synced chain, which another leader may have extended
+   * @param storedHeight the height of its whole synced chain, which another leader may have
+   *     extended
    * @param incarnations for each of the zone's watchtowers, the random id of the process that the
    *     sender takes to be running there, or 0 if it knows none
    * @param nonce that of the {@link Probe} that this answers, or 0
@@ -55,7 +56,8 @@ public final class ReleaseTopics {
       int keyGeneration,
       Standing standing,
       boolean needsRecoveryPoint,
-      BlockId synced, long storedHeight,
+      BlockId synced,
+      long storedHeight,
       List<Long> incarnations,
       long nonce) {}
 

@@ -111,10 +111,10 @@ class ReleaseTest {
         .new Leader(leader.zone.fork(fixture.genesis, 3, 0, fixture.zoneKeys.getFirst()), 1, 0);
     simulation.runUntil(() -> successor.releasedHeight == 3, SECOND);
 
-assertThat(successor.tryConfirm()).as("a read without the later blocks").isFalse();
-successor.releaser.stop();
-Leader current = fixture.new Leader(leader.zone, 2, 0);
-assertThat(current.tryConfirm()).isTrue();
+    assertThat(successor.tryConfirm()).as("a read without the later blocks").isFalse();
+    successor.releaser.stop();
+    Leader current = fixture.new Leader(leader.zone, 2, 0);
+    assertThat(current.tryConfirm()).isTrue();
     assertThat(fixture.equivocations).isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package io.nereid.zone.api;
 
-import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.ChannelHistory;
@@ -17,6 +16,7 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
@@ -185,12 +185,13 @@ public final class ZoneApi implements ChannelHistory {
   }
 
   @Override
-public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
-Leader leader = findLeader();
-return leader != null && leader.getReads().tryVerifyToken(token, reply);
-}
+  public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
+    Leader leader = findLeader();
+    return leader != null && leader.getReads().tryVerifyToken(token, reply);
+  }
 
-@Override public void readStates(PageQuery query, Reply<StatePage> reply) {
+  @Override
+  public void readStates(PageQuery query, Reply<StatePage> reply) {
     withLeader(reply, leader -> leader.getReads().readStates(query, reply));
   }
 

@@ -72,17 +72,29 @@ final class Admission {
       OpenReplies replies,
       Links links,
       Supplier<Int128> netDebitCap,
-      Consumer<Request> onSequenceTaken, Runnable onQueued) {
+      Consumer<Request> onSequenceTaken,
+      Runnable onQueued) {
     this.context = context;
     this.loop = loop;
     this.state = state;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
-    this.channelLimit = new ChannelLimit(context, loop, state, links, request -> { queue.add(request); onQueued.run(); });
+    this.channelLimit =
+        new ChannelLimit(
+            context,
+            loop,
+            state,
+            links,
+            request -> {
+              queue.add(request);
+              onQueued.run();
+            });
     this.recipientShares =
         new RecipientShares(context, loop, replies, links, this::startRequest, this::shedRequest);
     this.outflowShares = new OutflowShares(state, netDebitCap);
-    this.rejections = new DelayedRejections(loop, () -> overload.isHalfEmpty(queue.size()) && recipientShares.isHalfEmpty());
+    this.rejections =
+        new DelayedRejections(
+            loop, () -> overload.isHalfEmpty(queue.size()) && recipientShares.isHalfEmpty());
     loop.scheduleRepeating(OverloadControl.INTERVAL, overload::startInterval);
     loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
   }
@@ -108,24 +120,24 @@ final class Admission {
       return;
     }
     if (exceedsShare(submission.terms())) {
-shedRequest(reply);
-return;
-}
-ApiError error = findError(submission);
-if (error != null) {
-reply.fail(error);
-return;
-}
-overload.onQueued(submission.terms().nextStateHash());
-recipientShares.enqueue(submission, reply);
-}
+      shedRequest(reply);
+      return;
+    }
+    ApiError error = findError(submission);
+    if (error != null) {
+      reply.fail(error);
+      return;
+    }
+    overload.onQueued(submission.terms().nextStateHash());
+    recipientShares.enqueue(submission, reply);
+  }
 
-private void startRequest(Request request) {
-if (!channelLimit.tryEnqueue(request)) {
-context.metrics().shedCount++;
-rejections.reject(request);
-}
-}
+  private void startRequest(Request request) {
+    if (!channelLimit.tryEnqueue(request)) {
+      context.metrics().shedCount++;
+      rejections.reject(request);
+    }
+  }
 
   int getQueueLength() {
     return queue.size();
@@ -147,7 +159,8 @@ rejections.reject(request);
     for (Request first : verified) {
       Request request = first;
       while (request != null && isAdmissible(request, batchTime)) {
-        admitted.add(request); request.isProposed = true;
+        admitted.add(request);
+        request.isProposed = true;
         outflowShares.onProposed(request);
         proposedStates.add(request.terms().nextStateHash());
         Held successor = held.isEmpty() ? null : held.remove(request.terms().nextStateHash());
@@ -210,6 +223,8 @@ rejections.reject(request);
       request.failUnknownChannel();
     } else if (terms.sequence() <= channel.sequence()) {
       onSequenceTaken.accept(request);
+    } else if (!request.isRecipientValid) {
+      request.fail(createKeyError(terms.recipient()));
     } else if (terms.expiresAt() - batchTime > Transfer.MAX_LIFETIME_MILLIS) {
       String message =
           "expires_at is "
@@ -267,6 +282,11 @@ rejections.reject(request);
     }
   }
 
+  private static ApiError createKeyError(Address recipient) {
+    return ApiError.of(
+        ErrorCode.INVALID_RECIPIENT, "the recipient's key " + recipient.key() + " can never sign");
+  }
+
   private @Nullable ApiError findError(Submission submission) {
     Transfer terms = submission.terms();
     Address recipient = terms.recipient();
@@ -292,9 +312,7 @@ rejections.reject(request);
               + (context.getZoneCount() - 1));
     }
     if (!Ed25519.isWellFormedPublicKey(recipient.key().toBytes())) {
-      return ApiError.of(
-          ErrorCode.INVALID_RECIPIENT,
-          "the recipient's key " + recipient.key() + " can never sign");
+      return createKeyError(recipient);
     }
     if (!terms.isOpenedBy(submission.opening())) {
       return ApiError.of(

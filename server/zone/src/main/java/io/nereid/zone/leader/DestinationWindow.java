@@ -3,9 +3,9 @@ package io.nereid.zone.leader;
 import java.time.Duration;
 
 /**
- * The limits on one leader's payments to a zone that credits them more slowly than they are offered.
- * Each is what the zone credits in a fixed time, so it bounds the wait whatever the zone's capacity.
- * See journal/fairness.md. Owned by the event loop.
+ * The limits on one leader's payments to a zone that credits them more slowly than they are
+ * offered. Each is what the zone credits in a fixed time, so it bounds the wait whatever the zone's
+ * capacity. See journal/fairness.md. Owned by the event loop.
  */
 final class DestinationWindow {
   static final Duration INTERVAL = Duration.ofMillis(250);
@@ -38,9 +38,7 @@ final class DestinationWindow {
   void startInterval() {
     slowIntervalCount = finalCount > 0 && !hasFastPayment ? slowIntervalCount + 1 : 0;
     congestedIntervalsLeft =
-         slowIntervalCount >= 2
-            ? RECOVERY_INTERVAL_COUNT
-            : Math.max(0, congestedIntervalsLeft - 1);
+        slowIntervalCount >= 2 ? RECOVERY_INTERVAL_COUNT : Math.max(0, congestedIntervalsLeft - 1);
     hasFastPayment = false;
     priorFinalCount = finalCount;
     finalCount = 0;

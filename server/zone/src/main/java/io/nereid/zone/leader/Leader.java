@@ -92,9 +92,13 @@ public final class Leader {
             state,
             replies,
             links,
-            ledger::getNetDebitCap, this::resolveTakenSequence, this::wakeSequencer);
+            ledger::getNetDebitCap,
+            this::resolveTakenSequence,
+            this::wakeSequencer);
     ReadBarrier barrier = new ReadBarrier(state, releases, this::wakeSequencer);
-sequencer = new Sequencer(context, generation, clock, ledger, links, admission, releases, barrier, group);
+    sequencer =
+        new Sequencer(
+            context, generation, clock, ledger, links, admission, releases, barrier, group);
     reads =
         new ZoneReads(
             context,
@@ -102,7 +106,8 @@ sequencer = new Sequencer(context, generation, clock, ledger, links, admission, 
             machine,
             key,
             clock,
-            barrier, new PendingDebits(context, loop, links, recent),
+            barrier,
+            new PendingDebits(context, loop, links, recent),
             replies);
     gateways = new GatewaySessions(context, loop, state, watchers, reads);
 

@@ -32,9 +32,9 @@ final class Link {
   private static final long DOWN_NANOS = Duration.ofMillis(2_500).toNanos();
 
   /** A debit that a responsive peer has not credited for this long shows congestion. */
-private static final Duration LAGGING_AGE = Duration.ofMillis(500);
+  private static final Duration LAGGING_AGE = Duration.ofMillis(500);
 
-/** Tells the peer's followers who leads, and connects them, so that a failover needs no dial. */
+  /** Tells the peer's followers who leads, and connects them, so that a failover needs no dial. */
   private static final long BROADCAST_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
@@ -54,7 +54,6 @@ private static final Duration LAGGING_AGE = Duration.ofMillis(500);
   private final SegmentInbox<DebitSegment> debits;
   private final SegmentInbox<CreditSegment> credits;
   private final PeerChannels channels;
-  
 
   /** Countersignatures that are not in the log yet; at most the link's pending transfers. */
   private final Deque<CreditSegment> confirmations = new ArrayDeque<>();
@@ -110,7 +109,7 @@ private static final Duration LAGGING_AGE = Duration.ofMillis(500);
             this::drainCredits);
     channels =
         new PeerChannels(loop, state, peer, keys -> sendRecipients(keys, List.of()), onArrival);
-    
+
     lastHeardNanos = loop.nanoTime();
     lastPollNanos = lastHeardNanos;
     // A new leader is connected to its peers' leaders only. Dialling all their followers at once
@@ -128,9 +127,10 @@ private static final Duration LAGGING_AGE = Duration.ofMillis(500);
   }
 
   /** Returns false for a silent peer, whose election says nothing about its capacity. */
-boolean isLagging() {
-return loop.nanoTime() - lastHeardNanos < 2 * HEARTBEAT_NANOS && getPendingAge().compareTo(LAGGING_AGE) > 0;
-}
+  boolean isLagging() {
+    return loop.nanoTime() - lastHeardNanos < 2 * HEARTBEAT_NANOS
+        && getPendingAge().compareTo(LAGGING_AGE) > 0;
+  }
 
   long countUncredited() {
     return state.getLink(peer).sentCount() + 1 - credits.getNextSequence();

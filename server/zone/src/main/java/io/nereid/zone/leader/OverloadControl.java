@@ -69,8 +69,6 @@ final class OverloadControl {
         && (!isCongested || countInProgress(queueLength) <= getWindow() / 2);
   }
 
-  
-
   /** Returns whether a request was shed recently, so that pipelines have gaps. */
   boolean isShedding() {
     return hasShed || hadShed;

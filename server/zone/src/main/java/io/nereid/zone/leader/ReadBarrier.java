@@ -1,8 +1,8 @@
 package io.nereid.zone.leader;
 
-import io.nereid.zone.state.ZoneState;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.zone.state.ZoneState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +41,9 @@ final class ReadBarrier {
     this.onInput = onInput;
   }
 
-  /** Returns false if the next round is full. Otherwise replies whether the signatures are valid. */
+  /**
+   * Returns false if the next round is full. Otherwise replies whether the signatures are valid.
+   */
   boolean tryVerifyToken(ReadAuthorization token, Supplier<Reply<Boolean>> reply) {
     if (tokenChecks.size() >= MAX_ROUND_TOKENS) {
       return false;

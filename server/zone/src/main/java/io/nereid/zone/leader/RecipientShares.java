@@ -1,13 +1,13 @@
 package io.nereid.zone.leader;
 
-import io.nereid.runtime.EventLoop;
-import io.nereid.protocol.api.Submission;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -54,16 +54,24 @@ final class RecipientShares {
     int zoneCount = context.getZoneCount();
     destinations =
         IntStream.range(0, zoneCount)
-            .mapToObj(zone -> new Destination(zone == context.getZone() ? null : links.getLink(zone), zoneCount))
+            .mapToObj(
+                zone ->
+                    new Destination(
+                        zone == context.getZone() ? null : links.getLink(zone), zoneCount))
             .toList();
-    loop.scheduleRepeating(DestinationWindow.INTERVAL, () -> destinations.forEach(Destination::startInterval));
+    loop.scheduleRepeating(
+        DestinationWindow.INTERVAL, () -> destinations.forEach(Destination::startInterval));
   }
 
   boolean shouldShed(Transfer terms) {
-Destination destination = findDestination(terms);
-if (destination != null && destination.link != null && destination.link.isLagging()) { destination.window.recordCongestion(); }
-Destination queue = findQueue(terms);
-if (queue != null) { return queue.waiting.size() >= queue.window.getWaitingLimit(); }
+    Destination destination = findDestination(terms);
+    if (destination != null && destination.link != null && destination.link.isLagging()) {
+      destination.window.recordCongestion();
+    }
+    Destination queue = findQueue(terms);
+    if (queue != null) {
+      return queue.waiting.size() >= queue.window.getWaitingLimit();
+    }
     if (destination == null || !destination.isLinkFull()) {
       return false;
     }
@@ -73,7 +81,8 @@ if (queue != null) { return queue.waiting.size() >= queue.window.getWaitingLimit
 
   /** Returns whether at least half of each queue is free. */
   boolean isHalfEmpty() {
-    return destinations.stream().allMatch(it -> it.waiting.size() <= it.window.getWaitingLimit() / 2);
+    return destinations.stream()
+        .allMatch(it -> it.waiting.size() <= it.window.getWaitingLimit() / 2);
   }
 
   /** Passes a request for {@code submission} to {@code onReady}, now or after its wait. */
@@ -95,7 +104,8 @@ if (queue != null) { return queue.waiting.size() >= queue.window.getWaitingLimit
 
   /** Returns the destination in whose queue a payment must wait, or null. */
   private @Nullable Destination findQueue(Transfer terms) {
-    Destination predecessorQueue = queuesByState.isEmpty() ? null : queuesByState.get(terms.priorStateHash());
+    Destination predecessorQueue =
+        queuesByState.isEmpty() ? null : queuesByState.get(terms.priorStateHash());
     if (predecessorQueue != null) {
       return predecessorQueue;
     }
@@ -137,19 +147,25 @@ if (queue != null) { return queue.waiting.size() >= queue.window.getWaitingLimit
     }
 
     boolean isLinkFull() {
-      return window.isCongested() && link != null && link.countUncredited() >= window.getLinkLimit() && !link.isDown();
+      return window.isCongested()
+          && link != null
+          && link.countUncredited() >= window.getLinkLimit()
+          && !link.isDown();
     }
 
     void addOpenCount(Address recipient, int difference) {
       openCount += difference;
       openCountByRecipient.merge(
-          recipient.key().value(), difference, (count, added) -> count + added == 0 ? null : count + added);
+          recipient.key().value(),
+          difference,
+          (count, added) -> count + added == 0 ? null : count + added);
     }
 
     void startInterval() {
       window.startInterval();
       drainQueue();
-      while (!waiting.isEmpty() && loop.nanoTime() - waiting.getFirst().request.arrivalNanos > MAX_WAIT_NANOS) {
+      while (!waiting.isEmpty()
+          && loop.nanoTime() - waiting.getFirst().request.arrivalNanos > MAX_WAIT_NANOS) {
         onTimeout.accept(removeOldest().request);
       }
     }

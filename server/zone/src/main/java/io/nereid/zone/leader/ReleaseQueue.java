@@ -1,6 +1,5 @@
 package io.nereid.zone.leader;
 
-import java.util.function.LongConsumer;
 import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.core.SigningKey;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Store, then release: signs committed blocks, hands them to the watchtowers, and holds back each
@@ -93,7 +93,8 @@ final class ReleaseQueue {
   }
 
   /** See {@link BlockReleaser#confirmChain}. */
-void confirmChain(LongConsumer callback) { releaser.confirmChain(callback);
+  void confirmChain(LongConsumer callback) {
+    releaser.confirmChain(callback);
   }
 
   void stop() {

@@ -14,10 +14,11 @@ final class Request extends OpenReplies.Tracked<Outcome> {
   final Submission submission;
   final long arrivalNanos;
 
-/** When its wait in {@link RecipientShares} ended. */
-long startNanos;
+  /** When its wait in {@link RecipientShares} ended. */
+  long startNanos;
 
-boolean isProposed;
+  boolean isRecipientValid;
+  boolean isProposed;
   PeerChannels.RecipientStatus recipientStatus = PeerChannels.RecipientStatus.UNKNOWN;
 
   /** Set by {@link ChannelLimit} if the state machine must not accept the transfer. */

@@ -41,9 +41,11 @@ final class Round {
 
   void addRequest(Request request) {
     Verifier.Check check = verifier.addCheck(1, request.submission.transfer()::addTo);
+    Verifier.Check recipient = verifier.addKeyCheck(request.terms().recipient().key());
     completions.add(
         () -> {
           if (check.isValid()) {
+            request.isRecipientValid = recipient.isValid();
             requests.add(request);
           } else {
             request.fail(

@@ -6,7 +6,6 @@ import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.ZoneBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -23,8 +22,7 @@ final class Sequencer {
   private static final int MAX_SEGMENT_TRANSFERS = 2_048;
 
   /** A batch in the log, with the requests of its submissions. */
-  record Proposal(
-      Batch batch, List<Request> requests, long proposedNanos) {}
+  record Proposal(Batch batch, List<Request> requests, long proposedNanos) {}
 
   private final ZoneContext context;
   private final EventLoop loop;
@@ -34,10 +32,10 @@ final class Sequencer {
   private final Links links;
   private final Admission admission;
   private final ReleaseQueue releases;
-private final ReadBarrier reads;
+  private final ReadBarrier reads;
   private final GroupSequencer group;
   private final Deque<Proposal> uncommitted = new ArrayDeque<>();
-  
+
   private @Nullable Round round;
   private long lastStartNanos;
 
@@ -48,7 +46,9 @@ private final ReadBarrier reads;
       LedgerFollower ledger,
       Links links,
       Admission admission,
-      ReleaseQueue releases, ReadBarrier reads, GroupSequencer group) {
+      ReleaseQueue releases,
+      ReadBarrier reads,
+      GroupSequencer group) {
     this.context = context;
     this.loop = context.env().loop();
     this.generation = generation;
@@ -56,13 +56,12 @@ private final ReadBarrier reads;
     this.ledger = ledger;
     this.links = links;
     this.admission = admission;
-    this.releases = releases; this.reads = reads;
+    this.releases = releases;
+    this.reads = reads;
     this.group = group;
     lastStartNanos = loop.nanoTime();
     group.addZone(this);
   }
-
-  
 
   /** Schedules a round if there is input and room for it. */
   void wake() {
@@ -112,10 +111,9 @@ private final ReadBarrier reads;
     long time = clock.getTime();
     List<Request> requests = admission.admit(verified.requests, time, MAX_SUBMISSIONS);
     reads.finishRound();
-if (requests.isEmpty()
+    if (requests.isEmpty()
         && verified.arrivals.isEmpty()
         && verified.confirmations.isEmpty()
-        
         && !ledger.hasInput()) {
       return null;
     }
@@ -133,7 +131,7 @@ if (requests.isEmpty()
             verified.confirmations,
             requests.stream().map(request -> request.submission).toList(),
             Admission.listRefusals(requests));
-    uncommitted.add(new Proposal(batch, requests,  loop.nanoTime()));
+    uncommitted.add(new Proposal(batch, requests, loop.nanoTime()));
     context.metrics().batchCount++;
     return new ZoneBatch(context.getZone(), generation, batch);
   }

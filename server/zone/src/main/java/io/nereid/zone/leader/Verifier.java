@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.Domain;
@@ -28,6 +29,9 @@ final class Verifier {
   /** A block's segments for the zones of one group arrive within a few rounds. */
   private static final int MAX_REMEMBERED_HEADERS = 1_024;
 
+  /** Most payments go to a few thousand merchants. */
+  private static final int MAX_REMEMBERED_KEYS = 16_384;
+
   /** Something to verify, which is valid only once its round has been verified. */
   static final class Check {
     private final int signatureCount;
@@ -48,6 +52,7 @@ final class Verifier {
 
   private final EventLoop loop;
   private final LinkedHashMap<HeaderId, Check> headerChecks = new LinkedHashMap<>();
+  private final LinkedHashMap<PublicKey, Check> keyChecks = new LinkedHashMap<>();
   private List<Check> checks = new ArrayList<>();
   private int runningTaskCount;
 
@@ -82,6 +87,23 @@ final class Verifier {
                 batch ->
                     batch.add(
                         key, Domain.BLOCK_HEADER.encode(signed.header()), signed.signature())));
+  }
+
+  /** Checks that {@code key} is on the curve, which costs a square root. */
+  Check addKeyCheck(PublicKey key) {
+    if (keyChecks.size() >= MAX_REMEMBERED_KEYS) {
+      keyChecks.pollFirstEntry();
+    }
+    return keyChecks.computeIfAbsent(
+        key,
+        _ ->
+            addCheck(
+                0,
+                _ -> {
+                  if (!Ed25519.isValidPublicKey(key.toBytes())) {
+                    throw new VerificationException("the key " + key + " can never sign");
+                  }
+                }));
   }
 
   /** Verifies the checks added since the last call, then runs {@code onDone}. */

@@ -1,7 +1,6 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.ChannelHistory;
-import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.watchtower.KnownHead;
@@ -12,6 +11,7 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
@@ -32,7 +32,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Linearizable reads, each behind the {@link ReadBarrier}. History comes from the watchtowers. Owned by the event loop.
+ * Linearizable reads, each behind the {@link ReadBarrier}. History comes from the watchtowers.
+ * Owned by the event loop.
  */
 public final class ZoneReads {
   private static final ApiError HISTORY_UNAVAILABLE =
@@ -79,12 +80,13 @@ public final class ZoneReads {
   }
 
   /** See {@link ChannelHistory#tryVerifyToken}. */
-public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
-return barrier.tryVerifyToken(token, () -> replies.track(reply));
-}
+  public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
+    return barrier.tryVerifyToken(token, () -> replies.track(reply));
+  }
 
-public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
-    barrier.addRead(() -> channels.stream().map(this::createView).toList(), replies.track(reply)::succeed);
+  public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
+    barrier.addRead(
+        () -> channels.stream().map(this::createView).toList(), replies.track(reply)::succeed);
   }
 
   /** Runs {@code callback} once a read that starts now could be answered. */
@@ -205,7 +207,8 @@ public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply)
   }
 
   private void readStates(PageQuery query, ReadPriority priority, Reply<StatePage> reply) {
-    barrier.addRead(() -> createView(query.channel()), view -> queryStates(view, query, priority, reply));
+    barrier.addRead(
+        () -> createView(query.channel()), view -> queryStates(view, query, priority, reply));
   }
 
   private void queryStates(
@@ -235,8 +238,6 @@ public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply)
             new KnownHead(view.blockHeight(), view.creditSequence()),
             bindHistory(reply, reply::succeed));
   }
-
-  
 
   private <T> Consumer<@Nullable T> bindHistory(Reply<?> reply, Consumer<T> callback) {
     return loop.bind(

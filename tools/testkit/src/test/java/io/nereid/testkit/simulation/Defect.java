@@ -87,7 +87,10 @@ enum Defect {
       case READ_FROM_DEPOSED_LEADER ->
           List.of(
               new CodePatch(
-                  ZONE + "leader.ReadBarrier", "finishRound", "confirmChain", Defect::acceptZeroAtOnce));
+                  ZONE + "leader.ReadBarrier",
+                  "finishRound",
+                  "confirmChain",
+                  Defect::acceptZeroAtOnce));
       case NO_ACKNOWLEDGEMENT ->
           List.of(
               // No leader signs closing totals, so any exit seals its zone.
@@ -152,10 +155,16 @@ enum Defect {
   }
 
   /** Replaces {@code target.method(callback)} with {@code callback.accept(0L)}. */
-private static void acceptZeroAtOnce(CodeBuilder code, InvokeInstruction call) {
-code.lconst_0().invokeinterface(call.typeSymbol().parameterType(0), "accept", MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_long)).pop(); }
+  private static void acceptZeroAtOnce(CodeBuilder code, InvokeInstruction call) {
+    code.lconst_0()
+        .invokeinterface(
+            call.typeSymbol().parameterType(0),
+            "accept",
+            MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_long))
+        .pop();
+  }
 
-/** Loads {@code segment.firstLinkSequence() - 1}, where the segment is the first parameter. */
+  /** Loads {@code segment.firstLinkSequence() - 1}, where the segment is the first parameter. */
   private static void loadPriorLinkSequence(CodeBuilder code) {
     code.aload(code.parameterSlot(0))
         .invokevirtual(

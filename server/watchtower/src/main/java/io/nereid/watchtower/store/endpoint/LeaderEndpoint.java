@@ -109,7 +109,9 @@ public final class LeaderEndpoint {
                 context.incarnations().getLocalKeyGeneration(),
                 tracker.getStanding(),
                 tracker.needsRecoveryPoint(),
-                synced, chain.getSyncedHeight(), incarnations,
+                synced,
+                chain.getSyncedHeight(),
+                incarnations,
                 nonce));
   }
 }

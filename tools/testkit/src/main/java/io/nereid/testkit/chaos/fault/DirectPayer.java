@@ -1,6 +1,5 @@
 package io.nereid.testkit.chaos.fault;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** A funded channel outside the load, whose payments a scenario watches one by one. Calls block. */
@@ -21,7 +21,7 @@ final class DirectPayer {
   private final ChaosRun run;
   private final DirectClient client;
   private final Address channel;
-private long lastLatencyMillis;
+  private long lastLatencyMillis;
 
   DirectPayer(ChaosRun run, int zone) {
     this.run = run;
@@ -45,16 +45,23 @@ private long lastLatencyMillis;
                 _ ->
                     CompletableFuture.completedFuture(client.signPayment(head, recipient, amount)));
     AtomicLong sendTime = new AtomicLong();
-return callLeader(leader -> {
-sendTime.compareAndSet(0, System.nanoTime());
-return client.submit(leader, submission).thenApply(outcome -> {
-lastLatencyMillis = Waits.measureMillis(sendTime.get());
-return Optional.of(outcome).filter(it -> !(it instanceof Outcome.Pending));
-});});
-}
+    return callLeader(
+        leader -> {
+          sendTime.compareAndSet(0, System.nanoTime());
+          return client
+              .submit(leader, submission)
+              .thenApply(
+                  outcome -> {
+                    lastLatencyMillis = Waits.measureMillis(sendTime.get());
+                    return Optional.of(outcome).filter(it -> !(it instanceof Outcome.Pending));
+                  });
+        });
+  }
 
-/** Returns the time from the last payment's first submission to its verdict. */
-long getLastLatencyMillis() { return lastLatencyMillis; }
+  /** Returns the time from the last payment's first submission to its verdict. */
+  long getLastLatencyMillis() {
+    return lastLatencyMillis;
+  }
 
   /** Repeats {@code call} while it fails or yields nothing. */
   private <T> T callLeader(Function<NodeId, CompletableFuture<Optional<T>>> call) {

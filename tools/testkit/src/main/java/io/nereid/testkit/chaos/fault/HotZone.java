@@ -1,6 +1,5 @@
 package io.nereid.testkit.chaos.fault;
 
-import org.HdrHistogram.Histogram;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosOptions;
@@ -11,6 +10,7 @@ import io.nereid.testkit.chaos.Waits;
 import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.Workload;
 import java.time.Duration;
+import org.HdrHistogram.Histogram;
 
 /**
  * Confines one zone to one CPU, and raises the payments to one of its merchants until they exceed
@@ -22,7 +22,7 @@ public final class HotZone implements Scenario {
   private static final int MAX_SPEED = 512;
   private static final Duration STEP = Duration.ofSeconds(3);
   private static final long MAX_PAYMENT_MILLIS = 3_000;
-private static final long MAX_NEIGHBOR_P99_MILLIS = 100;
+  private static final long MAX_NEIGHBOR_P99_MILLIS = 100;
 
   @Override
   public Workload createWorkload(ChaosOptions options) {
@@ -57,33 +57,35 @@ private static final long MAX_NEIGHBOR_P99_MILLIS = 100;
       long startTime = System.nanoTime();
       long finalBefore = run.getPayments().getFinalCount();
       Histogram latencies = new Histogram(3);
-while (Waits.measureMillis(startTime)
+      while (Waits.measureMillis(startTime)
           < run.getOptions().workload().getDuration().toMillis()) {
         checkPayment(run, ownShopper, zone, "longest_own_payment_ms");
         checkPayment(run, remoteShopper, zone, "longest_neighbor_payment_ms");
-latencies.recordValue(ownShopper.getLastLatencyMillis());
-latencies.recordValue(remoteShopper.getLastLatencyMillis());
-}
+        latencies.recordValue(ownShopper.getLastLatencyMillis());
+        latencies.recordValue(remoteShopper.getLastLatencyMillis());
+      }
       run.recordMeasurement(
           "goodput_per_second",
           LoadPhases.computeRate(run.getPayments().getFinalCount() - finalBefore, startTime));
       checkNeighborLatency(run, latencies);
-run.getClients().setSpeed(1);
+      run.getClients().setSpeed(1);
       LoadPhases.waitForBacklog(run);
     }
     LoadPhases.checkRecovery(run, normalLatency, "");
   }
 
   private static void checkNeighborLatency(ChaosRun run, Histogram latencies) {
-long p99 = latencies.getValueAtPercentile(99);
-run.recordMeasurement("neighbor_payment_count", latencies.getTotalCount());
-run.recordMeasurement("neighbor_p50_ms", latencies.getValueAtPercentile(50));
-run.recordMeasurement("neighbor_p99_ms", p99);
-run.requireTiming(p99 <= MAX_NEIGHBOR_P99_MILLIS, "Fairness",
-"neighbor_p99_ms is %d, expected at most %d".formatted(p99, MAX_NEIGHBOR_P99_MILLIS));
-}
+    long p99 = latencies.getValueAtPercentile(99);
+    run.recordMeasurement("neighbor_payment_count", latencies.getTotalCount());
+    run.recordMeasurement("neighbor_p50_ms", latencies.getValueAtPercentile(50));
+    run.recordMeasurement("neighbor_p99_ms", p99);
+    run.requireTiming(
+        p99 <= MAX_NEIGHBOR_P99_MILLIS,
+        "Fairness",
+        "neighbor_p99_ms is %d, expected at most %d".formatted(p99, MAX_NEIGHBOR_P99_MILLIS));
+  }
 
-private static void raiseRateUntilOverloaded(ChaosRun run) {
+  private static void raiseRateUntilOverloaded(ChaosRun run) {
     double baseRate = LoadPhases.getWorkload(run.getOptions()).rate();
     for (int speed = 2; speed <= MAX_SPEED; speed *= 2) {
       run.getClients().setSpeed(speed);
