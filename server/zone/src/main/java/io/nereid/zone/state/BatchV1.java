@@ -32,8 +32,7 @@ public record BatchV1(
         epochHeader,
         ledgerUpdate,
         downLinks,
-        arrivals,
-        confirmations,
+        arrivals, confirmations, List.of(),
         submissions,
         refusals);
   }
