@@ -1,6 +1,5 @@
 package io.nereid.protocol.block;
 
-import java.util.List;
 import io.nereid.protocol.channel.CreditOpening;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.SignedTransfer;
@@ -101,13 +100,4 @@ public sealed interface Entry {
    */
   @Variant(16)
   record StateDigest(int rulesVersion, Hash digest) implements Entry {}
-
-  /**
-   * Replaces the {@link Confirmation}s of peers that have this zone's watchtowers, two of which
-   * synced each countersignature before the peer released it.
-   *
-   * @param confirmedCounts by peer zone, how many debits of the link are countersigned
-   */
-  @Variant(17)
-  record Cursors(List<Long> confirmedCounts) implements Entry {}
 }

@@ -1,6 +1,5 @@
 package io.nereid.zone.leader;
 
-import io.nereid.zone.state.ExecutionRules;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.VerificationException;
@@ -56,15 +55,11 @@ final class Link {
   private final SegmentInbox<CreditSegment> credits;
   private final PeerChannels channels;
 
-  /** Whether the peer has this zone's watchtowers, so that its release stores its credits there. */
-  private final boolean sharesWatchtowers;
-
-  /** Countersignatures that are not verified yet; at most the link's pending transfers. */
+  /** Countersignatures that are not in the log yet; at most the link's pending transfers. */
   private final Deque<CreditSegment> confirmations = new ArrayDeque<>();
 
   private LinkTotals released = LinkTotals.ZERO;
   private @Nullable NodeId peerLeader;
-  private long cursor;
   private long sentEpoch;
   private long lastHeardNanos;
   private long lastSentNanos;
@@ -90,8 +85,6 @@ final class Link {
     this.ledger = ledger;
     this.peer = peer;
     this.creditListener = creditListener;
-    sharesWatchtowers =
-        context.topology().getWatchtowers(context.getZone()).containsAll(context.topology().getWatchtowers(peer));
     debits =
         new SegmentInbox<>(
             loop,
@@ -249,22 +242,6 @@ final class Link {
 
   @Nullable CreditSegment pollConfirmation() {
     return confirmations.poll();
-  }
-
-  /**
-   * Moves the cursor past the verified {@code segment}. Returns false if the zone must log the
-   * segment instead, since nothing else puts it on the zone's watchtowers.
-   */
-  boolean tryAdvanceCursor(CreditSegment segment) {
-    if (!sharesWatchtowers || !state.getRules().isAtLeast(ExecutionRules.V3)) {
-      return false;
-    }
-    cursor = segment.getLastLinkSequence();
-    return true;
-  }
-
-  long getCursor() {
-    return cursor;
   }
 
   void rejectArrival(DebitSegment segment) {

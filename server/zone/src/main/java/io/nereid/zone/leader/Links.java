@@ -1,6 +1,5 @@
 package io.nereid.zone.leader;
 
-import java.util.stream.IntStream;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditSegment;
@@ -22,9 +21,6 @@ import org.slf4j.LoggerFactory;
 final class Links {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
 
-  /** A new leader pulls the countersignatures after the logged cursors again. */
-  private static final Duration CURSOR_INTERVAL = Duration.ofMillis(250);
-
   private final LedgerFollower ledger;
   private final int zone;
 
@@ -35,8 +31,6 @@ final class Links {
   private int firstLinkIndex;
 
   private List<Integer> loggedDownLinks = List.of();
-  private long proposedCursorSum;
-  private boolean areCursorsDue;
 
   Links(
       ZoneContext context,
@@ -55,7 +49,6 @@ final class Links {
     loop.scheduleRepeating(
         Duration.ofSeconds(1), () -> context.metrics().oldestPendingAge = getOldestPendingAge());
     loop.scheduleRepeating(Link.TICK, this::tickLinks);
-    loop.scheduleRepeating(CURSOR_INTERVAL, () -> areCursorsDue = sumCursors() > proposedCursorSum);
   }
 
   private void tickLinks() {
@@ -129,26 +122,6 @@ final class Links {
 
   boolean hasConfirmations() {
     return links.stream().anyMatch(Link::hasConfirmations);
-  }
-
-  boolean areCursorsDue() {
-    return areCursorsDue;
-  }
-
-  /** Returns the cursors for the next batch by peer zone, or an empty list unless they are due. */
-  List<Long> takeCursors() {
-    if (!areCursorsDue) {
-      return List.of();
-    }
-    areCursorsDue = false;
-    proposedCursorSum = sumCursors();
-    return IntStream.rangeClosed(0, links.size())
-        .mapToObj(peer -> peer == zone ? 0L : getLink(peer).getCursor())
-        .toList();
-  }
-
-  private long sumCursors() {
-    return links.stream().mapToLong(Link::getCursor).sum();
   }
 
   /** Moves segments to {@code round} until it has {@code maxTransfers} of each kind, or is full. */

@@ -83,7 +83,7 @@ final class Round {
         () -> {
           if (!(header.isValid() && body.isValid()) && brokenConfirmationLinks.add(peer)) {
             link.rejectConfirmation(segment);
-          } else if (!brokenConfirmationLinks.contains(peer) && !link.tryAdvanceCursor(segment)) {
+          } else if (!brokenConfirmationLinks.contains(peer)) {
             confirmations.add(segment);
           }
         });

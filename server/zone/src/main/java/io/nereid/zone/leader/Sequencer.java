@@ -84,7 +84,7 @@ final class Sequencer {
         && (admission.getQueueLength() > 0
             || reads.hasInput()
             || ledger.hasInput()
-            || links.hasArrivals() || links.areCursorsDue()
+            || links.hasArrivals()
             || (loop.nanoTime() - lastStartNanos >= CONFIRMATION_DELAY.toNanos()
                 && links.hasConfirmations()));
   }
@@ -113,7 +113,7 @@ final class Sequencer {
     reads.finishRound();
     if (requests.isEmpty()
         && verified.arrivals.isEmpty()
-        && verified.confirmations.isEmpty() && !links.areCursorsDue()
+        && verified.confirmations.isEmpty()
         && !ledger.hasInput()) {
       return null;
     }
@@ -128,7 +128,7 @@ final class Sequencer {
             ledger.takeUpdate(),
             links.listDownLinks(),
             verified.arrivals,
-            verified.confirmations, links.takeCursors(),
+            verified.confirmations,
             requests.stream().map(request -> request.submission).toList(),
             Admission.listRefusals(requests));
     uncommitted.add(new Proposal(batch, requests, loop.nanoTime()));

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param releasedHeight a height up to which two watchtowers hold every block
  * @param epochHeader a ledger header that starts a new epoch
  * @param downLinks the zones to which new transfers are refused
- * @param cursors empty, or by peer zone how many debits have a countersignature that two of this
- *     zone's watchtowers have synced. A count below the logged one changes nothing
  * @param refusals the submissions that the leader refuses, in ascending order
  */
 public record Batch(
@@ -35,7 +33,6 @@ public record Batch(
     List<Integer> downLinks,
     List<DebitSegment> arrivals,
     List<CreditSegment> confirmations,
-    List<Long> cursors,
     List<Submission> submissions,
     List<Refusal> refusals) {
   /** Refuses the submission at {@code index}, unless a rule of the state machine decides first. */

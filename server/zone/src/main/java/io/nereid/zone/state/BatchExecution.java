@@ -54,9 +54,6 @@ final class BatchExecution {
     }
     prefetchChannels();
     batch.confirmations().forEach(this::consumeConfirmation);
-    if (!batch.cursors().isEmpty() && state.getRules().isAtLeast(ExecutionRules.V3)) {
-      consumeCursors(batch.cursors());
-    }
     batch.arrivals().forEach(this::consumeArrival);
     List<Decision> decisions = new ArrayList<>(batch.submissions().size());
     @Nullable RefusalReason[] leaderRefusals = new RefusalReason[batch.submissions().size()];
@@ -115,20 +112,6 @@ final class BatchExecution {
     if (segment.firstLinkSequence() == state.getConfirmedCount(peer) + 1
         && segment.getLastLinkSequence() <= state.getLink(peer).sentCount()) {
       append(new Entry.Confirmation(segment));
-    }
-  }
-
-  private void consumeCursors(List<Long> cursors) {
-    List<Long> counts = new ArrayList<>(cursors.size());
-    boolean hasAdvanced = false;
-    for (int peer = 0; peer < cursors.size(); peer++) {
-      long loggedCount = state.getConfirmedCount(peer);
-      long count = Math.clamp(cursors.get(peer), loggedCount, state.getLink(peer).sentCount());
-      hasAdvanced |= count > loggedCount;
-      counts.add(count);
-    }
-    if (hasAdvanced) {
-      append(new Entry.Cursors(counts));
     }
   }
 

@@ -32,7 +32,8 @@ public record BatchV1(
         epochHeader,
         ledgerUpdate,
         downLinks,
-        arrivals, confirmations, List.of(),
+        arrivals,
+        confirmations,
         submissions,
         refusals);
   }

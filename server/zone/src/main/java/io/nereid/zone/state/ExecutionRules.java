@@ -15,9 +15,7 @@ public enum ExecutionRules {
   /** The first release. Every chain starts here. */
   V1,
   /** Signs a digest of the state after each checkpoint. */
-  V2,
-  /** Logs cursors instead of the countersignatures that the zone's watchtowers already store. */
-  V3;
+  V2;
 
   public static final ExecutionRules LATEST = values()[values().length - 1];
 

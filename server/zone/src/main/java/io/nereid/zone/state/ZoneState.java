@@ -1,6 +1,5 @@
 package io.nereid.zone.state;
 
-import java.util.Arrays;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.BooksAccumulator;
@@ -250,8 +249,6 @@ public final class ZoneState {
         int peer = segment.getRecipientZone();
         links[peer] = links[peer].withConfirmedCount(segment.getLastLinkSequence());
       }
-      case Entry.Cursors(List<Long> counts) ->
-          Arrays.setAll(links, peer -> links[peer].withConfirmedCount(counts.get(peer)));
       case Entry.LedgerNotice(LedgerEvent event) -> applyLedgerEvent(event);
       case Entry.StateDigest digest -> applyDigest(digest);
       case Entry.Arrival _, Entry.Checkpoint _ -> {}

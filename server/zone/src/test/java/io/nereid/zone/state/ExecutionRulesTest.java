@@ -1,6 +1,5 @@
 package io.nereid.zone.state;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,26 +45,6 @@ class ExecutionRulesTest {
     assertThat(replayed.getState().getRules()).isEqualTo(ExecutionRules.V2);
     assertThat(replayed.getState().computeDigest())
         .isEqualTo(zone.machine.getState().computeDigest());
-  }
-
-  @Test
-  void cursorsNeedTheThirdVersionAndStayWithinTheSentDebits() {
-    ZoneState state = zone.machine.getState();
-    zone.rulesVersion = 2;
-    zone.logCursors(0L, 1L);
-    assertThat(state.getPendingCount(1)).isEqualTo(1);
-
-    zone.rulesVersion = 3;
-    zone.logCursors(5L, 5L);
-    assertThat(zone.blocks.getLast().getEntry(0)).isEqualTo(new Entry.Cursors(List.of(0L, 1L)));
-    int blockCount = zone.blocks.size();
-    zone.logCursors(0L, 0L);
-    assertThat(zone.blocks).hasSize(blockCount);
-    assertThat(state.getPendingCount(1)).isZero();
-
-    ZoneStateMachine replayed = new ZoneFixture(0).machine;
-    zone.blocks.forEach(block -> replayed.replay(block.getBlock()));
-    assertThat(replayed.getState().computeDigest()).isEqualTo(state.computeDigest());
   }
 
   @Test

@@ -82,7 +82,6 @@ final class ZoneFixture {
   int rulesVersion = ExecutionRules.LATEST.getVersion();
   long time = 1_000_000;
   List<Integer> downLinks = List.of();
-  private List<Long> cursors = List.of();
 
   ZoneFixture(int zone) {
     this.zone = zone;
@@ -126,12 +125,6 @@ final class ZoneFixture {
     execute(null, null, List.of(segments), List.of());
   }
 
-  void logCursors(Long... counts) {
-    cursors = List.of(counts);
-    deliver();
-    cursors = List.of();
-  }
-
   long getTitle(Owner owner) {
     return machine.getState().getChannel(owner.address).computeTitle().toLongExact();
   }
@@ -152,7 +145,8 @@ final class ZoneFixture {
                 header,
                 update,
                 downLinks,
-                arrivals, List.of(), cursors,
+                arrivals,
+                List.of(),
                 submissions,
                 List.of()));
     result.blocks().forEach(block -> blocks.add(block.sign(ZONE_KEY)));

@@ -22,7 +22,7 @@ final class BlockIndexer {
   private final long height;
   private final RecordArray records;
   private final Map<Integer, Long> lastDebits = new TreeMap<>();
-  private final Map<Integer, Integer> lastCreditOffsets = new TreeMap<>();
+  private final Map<Integer, Long> lastCredits = new TreeMap<>();
 
   private BlockIndexer(IndexKeys keys, BlockHeader header) {
     this.keys = keys;
@@ -37,10 +37,7 @@ final class BlockIndexer {
       indexer.indexEntry(block.entries().get(offset), offset);
     }
     indexer.lastDebits.forEach((peer, last) -> indexer.addLink(Kind.LINK_DEBITS, peer, last, 0));
-    indexer.lastCreditOffsets.forEach((peer, offset) -> {
-      Entry.Credit last = (Entry.Credit) block.entries().get(offset);
-      indexer.addLink(Kind.LINK_CREDITS, peer, last.linkSequence(), offset);
-    });
+    indexer.lastCredits.forEach((peer, last) -> indexer.addLink(Kind.LINK_CREDITS, peer, last, 0));
     return indexer.records;
   }
 
@@ -59,7 +56,7 @@ final class BlockIndexer {
         long sequence = credit.opening().creditSequence();
         addChainElement(Kind.CREDITS, terms.recipient(), terms.reference(), sequence, offset);
         if (credit.linkSequence() > 0) {
-          lastCreditOffsets.put(terms.sender().zone(), offset);
+          lastCredits.put(terms.sender().zone(), credit.linkSequence());
         }
       }
       case Entry.LedgerCredit(LedgerEvent.Credited event, CreditOpening opening) -> {
@@ -82,7 +79,6 @@ final class BlockIndexer {
               segment.getRecipientZone(),
               segment.getLastLinkSequence(),
               offset);
-      case Entry.Cursors _ -> records.add(keys.getZoneKey(Kind.CURSORS, zone), height, height, offset);
       case Entry.LedgerNotice(LedgerEvent.Delivered delivered) ->
           addLink(Kind.DELIVERIES, delivered.recipientZone(), delivered.linkSequence(), offset);
       case Entry.Checkpoint checkpoint ->

@@ -18,10 +18,7 @@ public final class IndexKeys {
     CREDITS(2),
     /** By link: the last link sequence of a block's debits, to height. */
     LINK_DEBITS(3),
-    /**
-     * By link: the last link sequence of a block's credits, to height and entry. The entry is 0 in
-     * an index of the first release.
-     */
+    /** By link: the last link sequence of a block's credits, to height. */
     LINK_CREDITS(4),
     /** By link: the last link sequence of a confirmation, to height and entry. */
     CONFIRMATIONS(5),
@@ -42,9 +39,7 @@ public final class IndexKeys {
     /** By channel and deposit id: credit sequence, to height and entry. */
     DEPOSITS(31),
     /** By channel and the id of the refunded payment: sequence, to height and entry. */
-    REFUNDS(32),
-    /** By zone: the height of a block that has link cursors, to height and entry. */
-    CURSORS(40);
+    REFUNDS(32);
 
     final int tag;
 

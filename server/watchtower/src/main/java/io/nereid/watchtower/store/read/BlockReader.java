@@ -98,21 +98,12 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   @Override
   public @Nullable Inclusion findInclusion(SignedHeader block, int entryIndex) {
     BlockHeader header = block.header();
-    return readPeer(
-        header.zone(),
-        peer -> {
-          OutlinedBlock stored = peer.findOutlinedBlock(header.height());
-          return stored == null || !stored.getSignedHeader().equals(block)
-              ? null
-              : peer.readEvidence(header.height(), entries -> entries.getInclusion(entryIndex));
-        });
-  }
-
-  /** Applies {@code query} to another zone's blocks, or returns null if one of them is corrupt. */
-  <T> @Nullable T readPeer(int peerZone, Function<BlockReader, @Nullable T> query) {
-    BlockReader peer = new BlockReader(peerZone, index, keys, log, cache);
+    BlockReader peer = new BlockReader(header.zone(), index, keys, log, cache);
     try {
-      return query.apply(peer);
+      OutlinedBlock stored = peer.findOutlinedBlock(header.height());
+      return stored == null || !stored.getSignedHeader().equals(block)
+          ? null
+          : peer.readEvidence(header.height(), entries -> entries.getInclusion(entryIndex));
     } catch (CorruptBlockException e) {
       return null;
     } finally {

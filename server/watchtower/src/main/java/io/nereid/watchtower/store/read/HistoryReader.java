@@ -61,7 +61,6 @@ public final class HistoryReader implements ZoneHistory {
   private final EventLoop loop;
   private final BlockReader blocks;
   private final SegmentCache segments;
-  private final Countersignatures countersignatures;
   private final IndexView index;
   private final IndexKeys keys;
   private final int zone;
@@ -70,7 +69,6 @@ public final class HistoryReader implements ZoneHistory {
   public HistoryReader(BlockReader blocks, StoreContext context) {
     this.loop = context.environment().loop();
     this.blocks = blocks;
-    this.countersignatures = new Countersignatures(blocks);
     this.index = blocks.index;
     this.keys = blocks.keys;
     this.zone = blocks.zone;
@@ -198,16 +196,28 @@ public final class HistoryReader implements ZoneHistory {
    * Returns the credits at a prefix of {@code linkSequences}, on the link from {@code peerZone}.
    */
   public List<QueryTopics.LinkCredit> readLinkCredits(int peerZone, List<Long> linkSequences) {
+    IndexKey key = keys.getZoneKey(Kind.LINK_CREDITS, zone, peerZone);
     return readPage(
         linkSequences,
         1,
         linkSequence -> {
-          QueryTopics.LinkCredit credit = Countersignatures.findLinkCredit(blocks, peerZone, linkSequence);
-          if (credit == null) {
+          IndexEntry entry = index.findCeiling(key, linkSequence);
+          CreditSegment segment =
+              entry == null
+                  ? null
+                  : segments.readSegments(blocks, entry.location()).credits().get(peerZone);
+          if (segment == null || segment.firstLinkSequence() > linkSequence) {
             throw new VerificationException(
                 "the index lacks credit " + linkSequence + " from zone " + peerZone);
           }
-          return credit;
+          int offset = (int) (linkSequence - segment.firstLinkSequence());
+          CreditSegment.Item item = segment.credits().get(offset);
+          Inclusion inclusion =
+              blocks.readEvidence(
+                  segment.block().header().height(),
+                  block -> block.getInclusion(segment.proof().indices().get(offset)));
+          return new QueryTopics.LinkCredit(
+              item.transferId(), new Countersignature(item.creditStateHash(), inclusion));
         });
   }
 
@@ -330,8 +340,34 @@ public final class HistoryReader implements ZoneHistory {
   private StateRecord readState(IndexEntry entry) {
     StateRecord record =
         blocks.readEvidence(entry.location(), block -> block.getStateRecord(entry.offset()));
-    return record.status() == StateRecord.Status.PENDING
-        ? countersignatures.completeRecord(record)
-        : record;
+    if (record.status() != StateRecord.Status.PENDING) {
+      return record;
+    }
+    int peerZone = record.terms().recipient().zone();
+    long linkSequence = record.state().debit().linkSequence();
+    IndexEntry confirmed =
+        index.findCeiling(keys.getZoneKey(Kind.CONFIRMATIONS, zone, peerZone), linkSequence);
+    Optional<Countersignature> credit =
+        confirmed == null ? Optional.empty() : readCountersignature(confirmed, linkSequence);
+    if (credit.isPresent()) {
+      return StateRecord.ofFinal(record.state(), credit.get());
+    }
+    if (index.findLast(keys.getZoneKey(Kind.RECLAIM, zone, peerZone, linkSequence)) != null) {
+      return new StateRecord(record.state(), StateRecord.Status.RECLAIMED, null);
+    }
+    return index.findCeiling(keys.getZoneKey(Kind.DELIVERIES, zone, peerZone), linkSequence) == null
+        ? record
+        : new StateRecord(record.state(), StateRecord.Status.DELIVERED, null);
+  }
+
+  private Optional<Countersignature> readCountersignature(IndexEntry entry, long linkSequence) {
+    return blocks.readEvidence(
+        entry.location(),
+        block ->
+            block.getEntry(entry.offset()) instanceof Entry.Confirmation(CreditSegment segment)
+                    && segment.firstLinkSequence() <= linkSequence
+                ? Optional.of(
+                    block.getConfirmedCountersignature(entry.offset(), linkSequence, blocks))
+                : Optional.empty());
   }
 }
