@@ -175,6 +175,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasAppendedProposals() {
+    return leadership != null && leadership.hasAppendedProposals();
+  }
+
+  @Override
   public @Nullable NodeId getLeader() {
     return election == null || stopped ? null : election.getLeader();
   }

@@ -38,6 +38,7 @@ final class Sequencer {
 
   private @Nullable Round round;
   private long lastStartNanos;
+  Runnable onProposed = () -> {};
 
   Sequencer(
       ZoneContext context,
@@ -72,11 +73,8 @@ final class Sequencer {
     group.removeZone(this);
   }
 
-  /** Returns the proposal that the log is applying. */
-  Proposal takeCommitted() {
-    Proposal proposal = uncommitted.remove();
-    context.metrics().commitTime.accept(loop.nanoTime() - proposal.proposedNanos);
-    return proposal;
+  @Nullable Proposal pollProposal() {
+    return uncommitted.poll();
   }
 
   boolean isReady() {
@@ -133,6 +131,7 @@ final class Sequencer {
             Admission.listRefusals(requests));
     uncommitted.add(new Proposal(batch, requests, loop.nanoTime()));
     context.metrics().batchCount++;
+    onProposed.run();
     return new ZoneBatch(context.getZone(), generation, batch);
   }
 }
