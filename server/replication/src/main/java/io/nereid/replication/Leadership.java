@@ -68,10 +68,6 @@ final class Leadership {
     return firstIndex;
   }
 
-  boolean hasAppendedProposals() {
-    return waitingProposals.isEmpty();
-  }
-
   void propose(byte[] command) {
     if (unappliedProposals.size() >= MAX_PENDING_PROPOSALS) {
       throw new IllegalStateException(

@@ -175,11 +175,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean hasAppendedProposals() {
-    return leadership != null && leadership.hasAppendedProposals();
-  }
-
-  @Override
   public @Nullable NodeId getLeader() {
     return election == null || stopped ? null : election.getLeader();
   }

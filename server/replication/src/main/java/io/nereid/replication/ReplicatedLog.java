@@ -53,9 +53,6 @@ public interface ReplicatedLog {
    */
   void propose(byte[] command);
 
-  /** Returns whether this replica leads, and every proposal is in its log. */
-  boolean hasAppendedProposals();
-
   /** Returns the replica that this one believes to be the leader. */
   @Nullable NodeId getLeader();
 

@@ -8,8 +8,6 @@ public interface BatchLog {
   /** Appends {@code batches}. {@code onApplied} follows their execution, unless the term ends. */
   void propose(List<ZoneBatch> batches, Runnable onApplied);
 
-  boolean hasAppendedProposals();
-
   /** Returns the median of the replicas' wall clocks, in Unix milliseconds. */
   long getTimeMillis();
 

@@ -7,7 +7,6 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.Entry;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -19,8 +18,6 @@ import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +52,6 @@ public final class Leader {
   private final Sequencer sequencer;
   private final ZoneReads reads;
   private final GatewaySessions gateways;
-
-  private record Speculation(Hash seed, long height, long proposedNanos) {}
-
-  private final Deque<Speculation> speculations = new ArrayDeque<>();
   private boolean uploading;
   private boolean isUploadDue;
 
@@ -120,8 +113,6 @@ public final class Leader {
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
     unreleased.forEach(releases::append);
-    releases.onCommitted(state.getHead().height());
-    sequencer.onProposed = () -> loop.schedule(Duration.ZERO, () -> speculate(group.getLog()));
     links.announce(unreleased.isEmpty() ? state.getBooks() : null);
     LedgerHead head = context.ledger().getHead();
     if (head != null) {
@@ -207,33 +198,9 @@ public final class Leader {
     links.onUpdate(sender, update);
   }
 
-  /** Lets the oldest proposal be released, since the log has just committed it. */
+  /** Commit, then sign: executes the oldest proposal, which the log has just committed. */
   public void applyProposal() {
-    if (speculations.isEmpty()) {
-      executeProposal(Objects.requireNonNull(sequencer.pollProposal()));
-    }
-    Speculation committed = speculations.remove();
-    context.metrics().commitTime.accept(loop.nanoTime() - committed.proposedNanos);
-    releases.onCommitted(committed.height);
-  }
-
-  /** Returns the seeds of the batches that are executed but not committed. */
-  public List<Hash> listSpeculatedSeeds() {
-    return speculations.stream().map(Speculation::seed).toList();
-  }
-
-  /**
-   * UNSAFE PROTOTYPE: signs before the commit and cannot roll back, so a lost proposal forks the
-   * zone.
-   */
-  private void speculate(BatchLog log) {
-    for (Sequencer.Proposal next;
-        log.hasAppendedProposals() && (next = sequencer.pollProposal()) != null; ) {
-      executeProposal(next);
-    }
-  }
-
-  private void executeProposal(Sequencer.Proposal proposal) {
+    Sequencer.Proposal proposal = sequencer.takeCommitted();
     long entriesPerUpload = context.options().entriesPerUpload();
     long uploadCount = machine.getState().getEntryCount() / entriesPerUpload;
     // A rebuild accepts a snapshot only if a signed digest follows it, as one does a checkpoint.
@@ -242,11 +209,6 @@ public final class Leader {
             ? machine.takeSnapshot()
             : null;
     ZoneStateMachine.Result result = machine.execute(proposal.batch());
-    speculations.add(
-        new Speculation(
-            proposal.batch().seed(),
-            machine.getState().getHead().height(),
-            proposal.proposedNanos()));
     ProvenBlock lastBlock = null;
     for (Block block : result.blocks()) {
       lastBlock = releases.append(block);

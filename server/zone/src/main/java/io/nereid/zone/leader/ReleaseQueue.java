@@ -35,8 +35,6 @@ final class ReleaseQueue {
   private final BlockReleaser releaser;
   private final Deque<Unreleased> unreleased = new ArrayDeque<>();
   private long releasedHeight;
-  private long storedHeight;
-  private long committedHeight;
 
   ReleaseQueue(
       ZoneContext context,
@@ -103,18 +101,7 @@ final class ReleaseQueue {
     releaser.stop();
   }
 
-  void onCommitted(long height) {
-    committedHeight = height;
-    releaseBlocks();
-  }
-
   private void onReleased(long height) {
-    storedHeight = height;
-    releaseBlocks();
-  }
-
-  private void releaseBlocks() {
-    long height = Math.min(storedHeight, committedHeight);
     while (!unreleased.isEmpty() && unreleased.getFirst().block.getHeader().height() <= height) {
       Unreleased next = unreleased.remove();
       releasedHeight = next.block.getHeader().height();

@@ -38,7 +38,6 @@ final class Sequencer {
 
   private @Nullable Round round;
   private long lastStartNanos;
-  Runnable onProposed = () -> {};
 
   Sequencer(
       ZoneContext context,
@@ -73,8 +72,11 @@ final class Sequencer {
     group.removeZone(this);
   }
 
-  @Nullable Proposal pollProposal() {
-    return uncommitted.poll();
+  /** Returns the proposal that the log is applying. */
+  Proposal takeCommitted() {
+    Proposal proposal = uncommitted.remove();
+    context.metrics().commitTime.accept(loop.nanoTime() - proposal.proposedNanos);
+    return proposal;
   }
 
   boolean isReady() {
@@ -131,7 +133,6 @@ final class Sequencer {
             Admission.listRefusals(requests));
     uncommitted.add(new Proposal(batch, requests, loop.nanoTime()));
     context.metrics().batchCount++;
-    onProposed.run();
     return new ZoneBatch(context.getZone(), generation, batch);
   }
 }

@@ -109,11 +109,6 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     }
   }
 
-  @Override
-  public boolean hasAppendedProposals() {
-    return log.hasAppendedProposals();
-  }
-
   void proposeChunk(Command.LoadChunk chunk, Runnable onApplied) {
     proposals.add(new Proposal(chunk, onApplied));
     log.propose(COMMAND.encode(chunk));

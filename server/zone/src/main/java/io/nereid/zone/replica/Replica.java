@@ -17,9 +17,7 @@ import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.ZoneSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +48,6 @@ public final class Replica {
   /** The work toward leading with the key of {@link #attemptedGeneration}, in this term. */
   private @Nullable ScopedLoop attempt;
 
-  private final Deque<Hash> speculatedSeeds = new ArrayDeque<>();
   private int attemptedGeneration;
   private @Nullable Leader leader;
 
@@ -145,11 +142,6 @@ public final class Replica {
               .formatted(context.getZone(), batchGeneration));
     } else if (leader != null) {
       leader.applyProposal();
-    } else if (!speculatedSeeds.isEmpty()) {
-      if (!speculatedSeeds.remove().equals(batch.seed())) {
-        throw new IllegalStateException(
-            "an executed batch did not commit, and there is no rollback");
-      }
     } else {
       requireOwnNetwork(batch.epochHeader());
       chainConflict = null;
@@ -253,7 +245,6 @@ public final class Replica {
     Leader stopped = leader;
     leader = null;
     if (stopped != null) {
-      speculatedSeeds.addAll(stopped.listSpeculatedSeeds());
       stopped.stop(createNotLeaderError());
     }
   }
