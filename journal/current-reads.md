@@ -45,6 +45,17 @@ first, so the value is taken again. Reads keep the rounds' pacing, since a probe
 | 5 ms | 24.8, 31.3 | 14.4, 25.3 |
 | 20 ms | 56.3, 86.4 | 32.3, 73.1 |
 
+Two pairs of `bench --clients wallets --gateways 1 --zones 4 --servers 3 --rate 600`, each run on 6 cores of a 32-core VM with a load average above 40:
+
+| Build | Balance read p50, ms | Payment p50 and p99, ms | CPU µs a payment: zones, watchtowers |
+| --- | --- | --- | --- |
+| Before | 52 | 102, 323 | 1,931, 1,039 |
+| After | 19 | 51, 3,711 | 2,162, 1,305 |
+| Before | 116 | 365, 1,313 | 1,565, 817 |
+| After | 31 | 81, 356 | 1,864, 1,058 |
+
+They show no saving of CPU. The slower runs probably had larger batches, but that was not measured. The p99 of 3,711 ms is unexplained, and did not recur.
+
 ## What went wrong
 
 - Four simulation tests hung once reads were strict, and passed when the checker's last reads and the wallet's exit asked for stale data. A sealed zone can be left with one watchtower.

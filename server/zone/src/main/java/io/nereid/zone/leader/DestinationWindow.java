@@ -18,7 +18,9 @@ final class DestinationWindow {
   /** What all senders together add to their windows, so that a small window grows. */
   private static final int TOTAL_HEADROOM = 128;
 
-  private static final int MIN_HEADROOM = 8;
+  /** With 48 senders, one merchant gets 5,000 payments a second even at a latency of 300 ms. */
+  private static final int MIN_HEADROOM = 32;
+
   private static final int MIN_WAITING_LIMIT = 256;
   private static final int MIN_IN_FLIGHT_HEADROOMS = 24;
 
