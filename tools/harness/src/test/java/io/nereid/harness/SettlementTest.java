@@ -168,18 +168,18 @@ class SettlementTest {
 
   @Test
   void settlesTwoZonesThatAreDestroyedTogether() {
-    startCluster(2);
+    startCluster(2, 1_000_000);
     Account first = new Account(cluster, 0, 10_000);
     Account second = new Account(cluster, 1, 5_000);
     List<Claim> exits = List.of(ledger.signExit(first), ledger.signExit(second));
-    Submission forward = first.sign(second, 70);
+    Submission forward = first.sign(second, 700);
     Submission backward = second.sign(first, 30);
     NodeId firstLeader = cluster.waitForLeader(0);
     NodeId secondLeader = cluster.waitForLeader(1);
     for (int index = 0; index < 10; index++) {
       var _ = first.send(firstLeader, forward);
       var _ = second.send(secondLeader, backward);
-      forward = first.signAfter(forward, second, 70);
+      forward = first.signAfter(forward, second, 700);
       backward = second.signAfter(backward, first, 30);
       simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(3_000_000)));
     }
@@ -244,13 +244,17 @@ class SettlementTest {
   }
 
   private void startCluster(int zoneCount) {
+    startCluster(zoneCount, SMALL_BOND);
+  }
+
+  private void startCluster(int zoneCount, long bond) {
     cluster =
         new SimulatedCluster(
             simulation,
             SimulatedCluster.Options.ofZones(zoneCount)
                 .withWatchtowers(3 * zoneCount)
                 .withChallengeWindow(WINDOW)
-                .withBond(SMALL_BOND));
+                .withBond(bond));
     ledger = new LedgerView(cluster);
     IntStream.range(0, zoneCount).forEach(cluster::waitForLeader);
   }

@@ -147,6 +147,8 @@ public final class SimulatedDrive {
       deleteFile(path);
     } else if (fault != FileFault.UNREADABLE) {
       writeFile(path, content);
+      // Another node's file can give this disk durable blocks that it never wrote.
+      syncObserver.accept(content);
     } else if (content.size() > 0) {
       makeUnreadable(path, FileFault.drawOffset(content.array(), random));
     }

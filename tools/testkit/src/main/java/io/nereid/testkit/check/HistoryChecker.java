@@ -248,6 +248,13 @@ public final class HistoryChecker {
     }
   }
 
+  /** Records a cut of a network without faults, which must be recent and prove every live zone. */
+  public synchronized void recordCompleteAudit(AuditProof proof) {
+    if (evidence.runCheck("P3", () -> new AuditVerifier(history.genesis).verify(proof))) {
+      recordAudit(proof);
+    }
+  }
+
   /** Records a ledger block. The first call for each height must be in order, from 1. */
   public synchronized void recordLedgerBlock(LedgerBlock block) {
     long height =

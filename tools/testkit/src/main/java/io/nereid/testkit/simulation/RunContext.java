@@ -10,6 +10,7 @@ import io.nereid.simulator.Simulation;
 import io.nereid.testkit.check.HistoryChecker;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -96,8 +97,13 @@ record RunContext(
 
   /** An API error is allowed during a fault; any other failure of a client's call is a bug. */
   void requireApiError(String call, Throwable failure) {
-    if (!(failure instanceof ApiException || failure instanceof ZoneSealedException)) {
+    if (!(failure instanceof ApiException || (failure instanceof ZoneSealedException && mayHaveSeal()))) {
       reportViolation("P4", "ClientCall", call + " failed with " + failure);
     }
+  }
+
+  private boolean mayHaveSeal() {
+    return !getLedgerHost().isRunning()
+        || IntStream.range(0, getZoneCount()).anyMatch(zone -> isGaugeSet(getLedgerHost(), "nereid_ledger_zone_sealed", zone));
   }
 }

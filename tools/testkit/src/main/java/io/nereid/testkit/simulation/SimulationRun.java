@@ -89,8 +89,9 @@ public final class SimulationRun {
   private RunResult runPhases() {
     try {
       fundChannels();
+      StreamMonitor streams = new StreamMonitor(context, probes, context.drawElement(wallets.listChannels()));
       runFaultPhase();
-      runHealedPhase();
+      runHealedPhase(streams);
     } catch (RuntimeException | SimulationFailure e) {
       StringWriter stackTrace = new StringWriter();
       e.printStackTrace(new PrintWriter(stackTrace));
@@ -136,12 +137,10 @@ public final class SimulationRun {
     Duration roundLength = context.scenario().getChallengeWindow().multipliedBy(2).dividedBy(5);
     List<Address> channels = wallets.listChannels();
     ReadProbe reads = new ReadProbe(probes);
-    StreamProbe streams = new StreamProbe(probes);
     List<Cancellable> clients =
         List.of(
             ledger.start(),
-            reads.start(READ_PERIOD, () -> context.drawElement(channels)),
-            streams.start(context.drawElement(channels)));
+            reads.start(READ_PERIOD, () -> context.drawElement(channels)));
     context.checker().recordFault();
     wallets.startWorkload(() -> !isHealed, roundLength);
     for (int zone = 0; zone < incidents.size(); zone++) {
@@ -159,7 +158,6 @@ public final class SimulationRun {
     context.checker().recordHeal();
     context.traceEvent("all faults have ended");
     context.coverage().add("read.answers", reads.getAnswerCount());
-    context.coverage().add("read.stream_elements", streams.getElementCount());
   }
 
   private void runRounds(Duration roundLength) {
@@ -177,7 +175,7 @@ public final class SimulationRun {
     }
   }
 
-  private void runHealedPhase() {
+  private void runHealedPhase(StreamMonitor streams) {
     SimulatedCluster cluster = context.cluster();
     HealedPhase healed = new HealedPhase(context, wallets, probes.network(), ledger, incidents);
     healed.checkProgress();
@@ -188,6 +186,7 @@ public final class SimulationRun {
     cluster.await(new FinalReads(probes).readEverything());
     LedgerHead head = cluster.await(ledger.readBlocks());
     healed.checkSupply(head);
+    streams.finish(head);
     wallets.listHonestWallets().forEach(wallet -> healed.checkVerdicts(wallet, head));
     checkKeys(head);
     supervisor.finish();

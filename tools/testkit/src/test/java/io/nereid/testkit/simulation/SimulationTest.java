@@ -49,6 +49,7 @@ class SimulationTest {
             "outcome.conflict",
             "payment.final",
             "raft.snapshots_installed",
+            "response.gateway",
             "watchtower.blocks_repaired",
             "watchtower.index_bytes_archived",
             "zone.link_pulls",

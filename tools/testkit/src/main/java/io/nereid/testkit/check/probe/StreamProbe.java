@@ -6,6 +6,9 @@ import io.nereid.protocol.core.Address;
 import io.nereid.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import io.nereid.testkit.check.ReadStart;
 
 /** Follows both chains of a channel through the SDK's feeds, across leader changes. */
 public final class StreamProbe {
@@ -18,7 +21,11 @@ public final class StreamProbe {
   }
 
   private final ProbeContext context;
-  private long elementCount;
+
+  /** By feed, the last sequence that it has delivered. */
+  private final Map<Feed, Long> cursors = new HashMap<>();
+
+  private record Feed(Address channel, Chain<?> chain) {}
 
   public StreamProbe(ProbeContext context) {
     this.context = context;
@@ -34,7 +41,17 @@ public final class StreamProbe {
   }
 
   public long getElementCount() {
-    return elementCount;
+    return cursors.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns whether both feeds have delivered all that clients had seen at {@code start}. */
+  public boolean hasReached(ReadStart start) {
+    return getCursor(start.channel(), Chain.STATES) >= start.sequence()
+        && getCursor(start.channel(), Chain.CREDITS) >= start.creditSequence();
+  }
+
+  private long getCursor(Address channel, Chain<?> chain) {
+    return cursors.getOrDefault(new Feed(channel, chain), 0L);
   }
 
   private <R> Cancellable followChain(Address channel, Chain<R> chain, Sink<R> sink) {
@@ -50,7 +67,7 @@ public final class StreamProbe {
                         records -> {
                           sink.recordElements(channel, nextSequence[0], records);
                           nextSequence[0] += records.size();
-                          elementCount += records.size();
+                          cursors.put(new Feed(channel, chain), nextSequence[0] - 1);
                         }));
     return () -> {
       polls.cancel();
