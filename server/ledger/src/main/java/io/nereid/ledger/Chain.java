@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Chain {
   /** Bounds a restart's replay, counted in instructions, events and weighted blocks. */
-  private static final int SNAPSHOT_INTERVAL = 100_000;
+  static final int DEFAULT_SNAPSHOT_INTERVAL = 100_000;
 
   /** A larger state has rarer snapshots, so that each unit of replay costs a bounded write. */
   private static final int ROWS_PER_REPLAY_WEIGHT = 32;
@@ -59,12 +59,15 @@ final class Chain {
 
   private @Nullable LedgerHead head;
   private long replayWeight;
-  private long snapshotInterval = SNAPSHOT_INTERVAL;
+  private final int minSnapshotInterval;
+  private long snapshotInterval;
   private boolean writingSnapshot;
 
   private int deferredCount;
 
-  Chain(Environment environment, Genesis genesis, SigningKey key, long fallbackWindow) {
+  Chain(Environment environment, Genesis genesis, SigningKey key, long fallbackWindow, int minSnapshotInterval) {
+    this.minSnapshotInterval = minSnapshotInterval;
+    this.snapshotInterval = minSnapshotInterval;
     this.loop = environment.loop();
     this.genesis = genesis;
     this.networkId = genesis.computeNetworkId();
@@ -222,7 +225,7 @@ final class Chain {
 
   private void scaleSnapshotInterval(Contract.Tables tables) {
     snapshotInterval =
-        Math.max(SNAPSHOT_INTERVAL, tables.executedOrders().rowCount() / ROWS_PER_REPLAY_WEIGHT);
+        Math.max(minSnapshotInterval, tables.executedOrders().rowCount() / ROWS_PER_REPLAY_WEIGHT);
   }
 
   private void replayBlock(BlockStore.StoredBlock stored) {

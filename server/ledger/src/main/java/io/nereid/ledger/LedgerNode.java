@@ -42,12 +42,17 @@ public final class LedgerNode {
       Topology topology,
       SigningKey ledgerKey,
       long fallbackWindow) {
+    return start(environment, genesis, topology, ledgerKey, fallbackWindow, Chain.DEFAULT_SNAPSHOT_INTERVAL);
+  }
+
+  /** Also sets the instructions and events between two snapshots, where a block counts as 50. */
+  public static LedgerNode start(Environment environment, Genesis genesis, Topology topology, SigningKey ledgerKey, long fallbackWindow, int snapshotInterval) {
     Ranges.require("fallback_window", fallbackWindow, genesis.challengeWindow(), Long.MAX_VALUE);
     if (!ledgerKey.getPublicKey().equals(genesis.ledgerKey())) {
       throw new IllegalArgumentException(
           "ledgerKey is " + ledgerKey.getPublicKey() + ", expected " + genesis.ledgerKey());
     }
-    Chain chain = new Chain(environment, genesis, ledgerKey, fallbackWindow);
+    Chain chain = new Chain(environment, genesis, ledgerKey, fallbackWindow, snapshotInterval);
     new PeerService(environment, genesis, topology, ledgerKey, chain).start();
     new LedgerApi(environment, genesis, chain).start();
     LedgerNode node = new LedgerNode(chain);

@@ -49,6 +49,9 @@ public final class SimulatedCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long TREASURY_BALANCE = 1L << 60;
 
+  /** About four blocks, so that a short run restarts the ledger from a snapshot. */
+  private static final int LEDGER_SNAPSHOT_INTERVAL = 200;
+
   /** The size and genesis parameters of a cluster. */
   public record Options(
       int zoneCount,
@@ -174,7 +177,7 @@ public final class SimulatedCluster {
                   GatewayNode.start(env, genesis, topology, GatewayOptions.DEFAULT, () -> true)
                       .addFront(env.loop(), env.router());
               case LEDGER ->
-                  LedgerNode.start(env, genesis, topology, ledgerKey, getFallbackWindow());
+                  LedgerNode.start(env, genesis, topology, ledgerKey, getFallbackWindow(), LEDGER_SNAPSHOT_INTERVAL);
               case WATCHTOWER ->
                   WatchtowerNode.start(
                       env,

@@ -53,9 +53,16 @@ final class LostWatchtowerMonitor {
   private boolean isStalled() {
     var replicas = context.cluster().listReplicas(zone);
     return (isSealed() || replicas.stream().anyMatch(Host::isRunning))
-        && replicas.stream().noneMatch(it -> context.isGaugeSet(it, "nereid_zone_serving"))
+        && replicas.stream().noneMatch(this::isServing)
         && context.cluster().listWatchtowers(zone).stream()
             .anyMatch(it -> context.isGaugeSet(it, "nereid_watchtower_recovering", zone));
+  }
+
+  /** Only the metrics of a larger group have a zone label. */
+  private boolean isServing(Host replica) {
+    return context.cluster().getTopology().getGroup(zone).size() == 1
+        ? context.isGaugeSet(replica, "nereid_zone_serving")
+        : context.isGaugeSet(replica, "nereid_zone_serving", zone);
   }
 
   private boolean isSealed() {

@@ -50,6 +50,7 @@ class SimulationTest {
             "payment.final",
             "raft.snapshots_installed",
             "response.gateway",
+            "damaged_file.ledger",
             "watchtower.blocks_repaired",
             "watchtower.index_bytes_archived",
             "zone.link_pulls",
