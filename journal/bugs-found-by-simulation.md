@@ -192,3 +192,33 @@ Seeds 3043743 and 3055300, by `WalletVerdicts`. A watchtower had missed final bl
 partition. After the heal its peers reported the higher released height, but it answered reads from its own shorter chain until the next request. No
 payout was wrong. A watchtower may lag behind a live zone, but a sealed zone has no other source. It now answers 503 while a peer that is in contact
 has released more, and the client asks the next one. Test: `LastBlocksTest.watchtowerThatLacksASealedZonesBlocksDefersToItsPeers`.
+
+## Restored watchtowers served old history as current
+
+Three watchtowers from backups agree with each other, so each confirmed the others' reads. The simulation hid this by cutting clients off from them,
+as the restore procedure then asked. Now a watchtower confirms a peer's read only after a leader has confirmed its own chain, or once the zone is sealed, and
+that partition is gone. The cost: watchtowers that restart while their zone is down serve only `consistency=stale` until it returns or is sealed.
+Test: `RestoredWatchtowersTest.serveNoCurrentReadUntilALeaderConfirmsTheirChains`.
+
+## Restored watchtowers and a new leader waited for each other
+
+Seeds 8001145, 8031077 and 8032111. The ledger's books covered a block that the old leader's journal had not synced. The watchtowers could not recover
+without it, and the new leader, which held it unsigned, could not sign before they had recovered. One fix let a watchtower answer a replica whose chain reaches the books'
+height. It passed a directed test, but makes an unrecovered watchtower a witness, so it was dropped. The leader now resends those blocks if their hash equals that of the books.
+
+## A lost watchtower and a restarted one stop a zone without a leader
+
+Seed 5000211, by `NoAvoidableSeal`. The servers are unchanged: a restarted watchtower cannot tell its disk from an old one, and counting it would let a zone
+whose disks were rolled back sign twice. The first release went on here, at that risk. The operator must replace the lost watchtower within the challenge window. The simulated one
+did so after 3 to 6 s of any unrecovered peer, which is up to most of a simulated window and also hid a peer that fails to recover from a serving leader. It now acts after 1 s, and only
+if no leader serves.
+
+## Checks that a model-labelled review found too weak
+
+- Every audit could leave a live zone unproved. The one after the heal now must prove all, and be recent.
+- Streams were closed when the faults ended, so one that had stalled passed. `StreamProgress` now requires their whole chains.
+- A wallet could report a seal that the ledger did not have.
+- No run reached the ledger's snapshot interval, so the fault that damages the snapshot found no file. The simulated ledger now takes one every four blocks.
+
+Two failures were the checker's own. It counted a delivered payment twice if the sealed zone had also credited it and no client had seen that receipt (seed 1417). And in seed 8010767
+a file fault had given a watchtower its peer's log, whose blocks `StoreThenRelease` did not count as synced there.

@@ -65,7 +65,12 @@ final class Chain {
 
   private int deferredCount;
 
-  Chain(Environment environment, Genesis genesis, SigningKey key, long fallbackWindow, int minSnapshotInterval) {
+  Chain(
+      Environment environment,
+      Genesis genesis,
+      SigningKey key,
+      long fallbackWindow,
+      int minSnapshotInterval) {
     this.minSnapshotInterval = minSnapshotInterval;
     this.snapshotInterval = minSnapshotInterval;
     this.loop = environment.loop();

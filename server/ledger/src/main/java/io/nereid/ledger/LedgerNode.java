@@ -42,11 +42,18 @@ public final class LedgerNode {
       Topology topology,
       SigningKey ledgerKey,
       long fallbackWindow) {
-    return start(environment, genesis, topology, ledgerKey, fallbackWindow, Chain.DEFAULT_SNAPSHOT_INTERVAL);
+    return start(
+        environment, genesis, topology, ledgerKey, fallbackWindow, Chain.DEFAULT_SNAPSHOT_INTERVAL);
   }
 
   /** Also sets the instructions and events between two snapshots, where a block counts as 50. */
-  public static LedgerNode start(Environment environment, Genesis genesis, Topology topology, SigningKey ledgerKey, long fallbackWindow, int snapshotInterval) {
+  public static LedgerNode start(
+      Environment environment,
+      Genesis genesis,
+      Topology topology,
+      SigningKey ledgerKey,
+      long fallbackWindow,
+      int snapshotInterval) {
     Ranges.require("fallback_window", fallbackWindow, genesis.challengeWindow(), Long.MAX_VALUE);
     if (!ledgerKey.getPublicKey().equals(genesis.ledgerKey())) {
       throw new IllegalArgumentException(

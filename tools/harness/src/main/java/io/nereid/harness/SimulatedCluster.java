@@ -177,7 +177,13 @@ public final class SimulatedCluster {
                   GatewayNode.start(env, genesis, topology, GatewayOptions.DEFAULT, () -> true)
                       .addFront(env.loop(), env.router());
               case LEDGER ->
-                  LedgerNode.start(env, genesis, topology, ledgerKey, getFallbackWindow(), LEDGER_SNAPSHOT_INTERVAL);
+                  LedgerNode.start(
+                      env,
+                      genesis,
+                      topology,
+                      ledgerKey,
+                      getFallbackWindow(),
+                      LEDGER_SNAPSHOT_INTERVAL);
               case WATCHTOWER ->
                   WatchtowerNode.start(
                       env,

@@ -10,11 +10,11 @@ import io.nereid.simulator.Simulation;
 import io.nereid.testkit.check.HistoryChecker;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** What the parts of one run share. One thread owns it. */
 record RunContext(
@@ -97,13 +97,15 @@ record RunContext(
 
   /** An API error is allowed during a fault; any other failure of a client's call is a bug. */
   void requireApiError(String call, Throwable failure) {
-    if (!(failure instanceof ApiException || (failure instanceof ZoneSealedException && mayHaveSeal()))) {
+    if (!(failure instanceof ApiException
+        || (failure instanceof ZoneSealedException && mayHaveSeal()))) {
       reportViolation("P4", "ClientCall", call + " failed with " + failure);
     }
   }
 
   private boolean mayHaveSeal() {
     return !getLedgerHost().isRunning()
-        || IntStream.range(0, getZoneCount()).anyMatch(zone -> isGaugeSet(getLedgerHost(), "nereid_ledger_zone_sealed", zone));
+        || IntStream.range(0, getZoneCount())
+            .anyMatch(zone -> isGaugeSet(getLedgerHost(), "nereid_ledger_zone_sealed", zone));
   }
 }

@@ -18,7 +18,6 @@ import io.nereid.testkit.check.probe.FinalReads;
 import io.nereid.testkit.check.probe.LedgerProbe;
 import io.nereid.testkit.check.probe.ProbeContext;
 import io.nereid.testkit.check.probe.ReadProbe;
-import io.nereid.testkit.check.probe.StreamProbe;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -89,7 +88,8 @@ public final class SimulationRun {
   private RunResult runPhases() {
     try {
       fundChannels();
-      StreamMonitor streams = new StreamMonitor(context, probes, context.drawElement(wallets.listChannels()));
+      StreamMonitor streams =
+          new StreamMonitor(context, probes, context.drawElement(wallets.listChannels()));
       runFaultPhase();
       runHealedPhase(streams);
     } catch (RuntimeException | SimulationFailure e) {
@@ -138,9 +138,7 @@ public final class SimulationRun {
     List<Address> channels = wallets.listChannels();
     ReadProbe reads = new ReadProbe(probes);
     List<Cancellable> clients =
-        List.of(
-            ledger.start(),
-            reads.start(READ_PERIOD, () -> context.drawElement(channels)));
+        List.of(ledger.start(), reads.start(READ_PERIOD, () -> context.drawElement(channels)));
     context.checker().recordFault();
     wallets.startWorkload(() -> !isHealed, roundLength);
     for (int zone = 0; zone < incidents.size(); zone++) {

@@ -1,8 +1,8 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.runtime.Cancellable;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Cancellable;
 import io.nereid.testkit.check.ReadStart;
 import io.nereid.testkit.check.probe.ProbeContext;
 import io.nereid.testkit.check.probe.StreamProbe;

@@ -49,7 +49,10 @@ public final class LedgerProbe {
 
   /** Records a cut that holds every payment so far. */
   public CompletableFuture<Void> readNextAudit(Duration timeout) {
-    return new AuditClient(context.network()).fetchNext(timeout).thenAccept(checker::recordCompleteAudit).thenRun(() -> auditCount++);
+    return new AuditClient(context.network())
+        .fetchNext(timeout)
+        .thenAccept(checker::recordCompleteAudit)
+        .thenRun(() -> auditCount++);
   }
 
   public long getAuditCount() {

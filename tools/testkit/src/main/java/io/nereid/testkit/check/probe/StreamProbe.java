@@ -4,11 +4,11 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChainFeed;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.Cancellable;
+import io.nereid.testkit.check.ReadStart;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import io.nereid.testkit.check.ReadStart;
 
 /** Follows both chains of a channel through the SDK's feeds, across leader changes. */
 public final class StreamProbe {
