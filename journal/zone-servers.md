@@ -19,6 +19,15 @@ The first run of `move-replica` refused 3 of 15,918 payments with `link_down`. A
 While the process waited 200 ms for another group's handover, that follower was given the leadership, and then the process exited. The election took
 1.8 s on the loaded machine. A process now asks all its replicas a second time. That narrows the window to one pass of the event loop; it does not close it.
 
+## First runs
+
+Each ran on 10 cores of a busy, shared machine, with cold JVMs.
+
+- `lost-group`, once, with 48 zones on 9 servers, 500 channels a lost zone and 1,000 payments/s: 16 zones paid again 10.3 s after their servers'
+  launch. After the second loss, all 8,000 exits were paid exactly.
+- `slow-server`, with 5 zones at 300/s, misses its bound: p99 from 5 to 15 s after the fault was 1,535 and 1,375 ms. In a run that sampled every
+  second, the leader moved after 2 s, and p99 was 331 ms after 6 s, 113 ms after 8 s, and at most 35 ms from 10 s on. The cause of that delay is not known.
+
 ## Alerts
 
 `ZoneWithoutLeader` and `WatchtowerQuorumLost` listed the zones by the targets' `zone` label. A group's target has none, so they could never fire.
