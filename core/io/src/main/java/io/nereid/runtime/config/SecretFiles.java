@@ -6,7 +6,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -39,17 +38,23 @@ public final class SecretFiles {
       // A temporary file has mode 0600 from its creation.
       Path temporary = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
       try {
-        Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        // With the option SYNC, each 8 KiB would be synced by itself.
+        Files.write(temporary, content);
+        syncPath(temporary);
         Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(mode));
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(temporary);
       }
-      try (FileChannel handle = FileChannel.open(directory)) {
-        handle.force(true);
-      }
+      syncPath(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel handle = FileChannel.open(path)) {
+      handle.force(true);
     }
   }
 

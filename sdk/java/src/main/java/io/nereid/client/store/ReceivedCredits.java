@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -35,6 +37,10 @@ public final class ReceivedCredits {
   private static final int PRUNING_FILE_COUNT = 64;
 
   private static final int PRUNING_CREDIT_COUNT = 8_192;
+
+  /** A deletion can take a millisecond, and new books cover hundreds of files at once. */
+  private static final int MAX_DELETIONS_PER_SAVE = 8;
+
   private static final Codec<EvidenceBackup> CODEC = Codec.of(EvidenceBackup.class).withVersion(1);
 
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
@@ -43,6 +49,7 @@ public final class ReceivedCredits {
   private final Path directory;
   private final Address channel;
   private final Connection connection;
+  private final Deque<Path> coveredFiles = new ArrayDeque<>();
   private long booksHeight;
   private long latestSequence;
   private int newFileCount = -1;
@@ -67,8 +74,9 @@ public final class ReceivedCredits {
     if (newFileCount >= PRUNING_FILE_COUNT || newCreditCount >= PRUNING_CREDIT_COUNT) {
       newCreditCount = 0;
       newFileCount = 0;
-      deleteCoveredFiles();
+      findCoveredFiles();
     }
+    deleteCoveredFiles();
     List<CreditRecord> needed = StoredCredits.selectForExit(credits, booksHeight);
     CreditRecord last = Backports.getLast(needed);
     long height = StoredCredits.getHeight(last);
@@ -122,7 +130,7 @@ public final class ReceivedCredits {
     }
   }
 
-  private void deleteCoveredFiles() {
+  private void findCoveredFiles() {
     Optional<LedgerHead> head =
         connection.await(
             () ->
@@ -140,9 +148,14 @@ public final class ReceivedCredits {
                     Long.parseLong(String.valueOf(file.getFileName()).split("-", 2)[0])
                         <= booksHeight)
             .toList();
+    coveredFiles.clear();
+    coveredFiles.addAll(covered.subList(0, Math.max(0, covered.size() - 1)));
+  }
+
+  private void deleteCoveredFiles() {
     try {
-      for (Path file : covered.subList(0, Math.max(0, covered.size() - 1))) {
-        Files.deleteIfExists(file);
+      for (int i = 0; i < MAX_DELETIONS_PER_SAVE && !coveredFiles.isEmpty(); i++) {
+        Files.deleteIfExists(coveredFiles.removeFirst());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
