@@ -12,7 +12,7 @@ used the hypervisor's steal time, and made 29 handovers in 270 s.
 | Steal time | It comes in bursts, and misses slow disks, CPU quotas and other processes. |
 | Commit latency | Not built. Only the leader has one, so there is nothing to compare it with. |
 | The replica's sync time and tick lateness, against its followers' | Built first. With 48 zones on one 32-core machine at a load average of 50 to 96, groups handed over, and their successors did so again within 4 s: a leading loop is always slower than a following one. |
-| The same, against the slowest replica of each follower's server | Chosen. Every server leads a group, so leaders are compared with leaders. One run of the same benchmark, at a load average of 33, had no handover. |
+| The same, against the slowest replica of each follower's server | Chosen. Every server leads a group, so leaders are compared with leaders. One run of the same benchmark, at a load average of 33, had no handover, and one at 42 had one, during its start. |
 
 A wrong guess: that a loop which gets over half a core is the only one slowed by its own load. That test stays, for a hot or cold leader on a healthy
 machine, but on a saturated machine no loop gets half a core.
@@ -24,7 +24,7 @@ machine, but on a saturated machine no loop gets half a core.
 - The preferred replica returns only after 30 s without a slow report.
 
 In `RaftLogTest`, on virtual time, a leader with 100 ms syncs or paused for 80 ms of every 100 is replaced within 4 s. A leader that is slow for 1.5 s,
-or together with its peers, stays.
+or together with its peers, stays. On real processes, one run of `chaos --scenario slow-server --zones 8` had a p99 of 50 ms from 5 s after its faults.
 
 ## Limits
 
