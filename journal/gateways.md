@@ -1,0 +1,54 @@
+# Gateways and the wallet workload
+
+With one connection for each shopper, a leader's single event loop did every TLS handshake, JSON conversion and stream. Gateways take that
+work. `bench --clients wallets` measures it. All figures below are single runs on AMD EPYC virtual machines whose hosts have other tenants.
+
+## The cost of a visit
+
+A visit is one full handshake, one payment, 2.2 reads and one credit on a stream.
+
+| Setting | CPU a visit | Note |
+| --- | --- | --- |
+| 8 loops on a shared 8-core machine, 1,000 a second | 1,942 µs | Netty compressed the certificate at each handshake, for 3.9%. Now off |
+| Its own 4 cores, 12,000 streams, 1,500 a second | 1,090 and 1,230 µs | p50 18 ms, p99 44 to 48 ms, with one zone |
+| The same with X25519 alone and 3 loops | 930 µs | p99 104 ms. Not kept: it also gives up the post-quantum key exchange |
+| 8 cores, one process for payers and four for 50,000 streams | 2.5 to 2.7 cores | At 3,750 visits a second offered, in a run that the generators overloaded |
+
+The profile is flat. BoringSSL takes 33%, system calls 23%, and Jackson 9%. Warm, Jackson decodes a submission in 10 µs and encodes a
+receipt in 9 µs, so a transcoder between the binary form and JSON was not written. io_uring, and BoringSSL without `SslHandler`, were not tried.
+The comparison with nginx was not run.
+
+Wake-ups and context switches were about 10%, and each request was its own packet to a leader. Above 2,000 requests a second the core loop
+therefore polls every 2 ms. **Its gain is not measured**: in both runs of the comparison one generator missed its start.
+
+## Collapse at 30,000 visits a second
+
+Three runs offered 30,000 a second at once to 48 zones, with 400,000 merchants listening. The zone servers had idle cores in each.
+
+| Gateway machines | Generators | Change | Result |
+| --- | --- | --- | --- |
+| 8 of 8 cores | 16 | | 27,000 a second after 6 s, falling to 9,000. Half of the payments stayed unknown |
+| 8 of 8 cores | 24, larger heaps | | Almost none final after the first 35 s |
+| 16 of 4 cores | 24 | The three below | 12,700 a second over the run, 7,000 at its end, and none unknown |
+
+The first guess was the generators, whose loops and collectors were saturated. More of them made it worse. These machines send their traffic
+through a user-space tunnel, which on a gateway machine reached a whole core and dropped packets. With 4 cores, the gateways took 1.8,
+other tenants 0.65, and the tunnel most of the rest. The product then kept the overload alive:
+
+- At its connection limit a gateway evicted the longest idle connection, which belonged to a shopper between two requests. It now refuses
+  the new connection before the handshake, and also while input waits over 250 ms for its loop.
+- After a failure the SDK tried every other gateway without delay, with a handshake each. It now backs off after two.
+- The generator opened visits without bound. Above 8,000 it now counts a payment as a miss.
+
+These were changed together with the machines, so their own gains are unknown. Goodput under this overload is still far below the capacity.
+
+## Other wrong guesses
+
+- A merchant first read a page and then opened its stream, which doubled the connections and filled the descriptors. The stream now catches up by itself.
+- When a zone was slow, every wallet asked whether it was sealed, and overloaded the ledger. A gateway now shares one read of the head among its waiting clients.
+- A client whose gateway failed moved to the next in the list, so one neighbor would inherit all its streams. Each client now has its own order.
+
+## Collectors on zone servers
+
+With batching clients at 30,000 a second, G1 paused a server for 15 to 20 ms every 350 ms, and the run had a p50 of 43 ms and a p99 of 107 ms from a cold
+start. A later build with ZGC and 4 GiB heaps had 36 and 74 ms, warm. The runs differ in too much to decide, and such heaps would take 45 GiB in all, so G1 stays.
