@@ -33,3 +33,6 @@ These are single runs on 10 cores of a shared 32-core machine at a load of 15 to
 Both servers still stalled together for 0.5 to 0.8 s. Timing the disk alone found two causes. Deleting 600 evidence files, as new books allowed, took 0.62 s, so
 each save now deletes at most 8. And `Files.write` with `SYNC` syncs every 8 KiB: 0.2 s for 3 MB. That, and not JSON as first guessed, was probably most of the first
 version's cost. A file is now synced once.
+
+With both changes, three 14 s runs on a quiet 32-core machine had a p99 of 44 to 77 ms before the kill, and takeovers of 0.2 to 0.5 s. The machine differs, so
+the gain of these two changes by themselves is not known.
