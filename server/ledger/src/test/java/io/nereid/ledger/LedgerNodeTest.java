@@ -205,7 +205,8 @@ class LedgerNodeTest {
     DiskImage image = cluster.ledger.getDrive().copyImage();
     cluster.ledger.start();
     for (int operationCount = 1; !hasSnapshot(cluster); operationCount++) {
-      assertThat(operationCount).isLessThan(50);
+      // The first block after a start pads the log with 64 writes of one page.
+      assertThat(operationCount).isLessThan(64 + 50);
       cluster.ledger.injectDiskFault(operationCount, Host::losePower);
       cluster.simulation.runUntil(() -> !cluster.ledger.isRunning(), LedgerCluster.TIMEOUT);
       cluster.ledger.start();
