@@ -65,7 +65,7 @@ final class MassExit extends CrowdScenario {
     var _ = run.beginFault("destroy-zone", "zone " + ZONE);
     Zones.destroyReplicas(run, ZONE);
     silenceZone(ZONE);
-    run.getClients().readNextAudit();
+    run.getClients().readAuditBeforeSeal();
 
     List<Claim> claims = new ArrayList<>(owners.prepareStaleExits(staleChannels, true));
     claims.addAll(
