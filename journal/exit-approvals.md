@@ -39,6 +39,22 @@ My first version gave no credit state that floor. An honest exit with only a cre
 
 I also removed 23 conditions from the contract, one at a time. The contract's own tests caught 22. The other is the delay after last books, whose test is the one that found it.
 
+## A stale exit that one watchtower should have challenged
+
+About one seed in 1,400 overpaid a stale exit in the fallback, always with two watchtowers cut off from the ledger.
+
+| Guess | Result |
+| --- | --- |
+| The third watchtower lost its disk, so this is the fallback's stated limit, and the incident should drop only the two peers' claims | Wrong, and not applied. The blocks were on running peers that the third could reach |
+| A peer without a ledger head refuses to serve unreleased blocks | True, but changing only that fixed none of 8 seeds |
+| A peer without a ledger head also leaves its chains out of its heartbeats | With both changed, all 8 pass on the unchanged workload |
+
+The peers had restarted during the partition, so they never got a first head. The third took their silence for absence, and challenged only with its own shorter chain.
+Such a peer cannot know the current key generation, so it reports that of its last block, which it stored under that generation's cut. Its standing stays `FENCED`.
+`FallbackTest` is the directed test.
+
+Two seeds that seemed to underpay were the checker's mistake: it counted a delivered transfer and its unread credit. They pass once it reads that credit.
+
 ## The table of totals
 
 Attesting from the history costs two or three index lookups and two block reads an exit, and either may be in the archive.

@@ -279,7 +279,6 @@ public final class WatchtowerStore {
         (peer, trackers) -> {
           List<ChainReport> reports =
               trackers.stream()
-                  .filter(tracker -> tracker.getFence() != null)
                   .map(StandingTracker::createReport)
                   .toList();
           network.send(

@@ -80,6 +80,12 @@ public final class ZoneChain {
     return releasedId.height() + unreleased.size();
   }
 
+  /** Returns the key generation of the last block, or 0 if the chain is empty. */
+  public int getLastGeneration() {
+    KnownHeader last = findHeader(getLastHeight());
+    return last == null ? 0 : last.signed.header().generation();
+  }
+
   public long getSyncedHeight() {
     return syncedHeight;
   }

@@ -94,7 +94,7 @@ public final class StandingTracker {
   public ChainReport createReport() {
     return new ChainReport(
         chain.getZone(),
-        getGeneration(),
+        getChainGeneration(),
         getStanding(),
         chain.getSyncedId(),
         chain.getReleasedId());
@@ -117,6 +117,15 @@ public final class StandingTracker {
 
   public int getGeneration() {
     return fence == null ? 0 : fence.getGeneration();
+  }
+
+  /**
+   * Returns the newest generation whose cut has been applied to the chain. Before the first ledger
+   * head, the last block shows it: that block was stored under its own generation's cut. Peers need
+   * these blocks to challenge exits even if this watchtower never reaches the ledger again.
+   */
+  public int getChainGeneration() {
+    return fence == null ? chain.getLastGeneration() : fence.getGeneration();
   }
 
   public Standing getStanding() {

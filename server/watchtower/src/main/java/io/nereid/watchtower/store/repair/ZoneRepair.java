@@ -261,9 +261,8 @@ public final class ZoneRepair {
   /** Offers unreleased blocks only from a chain that is known to agree with the requester's cut. */
   private List<Bytes> listUnreleased(RepairRequest received) {
     ZoneFence fence = tracker.getFence();
-    if (fence == null
-        || fence.getGeneration() != received.generation()
-        || chain.getLastHeight() < fence.getCut().height()) {
+    if (tracker.getChainGeneration() != received.generation()
+        || (fence != null && chain.getLastHeight() < fence.getCut().height())) {
       return List.of();
     }
     return chain.listUnreleasedBatch(received.fromHeight(), received.toHeight()).stream()
