@@ -113,7 +113,7 @@ public final class JvmOptions {
       case LEDGER ->
           List.of(
               "-Xms64m",
-              "-Xmx4g",
+              "-Xmx3500m",
               "-XX:G1ExpandByPercentOfAvailable=3",
               "-XX:GCTimeRatio=9",
               "-XX:MinHeapFreeRatio=20",
