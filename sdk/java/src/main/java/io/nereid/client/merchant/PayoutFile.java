@@ -58,7 +58,7 @@ public final class PayoutFile {
   private Int128 total = Int128.ZERO;
 
   private PayoutFile(Options options, PayoutHeader header, PayoutUnits units) {
-    this.layout = new PayoutLayout(header, units);
+    this.layout = new PayoutLayout(header, units, options.batchName != null);
     this.options = options;
     this.header = header;
   }

@@ -25,6 +25,7 @@ final class PayoutLayout {
 
   private final PayoutHeader header;
   private final PayoutUnits units;
+  private final boolean hasBatchName;
   private final int namedCellCount;
   private final boolean[] isCurrencyColumn;
 
@@ -37,7 +38,8 @@ final class PayoutLayout {
   private int minCellCount = Integer.MAX_VALUE;
   private int maxCellCount;
 
-  PayoutLayout(PayoutHeader header, PayoutUnits units) {
+  PayoutLayout(PayoutHeader header, PayoutUnits units, boolean hasBatchName) {
+    this.hasBatchName = hasBatchName;
     this.header = header;
     this.units = units;
     List<String> headings = header.headings();
@@ -91,12 +93,20 @@ final class PayoutLayout {
       String error =
           "the amount is '%s' or '%s'; quote it if it has a comma, and otherwise write its decimals"
               .formatted(cells.get(index), joined);
-      if (cells.size() > namedCellCount || SPLIT_THOUSANDS.matcher(joined).matches()) {
+      if (cells.size() > namedCellCount || isValidIfJoined(cells, index) || SPLIT_THOUSANDS.matcher(joined).matches()) {
         throw new MalformedException(error);
       }
       splitAmountError =
           Objects.requireNonNullElse(splitAmountError, "line " + line + ": " + error);
     }
+  }
+
+  /** Returns whether the row would be a payout too, if its amount included the next cell. */
+  private boolean isValidIfJoined(List<String> cells, int amountIndex) {
+    List<String> joined = new ArrayList<>(cells);
+    joined.remove(amountIndex + 1);
+    return header.getCell(joined, Column.RECIPIENT).equals(header.getCell(cells, Column.RECIPIENT))
+        && (hasBatchName || !header.getCell(joined, Column.REFERENCE).isEmpty());
   }
 
   /** An amount with all its decimals is complete, whatever follows it. */

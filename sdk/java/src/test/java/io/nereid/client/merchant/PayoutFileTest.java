@@ -67,6 +67,14 @@ class PayoutFileTest {
   }
 
   @Test
+  void readsANumberAfterAWholeAmountOnlyIfTheRowHasOneMeaning() throws IOException {
+    String content = "recipient,amount,reference\n@1,20,451";
+    assertThat(readPayments(content, null)).containsExactly(new Payment(FIRST, 2_000, "451"));
+    assertThatThrownBy(() -> readPayments(content, "jan"))
+        .hasMessageContaining("line 2: the amount is '20' or '20,451'");
+  }
+
+  @Test
   void derivesReferencesFromBatchName() throws IOException {
     assertThat(readPayments("recipient,amount\n@1,1\n@2,2\n@1,3", "jan"))
         .extracting(Payment::reference)
@@ -91,6 +99,9 @@ class PayoutFileTest {
         "recipient,amount,amount,reference/@1,5,6,a       # more than one column could be the amount",
         "recipient,amount,reference,note/@1,1,234.50,a,   # the amount is '1' or '1,234.50'",
         "recipient,amount,reference,note/@1,1,234.50,a    # the amount is '1' or '1,234.50'",
+        "recipient,amount,reference,note/@1,20,451,rent   # line 2: the amount is '20' or '20,451'",
+        "recipient,amount,reference,note/@1,20,45,rent    # line 2: the amount is '20' or '20,45'",
+        "recipient,reference,amount,note/@1,rent,20,451   # line 2: the amount is '20' or '20,451'",
         "recipient,amount,reference,/@1,12,50,a           # the amount is '12' or '12,50'",
         "recipient,amount,reference,note/@1,1,234,a/@2,5,b # line 2: the amount is '1' or '1,234'",
         "recipient,name,id,amount,reference,note/@1,Doe, J,7,5,a,/@2,Roe,8,5,b, # line 2: the row has 7 cells",
