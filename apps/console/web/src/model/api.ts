@@ -34,6 +34,8 @@ export interface Traffic {
 
 export interface NodeReport {
   readonly name: string;
+  /** The zone server that runs a replica, unless the replica is a process. */
+  readonly server?: string;
   readonly error?: string;
   readonly gauges: Readonly<Record<string, number>>;
 }

@@ -9,7 +9,7 @@ import type { PageProps } from './props.js';
 const formatSeconds = (seconds?: number) => (seconds === undefined ? NO_VALUE : formatDuration(seconds));
 
 const listColumns = (overview: Overview): Column<NodeReport>[] => [
-  { title: 'Node', renderCell: ({ name }) => name },
+  { title: 'Node', renderCell: ({ name, server }) => (server ? `${name} on ${server}` : name) },
   {
     title: 'Status',
     kind: 'wrap',
@@ -54,7 +54,7 @@ const listColumns = (overview: Overview): Column<NodeReport>[] => [
 export function NodesPage({ overview }: PageProps) {
   const [filter, setFilter] = useState('');
   const nodes = overview.nodes
-    .filter(({ name }) => name.includes(filter.trim().toLowerCase()))
+    .filter(({ name, server = '' }) => `${name} ${server}`.includes(filter.trim().toLowerCase()))
     .sort((first, second) => compareSeverity(assessNode(first, overview), assessNode(second, overview)));
   const search = (
     <input

@@ -60,7 +60,7 @@ final class Monitor {
     Overview.Node describeNode() {
       Map<String, Double> gauges = new TreeMap<>(current == null ? Map.of() : current.series());
       gauges.keySet().removeIf(name -> !GAUGES.matcher(name).matches());
-      return new Overview.Node(node.name(), error, gauges);
+      return new Overview.Node(node.name(), node.server(), error, gauges);
     }
   }
 
