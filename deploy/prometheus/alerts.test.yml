@@ -150,3 +150,13 @@ tests:
         exp_samples:
           - { value: 2, labels: '{zone="0"}' }
           - { value: 2, labels: '{zone="3"}' }
+
+  - name: a ledger that stalls at 3m45s fires at the second evaluation
+    interval: 5s
+    input_series:
+      - { values: 0+5x45 225+0x30, series: 'nereid_ledger_height{instance="ledger"}' }
+    promql_expr_test:
+      - expr: group(ALERTS{alertname="LedgerStalled", alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { value: 1, labels: "{}" }

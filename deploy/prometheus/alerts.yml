@@ -127,12 +127,13 @@ groups:
           summary: "Zone {{ $labels.zone }} has fewer than two active watchtowers."
           runbook: docs/runbooks.md#watchtowerquorumlost
 
+      # `for` must exceed block_interval_millis and the scrape interval.
       - alert: LedgerStalled
-        expr: absent(changes(nereid_ledger_height[1m]) > 0)
-        for: 1m
+        expr: absent(nereid_ledger_height != nereid_ledger_height offset 10s)
+        for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The ledger has made no block for two minutes."
+          summary: "The ledger has made no block for 30 s."
           runbook: docs/runbooks.md#ledgerstalled
 
       - alert: LinksDown
