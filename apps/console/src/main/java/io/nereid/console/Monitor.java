@@ -53,7 +53,8 @@ final class Monitor {
 
     void recordScrape(@Nullable Scrape scrape, @Nullable String failure) {
       previous = current;
-      current = scrape;
+      boolean isReplica = node.name().role() == NodeId.Role.ZONE;
+      current = scrape != null && isReplica ? scrape.selectZone(node.name().zone()) : scrape;
       error = failure;
     }
 

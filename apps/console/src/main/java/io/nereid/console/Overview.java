@@ -27,7 +27,8 @@ record Overview(
     List<Traffic.Summary> zones,
     List<Sample> history) {
   /** A node's gauges by series, or the {@code error} that prevented its scrape. */
-  record Node(NodeId name, @Nullable String server, @Nullable String error, Map<String, Double> gauges) {}
+  record Node(
+      NodeId name, @Nullable String server, @Nullable String error, Map<String, Double> gauges) {}
 
   /** The traffic of the interval that ended at {@code time}, in Unix milliseconds. */
   record Sample(long time, Traffic.Summary traffic) {}

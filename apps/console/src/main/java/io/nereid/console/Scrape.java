@@ -22,6 +22,23 @@ record Scrape(long nanoTime, Map<String, Double> series) {
     return new Scrape(nanoTime, series);
   }
 
+  /** Returns a zone server's series as a process with only {@code zone} would report them. */
+  Scrape selectZone(int zone) {
+    String label = "zone=\"" + zone + "\"";
+    Map<String, Double> selected = new LinkedHashMap<>();
+    series.forEach(
+        (name, value) -> {
+          String unlabeled =
+              name.replace("{" + label + "}", "")
+                  .replace("{" + label + ",", "{")
+                  .replace("," + label, "");
+          if (!unlabeled.contains("{zone=") && !unlabeled.contains(",zone=")) {
+            selected.put(unlabeled, value);
+          }
+        });
+    return new Scrape(nanoTime, selected);
+  }
+
   double getValue(String name) {
     return series.getOrDefault(name, 0.0);
   }

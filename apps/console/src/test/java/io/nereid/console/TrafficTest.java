@@ -9,6 +9,19 @@ import org.junit.jupiter.api.Test;
 
 class TrafficTest {
   @Test
+  void countsOnlyTheSelectedZoneOfAServer() {
+    String metrics =
+        """
+        nereid_zone_submissions_total{zone="3",outcome="final"} 5
+        nereid_zone_submissions_total{outcome="refused",zone="3"} 2
+        nereid_zone_submissions_total{zone="30",outcome="final"} 70
+        """;
+    Traffic traffic = new Traffic();
+    traffic.addInterval(Scrape.parse(0, ""), Scrape.parse(1_000_000_000, metrics).selectZone(3));
+    assertThat(traffic.summarize()).isEqualTo(new Traffic.Summary(5, 2, 0, null, null));
+  }
+
+  @Test
   void sumsRatesAndInterpolatesQuantilesAcrossReplicas() {
     Traffic traffic = new Traffic();
     traffic.addInterval(createScrape(0, 7, 10, 10, 10), createScrape(2, 7, 110, 110, 110));

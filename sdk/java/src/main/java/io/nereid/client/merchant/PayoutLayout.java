@@ -93,7 +93,9 @@ final class PayoutLayout {
       String error =
           "the amount is '%s' or '%s'; quote it if it has a comma, and otherwise write its decimals"
               .formatted(cells.get(index), joined);
-      if (cells.size() > namedCellCount || isValidIfJoined(cells, index) || SPLIT_THOUSANDS.matcher(joined).matches()) {
+      if (cells.size() > namedCellCount
+          || isValidIfJoined(cells, index)
+          || SPLIT_THOUSANDS.matcher(joined).matches()) {
         throw new MalformedException(error);
       }
       splitAmountError =
