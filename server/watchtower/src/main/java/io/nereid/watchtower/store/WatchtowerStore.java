@@ -277,10 +277,7 @@ public final class WatchtowerStore {
     }
     sharedZones.forEach(
         (peer, trackers) -> {
-          List<ChainReport> reports =
-              trackers.stream()
-                  .map(StandingTracker::createReport)
-                  .toList();
+          List<ChainReport> reports = trackers.stream().map(StandingTracker::createReport).toList();
           network.send(
               peer, PeerTopics.HEARTBEATS, context.incarnations().createHeartbeat(peer, reports));
         });
