@@ -26,9 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class RawPeer implements AutoCloseable {
   private static final int GREETING_MARKER = -2;
   private static final long PROCESS_ID = 1;
+  private static final int FRAME_HEADER_BYTES = Byte.BYTES + 2 * Short.BYTES;
 
   private final Socket socket;
   private final Hash networkId;
+  private final int sourceZone;
+  private final int destinationZone;
   private boolean hasGreeted;
 
   RawPeer(
@@ -38,6 +41,9 @@ final class RawPeer implements AutoCloseable {
       @Nullable TlsCredentials credentials)
       throws IOException, GeneralSecurityException {
     this.networkId = networkId;
+    this.sourceZone =
+        credentials == null ? 0 : TlsCredentials.getNodeId(credentials.certificate()).zone();
+    this.destinationZone = node.name().zone();
     char[] password = new char[0];
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
@@ -68,8 +74,10 @@ final class RawPeer implements AutoCloseable {
     }
     out.write(
         new Encoder()
-            .writeInt(1 + payload.length)
+            .writeInt(FRAME_HEADER_BYTES + payload.length)
             .writeByte(topicId)
+            .writeShort(sourceZone)
+            .writeShort(destinationZone)
             .writeRaw(payload)
             .toByteArray());
     out.flush();
@@ -93,7 +101,7 @@ final class RawPeer implements AutoCloseable {
         }
         byte[] frame = in.readNBytes(length);
         if (frame.length > 0 && frame[0] == topicId) {
-          return Optional.of(Arrays.copyOfRange(frame, 1, frame.length));
+          return Optional.of(Arrays.copyOfRange(frame, FRAME_HEADER_BYTES, frame.length));
         }
         // A node closes a connection that stays silent, so each frame gets a heartbeat.
         socket.getOutputStream().write(new byte[Integer.BYTES]);
