@@ -52,3 +52,8 @@ These were changed together with the machines, so their own gains are unknown. G
 
 With batching clients at 30,000 a second, G1 paused a server for 15 to 20 ms every 350 ms, and the run had a p50 of 43 ms and a p99 of 107 ms from a cold
 start. A later build with ZGC and 4 GiB heaps had 36 and 74 ms, warm. The runs differ in too much to decide, and such heaps would take 45 GiB in all, so G1 stays.
+
+## Against the first release
+
+The one-machine batching command of [the performance page](../docs/performance.md) ran on 03deea7 and 70a908f alternately. The release had a p99 of
+197, 185 and 688 ms at 738, 750 and 704 µs a payment. Groups had 75, 82 and 85 ms at 541, 548 and 564 µs.

@@ -4,7 +4,7 @@
 
 One cross-zone payment on an idle cluster should have a p50 of 8 ms. It had 17 to 20 ms on a new cluster, and just over 8 ms after load.
 
-Figures are the p50, in ms, of [a trace of 313 payments](../docs/performance.md#an-idle-cluster) on 32-core virtual machines, a new one for each
+Figures are the p50, in ms, of [a trace of 313 payments](../journal/first-release-performance.md#an-idle-cluster) on 32-core virtual machines, a new one for each
 batch of runs. A star marks a run in which the virtual CPUs waited over 20 s in all for the host's. Such runs can take twice as long, so only
 large differences mean anything.
 

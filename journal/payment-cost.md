@@ -140,7 +140,7 @@ once. The peak returned to 373-385 MiB and the pause to 5 ms; a gain in CPU was 
 | `baseline` | 346*, 252, 236 | 39,000*, 57,000, 60,000 | 25,000*, 13,200, 11,400 |
 | 41020f5 | 97, 102, 98 | all | 90, 103, 94 |
 
-[Performance](../docs/performance.md#one-32-core-machine) has the other workloads of that comparison. On bd03e9c, its idle trace had a p50 of
+[Performance](../journal/first-release-performance.md#one-32-core-machine) has the other workloads of that comparison. On bd03e9c, its idle trace had a p50 of
 19.1 ms on a new cluster and 7.8 ms after load (one run).
 
 Not tried: a gateway spacing below 10 ms for a busy zone, tasks of 128 signatures, and other inlining limits.
