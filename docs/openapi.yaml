@@ -87,6 +87,23 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/ChannelView' } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/revocations:
+    post:
+      operationId: revokeDelegate
+      tags: [zone]
+      description: >-
+        Void every delegation of a channel to one key, for good, and end that key's streams. The answer repeats the
+        request once two watchtowers have stored it. Repeating it is safe.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/Revocation' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/Revocation' } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/channels/batch:
     post:
       operationId: getChannels

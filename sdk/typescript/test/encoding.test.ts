@@ -22,9 +22,11 @@ import {
   buildTransfer,
   computeDepositId,
   ReadRequest,
+  Revocation,
   signDelegation,
   signDeposit,
   signReadRequest,
+  signRevocation,
   signTransfer,
 } from '../src/protocol/signing.js';
 import { vectors } from './support/fixtures.js';
@@ -60,6 +62,8 @@ test('signed messages match the vectors', async () => {
   assert.equal(await signReadRequest(senderKey, request), vectors.owner_authorization);
   assert.deepEqual(await signDelegation(senderKey, delegation.terms), delegation);
   assert.equal(await signReadRequest(recipientKey, request, delegation), vectors.delegate_authorization);
+  const revocation = Revocation.fromJson(vectors.revocation);
+  assert.deepEqual(await signRevocation(senderKey, revocation.terms), revocation);
 
   const claim = DepositClaim.fromJson(vectors.deposit_claim);
   assert.deepEqual(await signDeposit(senderKey, claim.order), claim);

@@ -27,6 +27,7 @@ export const Tag = {
   READ_REQUEST: 0x30,
   DELEGATION: 0x31,
   INVOICE: 0x32,
+  REVOCATION: 0x33,
 } as const;
 export type Tag = (typeof Tag)[keyof typeof Tag];
 

@@ -1,4 +1,4 @@
-// The messages that a client signs: transfers, deposits, read tokens and delegations.
+// The messages that a client signs: transfers, deposits, read tokens, delegations and revocations.
 import { randomBytes } from '@noble/hashes/utils.js';
 import { address } from '../encoding/address.js';
 import { encodeHex } from '../encoding/bytes.js';
@@ -16,6 +16,12 @@ const DelegationTerms = struct({ networkId: hash, channel: address, delegate: pu
 /** An owner's permission for another key to read, but not spend from, a channel. */
 export const Delegation = struct({ terms: DelegationTerms, signature });
 export type Delegation = ValueOf<typeof Delegation>;
+
+const RevocationTerms = struct({ networkId: hash, channel: address, delegate: publicKey });
+
+/** An owner's order that voids every delegation of a channel to one key. */
+export const Revocation = struct({ terms: RevocationTerms, signature });
+export type Revocation = ValueOf<typeof Revocation>;
 
 const ReadAuthorization = struct({ request: ReadRequest, signature, delegation: optional(Delegation) });
 
@@ -55,6 +61,10 @@ export async function signDeposit(key: SigningKey, order: DepositOrder): Promise
 
 export async function signDelegation(key: SigningKey, terms: Delegation['terms']): Promise<Delegation> {
   return { terms, signature: await key.sign(encodeMessage(Tag.DELEGATION, DelegationTerms, terms)) };
+}
+
+export async function signRevocation(key: SigningKey, terms: Revocation['terms']): Promise<Revocation> {
+  return { terms, signature: await key.sign(encodeMessage(Tag.REVOCATION, RevocationTerms, terms)) };
 }
 
 /** Returns the value of the `Authorization` header. */

@@ -10,7 +10,13 @@ import { type Invoice, parseInvoice, signInvoice } from '../merchant/invoice.js'
 import { type Receipt, referenceText } from '../protocol/channel-types.js';
 import type { ExitView } from '../protocol/claims.js';
 import { canSign, type SigningKey } from '../protocol/ed25519.js';
-import { type Delegation, generateRandomHex, signDelegation } from '../protocol/signing.js';
+import {
+  type Delegation,
+  generateRandomHex,
+  Revocation,
+  signDelegation,
+  signRevocation,
+} from '../protocol/signing.js';
 import { depositOnce, type DepositParams, type DepositResult } from './deposit.js';
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
 import { ChannelExit } from './exit.js';
@@ -269,7 +275,7 @@ export class Wallet extends Channel {
     return getInvoiceState(this, invoice, options);
   }
 
-  /** Lets the public key `delegate` read this channel. It cannot be revoked before it expires. */
+  /** Lets the public key `delegate` read this channel, until the expiry or `revokeDelegate`. */
   async createDelegation({
     delegate,
     expiresInMillis,
@@ -283,6 +289,15 @@ export class Wallet extends Channel {
       delegate,
       expiresAt: this.#computeExpiry(expiresInMillis),
     });
+  }
+
+  /** Ends the reads and streams of the public key `delegate` for good. It is safe to repeat. */
+  async revokeDelegate(delegate: Hex, options: CallOptions = {}): Promise<void> {
+    const terms = { networkId: this.#state.networkId, channel: this.address, delegate };
+    const body = JSON.stringify(Revocation.toJson(await signRevocation(this.#key, terms)));
+    const request = { path: '/v1/revocations', headers: { 'content-type': 'application/json' }, body };
+    const { replicas } = this.network.getZone(parseAddress(this.address).zone);
+    await this.network.runCall(options, (signal) => replicas.fetchJson(Revocation, { ...request, signal }));
   }
 
   /** Ends the payments in progress with what is known, saves the state and closes the store. */

@@ -346,6 +346,13 @@ describe('reads', () => {
       nereid.getChannel({ key: SigningKey.generate(), delegation }).getBalance(),
       /unauthorized/,
     );
+
+    await payee.revokeDelegate(key.publicKey);
+    await assert.rejects(nereid.getChannel({ key, delegation }).getBalance(), /has revoked the delegate/);
+    await assert.rejects(
+      nereid.getChannel({ key, delegation, useWatchtowers: true }).credits.getPage({ limit: 1 }),
+      /has revoked the delegate/,
+    );
   });
 
   test('a page that skips an entry is rejected', async () => {

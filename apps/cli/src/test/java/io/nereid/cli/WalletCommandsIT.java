@@ -194,6 +194,9 @@ class WalletCommandsIT {
                 .get("entries"))
         .hasSize(1);
 
+    runCommand(0, "wallet revoke " + restored + " " + accountant);
+    runCommand(1, "wallet balance -w @accountant --delegation @delegation.json");
+
     runCommand(1, "wallet exit-status -w @restored");
     runCommand(0, "wallet exit --yes " + restored);
     assertThat(

@@ -17,6 +17,7 @@ import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.api.WatchtowerStatus;
@@ -95,6 +96,7 @@ class JsonSchemaTest {
             CreditPage.class,
             TitleList.class,
             TitleProof.class,
+            Revocation.class,
             ReplicaStatus.class,
             WatchtowerStatus.class,
             Claim.class,

@@ -3,6 +3,7 @@ package io.nereid.protocol;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.RefusalReason;
@@ -63,6 +64,12 @@ class TestVectorsTest {
     vectors.put(
         "delegate_authorization",
         ReadAuthorization.sign(request, scenario.bob, delegation).toHeader());
+    vectors.put(
+        "revocation",
+        Revocation.sign(
+            new Revocation.Terms(
+                scenario.networkId, scenario.aliceAddress, scenario.bob.getPublicKey()),
+            scenario.alice));
     vectors.put("deposit_claim", deposit.sign(scenario.alice));
     vectors.put("deposit_id", deposit.computeId());
     PinnedFiles.assertMatches("test-vectors/protocol.json", Json.toPrettyString(vectors) + "\n");

@@ -4,6 +4,7 @@ import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.KeyFile;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
@@ -34,9 +35,14 @@ public record Signer(Hash networkId, Address address, SigningKey key) {
         key);
   }
 
-  /** Lets {@code delegate} read the channel until {@code expiresAt}. It cannot be revoked. */
+  /** Lets {@code delegate} read the channel until {@code expiresAt}. */
   public Delegation signDelegation(PublicKey delegate, Instant expiresAt) {
     return Delegation.sign(
         new Delegation.Terms(networkId, address, delegate, expiresAt.toEpochMilli()), key);
+  }
+
+  /** Returns the order that ends the reads of {@code delegate}, once the zone has it. */
+  public Revocation signRevocation(PublicKey delegate) {
+    return Revocation.sign(new Revocation.Terms(networkId, address, delegate), key);
   }
 }

@@ -214,6 +214,12 @@ public final class Wallet implements AutoCloseable {
     return signer.signDelegation(delegate, expiresAt);
   }
 
+  /** Ends the reads and streams of {@code delegate} for good, under any delegation. */
+  public void revokeDelegate(PublicKey delegate) {
+    connection.await(
+        () -> connection.getNetwork().revokeDelegate(signer.signRevocation(delegate), timeout));
+  }
+
   /** Returns normally if the three signatures of {@code receipt} are valid. */
   public void verifyReceipt(Receipt receipt) {
     connection.await(() -> connection.getNetwork().verifyReceipt(receipt, timeout));

@@ -177,6 +177,33 @@ class ChannelViewerTest {
   }
 
   @Test
+  void subscriptionOfARevokedDelegateFails() {
+    TestWallet accountant = new TestWallet(cluster, 0);
+    Delegation delegation =
+        shop.getSigner()
+            .signDelegation(accountant.getAddress().key(), Instant.ofEpochMilli(Long.MAX_VALUE));
+    ChannelViewer.Subscription<CreditRecord> credits =
+        new ChannelViewer(
+                accountant,
+                ReadCredentials.ofDelegate(delegation, accountant.getSigner().key()),
+                TIMEOUT)
+            .subscribe(Chain.CREDITS, 1);
+    alice.pay(shop, 5, "before");
+    assertThat(credits.poll(TIMEOUT)).hasSize(1);
+    assertThat(credits.poll(Duration.ofSeconds(1))).isEmpty();
+
+    shop.await(
+        () ->
+            shop.getNetwork()
+                .revokeDelegate(
+                    shop.getSigner().signRevocation(accountant.getAddress().key()), TIMEOUT));
+    alice.pay(shop, 6, "after");
+
+    assertThatThrownBy(() -> credits.poll(TIMEOUT))
+        .hasMessageContaining("has revoked the delegate");
+  }
+
+  @Test
   void readsTheOutcomeOfAnEarlierTransfer() {
     SignedTransfer transfer = alice.pay(shop, 5, "first").debit().transfer();
     alice.pay(shop, 6, "second");

@@ -15,6 +15,7 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
@@ -83,6 +84,7 @@ final class GatewayApi {
     Router router = new Router();
     router.addRoute("POST", "/v1/transfers", (exchange, _) -> submit(exchange));
     router.addRoute("POST", "/v1/transfers/batch", (exchange, _) -> submitBatch(exchange));
+    router.addRoute("POST", "/v1/revocations", (exchange, _) -> revokeDelegate(exchange));
     router.addRoute("POST", "/v1/channels/batch", (exchange, _) -> readBatch(exchange));
     router.addRoute("GET", "/v1/channels/{address}", (exchange, path) -> read(exchange, path, ""));
     for (ChainName chain : ChainName.values()) {
@@ -152,6 +154,11 @@ final class GatewayApi {
     List<Submission> batch = BatchFormat.SUBMISSIONS.decode(exchange.getRequest().body().array());
     Ranges.require("submission count", batch.size(), 1, BatchFormat.MAX_ITEMS);
     forward(exchange, backends.getZone(batch.getFirst().terms().sender().zone())::replicas);
+  }
+
+  private void revokeDelegate(HttpExchange exchange) {
+    Revocation revocation = Json.decode(exchange.getRequest().body().array(), Revocation.class);
+    forward(exchange, backends.getZone(revocation.terms().channel().zone())::replicas);
   }
 
   private void readBatch(HttpExchange exchange) {

@@ -9,11 +9,8 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
-import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.Network;
@@ -22,8 +19,6 @@ import io.nereid.runtime.net.Topic;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -266,44 +261,5 @@ class GatewayTest {
             stream);
     simulation.runUntil(() -> stream.status == 200, TIMEOUT);
     return stream;
-  }
-
-  private static final class CreditStream implements HttpClient.Listener {
-    final StringBuilder text = new StringBuilder();
-    int status;
-    boolean hasEnded;
-
-    List<Long> listAmounts() {
-      return text.substring(0, text.lastIndexOf("\n") + 1)
-          .lines()
-          .filter(line -> !line.isEmpty())
-          .map(line -> Json.decode(line.getBytes(StandardCharsets.UTF_8), CreditRecord.class))
-          .map(record -> record.credit().state().amount())
-          .toList();
-    }
-
-    long countKeepAlives() {
-      return text.toString().lines().filter(String::isEmpty).count();
-    }
-
-    @Override
-    public void onHeaders(int status, Map<String, String> headers) {
-      this.status = status;
-    }
-
-    @Override
-    public void onData(byte[] data) {
-      text.append(new String(data, StandardCharsets.UTF_8));
-    }
-
-    @Override
-    public void onEnd() {
-      hasEnded = true;
-    }
-
-    @Override
-    public void onFailure(IOException cause) {
-      hasEnded = true;
-    }
   }
 }

@@ -250,7 +250,8 @@ class PaymentTest {
                       : ((Outcome.Failed) outcome).error().code())
               .isEqualTo(expected);
         });
-    for (String path : List.of("/v1/transfers", "/v1/transfers/batch", "/v1/channels/batch")) {
+    for (String path :
+        List.of("/v1/transfers", "/v1/transfers/batch", "/v1/channels/batch", "/v1/revocations")) {
       assertThat(
               cluster
                   .fetch(cluster.waitForLeader(0), SimulatedCluster.createPost(path, "text"))

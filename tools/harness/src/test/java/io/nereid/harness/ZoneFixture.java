@@ -45,6 +45,10 @@ abstract class ZoneFixture {
     return ZoneOptions.DEFAULT;
   }
 
+  int getGatewayCount() {
+    return 0;
+  }
+
   void pay(Account sender, Account recipient, long amount) {
     assertThat(sender.submit(sender.sign(recipient, amount))).isInstanceOf(Outcome.Final.class);
   }
@@ -69,6 +73,7 @@ abstract class ZoneFixture {
         simulation,
         SimulatedCluster.Options.ofZones(2)
             .withWatchtowers(6)
+            .withGateways(getGatewayCount())
             .withBlockIntervalMillis(250)
             .withChallengeWindow(WINDOW),
         getZoneOptions(),

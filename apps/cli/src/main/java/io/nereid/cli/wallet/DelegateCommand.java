@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** {@code nereid wallet delegate}. */
 @Command(
     description =
-        "Lets another wallet read this channel, but not spend from it. A delegation cannot be revoked.")
+        "Lets another wallet read this channel, but not spend from it.  'revoke' ends it.")
 @SuppressWarnings("NullAway.Init")
 final class DelegateCommand implements Callable<Integer> {
   @Mixin Output output;

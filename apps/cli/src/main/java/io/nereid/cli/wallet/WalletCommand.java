@@ -36,6 +36,7 @@ public final class WalletCommand {
     factories.put("summary", () -> new SummaryCommand());
     factories.put("payouts", () -> new PayoutsCommand());
     factories.put("delegate", () -> new DelegateCommand());
+    factories.put("revoke", () -> new RevokeCommand());
     factories.put("passphrase", () -> new PassphraseCommand());
     factories.put("export", () -> new ExportCommand());
     factories.put("restore", () -> new RestoreCommand());

@@ -45,6 +45,13 @@ public record ReadAuthorization(
         request.expiresAt, delegation == null ? Long.MAX_VALUE : delegation.terms().expiresAt());
   }
 
+  /** Returns the terms of the revocation that would void this token, or null for an owner's. */
+  public Revocation.@Nullable Terms toRevocationTerms() {
+    return delegation == null
+        ? null
+        : new Revocation.Terms(request.networkId, request.channel, delegation.terms().delegate());
+  }
+
   /** Checks everything but the signatures, at the server's time {@code now}. */
   public void requireScope(Hash networkId, Address channel, long now) {
     if (!request.networkId.equals(networkId) || !request.channel.equals(channel)) {

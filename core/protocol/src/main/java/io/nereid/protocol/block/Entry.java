@@ -1,5 +1,6 @@
 package io.nereid.protocol.block;
 
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.channel.CreditOpening;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.SignedTransfer;
@@ -100,4 +101,8 @@ public sealed interface Entry {
    */
   @Variant(16)
   record StateDigest(int rulesVersion, Hash digest) implements Entry {}
+
+  /** Ends a delegate's reads. It changes no state: the watchtowers' index is its only record. */
+  @Variant(17)
+  record DelegateRevoked(Revocation revocation) implements Entry {}
 }

@@ -72,7 +72,7 @@ final class DerivedCodecs {
       return INT;
     } else if (type == long.class || type == Long.class) {
       return LONG;
-    } else if (type == boolean.class) {
+    } else if (type == boolean.class || type == Boolean.class) {
       return BOOLEAN;
     } else if (type == String.class) {
       return STRING;

@@ -53,7 +53,8 @@ public enum Domain {
   DEPOSIT_BATCH(0x50, 1),
   READ_REQUEST(0x30, 1),
   DELEGATION(0x31, 1),
-  INVOICE(0x32, 1);
+  INVOICE(0x32, 1),
+  REVOCATION(0x33, 1);
 
   private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
 

@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -175,6 +176,16 @@ public final class NetworkClient {
     }
     return keyRead.thenCompose(
         unused -> verifier.verify(zone, receipt, EvidenceVerifier::verifyReceipt, deadline));
+  }
+
+  /** Completes once no node serves the delegate any more. It is safe to repeat. */
+  public CompletableFuture<Revocation> revokeDelegate(Revocation revocation, Duration timeout) {
+    int zone = revocation.terms().channel().zone();
+    ServerGroup servers = getZone(zone).getServers();
+    return seals.guardCall(
+        zone,
+        timeout,
+        () -> servers.postJson("/v1/revocations", revocation, Revocation.class, timeout));
   }
 
   /** Returns {@code zone} if the network has it. */

@@ -3,6 +3,7 @@ package io.nereid.peer.api;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
 
@@ -23,6 +24,9 @@ public interface ChannelHistory {
   default boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
     return false;
   }
+
+  /** Replies whether the owner has revoked the delegate, as of this server's earlier answers. */
+  void readRevocation(Revocation.Terms terms, Reply<Boolean> reply);
 
   void readStates(PageQuery query, Reply<StatePage> reply);
 

@@ -58,7 +58,7 @@ public final class ChannelReads {
           Address channel = Address.parse(path.getFirst());
           ChannelHistory source = selectHistory(exchange);
           this.<ChannelEvidence>serve(
-              exchange, channel, reply -> source.readEvidence(channel, reply));
+              exchange, channel, source, reply -> source.readEvidence(channel, reply));
         });
     router.addRoute(
         "GET",
@@ -68,7 +68,7 @@ public final class ChannelReads {
               PageQuery.parseStates(Address.parse(path.getFirst()), exchange.getRequest());
           ChannelHistory source = selectHistory(exchange);
           this.<StatePage>serve(
-              exchange, query.channel(), reply -> source.readStates(query, reply));
+              exchange, query.channel(), source, reply -> source.readStates(query, reply));
         });
     router.addRoute(
         "GET",
@@ -78,18 +78,26 @@ public final class ChannelReads {
               PageQuery.parseCredits(Address.parse(path.getFirst()), exchange.getRequest());
           ChannelHistory source = selectHistory(exchange);
           this.<CreditPage>serve(
-              exchange, query.channel(), reply -> source.readCredits(query, reply));
+              exchange, query.channel(), source, reply -> source.readCredits(query, reply));
         });
   }
 
   /** Checks the request's token for {@code channel}, runs {@code read}, and sends its result. */
   public <T> void serve(HttpExchange exchange, Address channel, Consumer<Reply<T>> read) {
+    serve(exchange, channel, history, read);
+  }
+
+  private <T> void serve(
+      HttpExchange exchange, Address channel, ChannelHistory source, Consumer<Reply<T>> read) {
     ReadAuthorization token = parseToken(exchange, channel);
     boolean binary = BatchFormat.CONTENT_TYPE.equals(exchange.getRequest().headers().get("accept"));
     Reply<T> reply =
         new Response<>(
             exchange, 1, binary, value -> binary ? BinaryRead.encode(value) : Json.encode(value));
-    authorizer.verify(List.of(token), reply.continueWith(_ -> read.accept(reply)));
+    authorizer.verify(
+        List.of(token),
+        reply.continueWith(
+            _ -> read.accept(RevocationGuard.wrapReply(source, List.of(token), reply))));
   }
 
   /** Like {@link #serve}, for the tokens in the body of {@code POST /v1/channels/batch}. */
@@ -101,7 +109,10 @@ public final class ChannelReads {
     List<Address> channels = tokens.stream().map(token -> token.request().channel()).toList();
     Reply<List<ChannelView>> reply =
         new Response<>(exchange, tokens.size(), true, BatchFormat.CHANNELS::encode);
-    authorizer.verify(tokens, reply.continueWith(_ -> read.accept(channels, reply)));
+    authorizer.verify(
+        tokens,
+        reply.continueWith(
+            _ -> read.accept(channels, RevocationGuard.wrapReply(history, tokens, reply))));
   }
 
   /**
@@ -111,13 +122,16 @@ public final class ChannelReads {
       HttpExchange exchange, Address channel, Consumer<ReadAuthorization> handler) {
     ReadAuthorization token = parseToken(exchange, channel);
     Response<Object> response = new Response<>(exchange, 1, false, Json::encode);
-    authorizer.verify(
-        List.of(token),
+    Reply<Boolean> onAuthorized =
         response.continueWith(
             _ -> {
               response.close();
               handler.accept(token);
-            }));
+            });
+    authorizer.verify(
+        List.of(token),
+        response.continueWith(
+            RevocationGuard.wrapReply(history, List.of(token), onAuthorized)::succeed));
   }
 
   private ChannelHistory selectHistory(HttpExchange exchange) {

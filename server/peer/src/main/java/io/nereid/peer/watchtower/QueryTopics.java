@@ -2,6 +2,7 @@ package io.nereid.peer.watchtower;
 
 import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
@@ -30,6 +31,7 @@ public final class QueryTopics {
   public static final Codec<List<SnapshotId>> SNAPSHOT_IDS =
       Codec.of(SnapshotId.class).toListCodec();
   public static final Codec<Integer> CHUNK_INDEX = Codec.of(Integer.class);
+  public static final Codec<Boolean> IS_REVOKED = Codec.of(Boolean.class);
   public static final Codec<BlockId> BLOCK_ID = Codec.of(BlockId.class);
 
   public static final Codec<LinkCredits> LINK_CREDITS = Codec.of(LinkCredits.class);
@@ -97,6 +99,10 @@ public final class QueryTopics {
   /** {@link #LINK_CREDITS}, for ascending positions on the link from {@code peerZone}. */
   @Variant(20)
   public record Countersignatures(int peerZone, List<Long> linkSequences) implements Query {}
+
+  /** {@link #IS_REVOKED}. */
+  @Variant(33)
+  public record FindRevocation(Revocation.Terms terms, long minHeight) implements Query {}
 
   /**
    * Answers {@link Countersignatures}.

@@ -3,6 +3,7 @@ package io.nereid.peer.watchtower;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.QueryTopics.Query;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.evidence.CreditRecord;
@@ -132,6 +133,19 @@ public final class WatchtowerClient {
         new QueryTopics.Credits(query, head.blockHeight()),
         ReadPriority.HISTORY,
         decoder,
+        callback);
+  }
+
+  /**
+   * Reads whether a revocation with {@code terms} is in the blocks up to at least {@code height}.
+   */
+  public void queryRevocation(
+      Revocation.Terms terms, long height, Consumer<@Nullable Boolean> callback) {
+    sendQuery(
+        terms.channel().zone(),
+        new QueryTopics.FindRevocation(terms, height),
+        ReadPriority.HISTORY,
+        QueryTopics.IS_REVOKED::decode,
         callback);
   }
 

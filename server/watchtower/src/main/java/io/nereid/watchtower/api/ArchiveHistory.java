@@ -10,6 +10,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.StateRecord;
@@ -56,6 +57,11 @@ final class ArchiveHistory implements ChannelHistory {
           createUnavailableError(
               "this watchtower is recovering the blocks of zone " + channel.zone()));
     }
+  }
+
+  @Override
+  public void readRevocation(Revocation.Terms terms, Reply<Boolean> reply) {
+    readArchive(terms.channel(), history -> history.isRevoked(terms), reply);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.nereid.watchtower.store;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
@@ -31,6 +32,9 @@ public interface ZoneHistory {
 
   /** Returns the last sequence of the credit chain, or 0, without reading a block. */
   long findCreditHead(Address channel);
+
+  /** Returns whether a block holds a revocation with {@code terms}, without reading one. */
+  boolean isRevoked(Revocation.Terms terms);
 
   /** Returns the latest element of each chain. */
   ChannelEvidence readEvidence(Address channel);

@@ -20,6 +20,7 @@ final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher 
   private final Leader leader;
   private final Address channel;
   private final ChainName chain;
+  private final ReadAuthorization token;
   private final ChainStream stream;
 
   DirectStream(
@@ -32,6 +33,7 @@ final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher 
     this.leader = leader;
     this.channel = token.request().channel();
     this.chain = chain;
+    this.token = token;
     this.stream = new ChainStream(context, exchange, from, token, this);
   }
 
@@ -76,6 +78,11 @@ final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher 
   @Override
   public void unsubscribe() {
     leader.getWatchers().remove(channel, chain, this);
+  }
+
+  @Override
+  public ReadAuthorization getToken() {
+    return token;
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
@@ -62,6 +63,7 @@ public final class ZoneApi implements ChannelHistory {
     Router router = context.env().router();
     router.addRoute("POST", "/v1/transfers/batch", (exchange, _) -> submitBatch(exchange));
     router.addRoute("POST", "/v1/transfers", (exchange, _) -> submit(exchange));
+    router.addRoute("POST", "/v1/revocations", (exchange, _) -> revokeDelegate(exchange));
     ChannelReads reads =
         new ChannelReads(context.env(), context.genesis().computeNetworkId(), this);
     router.addRoute(
@@ -203,6 +205,17 @@ public final class ZoneApi implements ChannelHistory {
   @Override
   public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
     withLeader(reply, leader -> leader.getReads().readEvidence(channel, reply));
+  }
+
+  @Override
+  public void readRevocation(Revocation.Terms terms, Reply<Boolean> reply) {
+    withLeader(reply, leader -> leader.getReads().readRevocation(terms, reply));
+  }
+
+  private void revokeDelegate(HttpExchange exchange) {
+    Revocation revocation = Json.decode(exchange.getRequest().body().array(), Revocation.class);
+    requireServing(revocation.terms().channel());
+    requireLeader().revokeDelegate(revocation, new JsonReply<>(exchange));
   }
 
   private void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {

@@ -3,6 +3,8 @@ package io.nereid.zone.leader;
 import io.nereid.peer.api.ChainName;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
@@ -27,7 +29,9 @@ public final class ChannelWatchers {
     /** {@code credit} is null for a state, whose finality a later block decides. */
     void onAdvanced(long sequence, @Nullable CreditRecord credit);
 
-    /** This replica no longer leads. */
+    ReadAuthorization getToken();
+
+    /** This replica no longer leads, or the token's delegate is revoked. */
     void onClosed(ApiError error);
   }
 
@@ -74,6 +78,16 @@ public final class ChannelWatchers {
         case Entry.Credit credit -> pushCredit(credit.transfer().terms().recipient(), block, index);
         case Entry.LedgerCredit credit -> pushCredit(credit.event().channel(), block, index);
         default -> {}
+      }
+    }
+  }
+
+  void closeRevoked(Revocation.Terms terms) {
+    for (ChainName chain : ChainName.values()) {
+      for (Watcher watcher : listWatchers(terms.channel(), chain)) {
+        if (terms.equals(watcher.getToken().toRevocationTerms())) {
+          watcher.onClosed(terms.toReadError());
+        }
       }
     }
   }

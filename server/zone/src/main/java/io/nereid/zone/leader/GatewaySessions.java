@@ -1,11 +1,14 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.ChainName;
+import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.peer.gateway.SubscriptionTopics.Event;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
@@ -203,10 +206,16 @@ final class GatewaySessions {
     final Address channel;
     final long expiresAt;
 
-    /** The chain's head when the watcher was added. Every later element is pushed. */
+    /** The chain's head until the subscription is authorized. Every later element is pushed. */
     long initialHead;
 
     boolean isVerified;
+
+    /**
+     * The token is verified, and its delegate, if any, was not revoked before this subscription.
+     */
+    boolean isAuthorized;
+
     boolean isRemoved;
 
     Subscriber(Session session, SubscriptionTopics.Subscription subscription) {
@@ -247,11 +256,46 @@ final class GatewaySessions {
         return;
       }
       isVerified = isValid;
+      Revocation.Terms terms = getToken().toRevocationTerms();
       if (!isValid) {
         end(BAD_SIGNATURE);
-      } else if (initialHead >= subscription.nextSequence()) {
+      } else if (terms == null) {
+        onAuthorized();
+      } else {
+        checkRevocation(terms);
+      }
+    }
+
+    private void checkRevocation(Revocation.Terms terms) {
+      reads.readRevocation(
+          terms,
+          new Reply<>() {
+            @Override
+            public void succeed(Boolean isRevoked) {
+              if (isRevoked) {
+                end(terms.toReadError());
+              } else {
+                onAuthorized();
+              }
+            }
+
+            @Override
+            public void fail(ApiError error) {
+              end(error);
+            }
+          });
+    }
+
+    private void onAuthorized() {
+      isAuthorized = true;
+      if (!isRemoved && initialHead >= subscription.nextSequence()) {
         session.addEvent(new Event.Advanced(subscription.id(), initialHead, null));
       }
+    }
+
+    @Override
+    public ReadAuthorization getToken() {
+      return subscription.token();
     }
 
     @Override
@@ -259,7 +303,9 @@ final class GatewaySessions {
       if (!isVerified) {
         onVerified(verifySignatures(List.of(this))[0]);
       }
-      if (isVerified && checkScope()) {
+      if (!isAuthorized) {
+        initialHead = Math.max(initialHead, sequence);
+      } else if (checkScope()) {
         Bytes encoded =
             credit == null ? null : new Bytes(Codec.of(CreditRecord.class).encode(credit));
         session.addEvent(new Event.Advanced(subscription.id(), sequence, encoded));
@@ -273,8 +319,10 @@ final class GatewaySessions {
     }
 
     void end(ApiError error) {
-      remove();
-      session.addEvent(new Event.Ended(subscription.id(), error));
+      if (!isRemoved) {
+        remove();
+        session.addEvent(new Event.Ended(subscription.id(), error));
+      }
     }
 
     void remove() {

@@ -4,6 +4,7 @@ import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.Entry;
@@ -49,6 +50,7 @@ public final class Leader {
   private final OutcomeSender outcomes;
   private final Links links;
   private final Admission admission;
+  private final RevocationQueue revocations;
   private final Sequencer sequencer;
   private final ZoneReads reads;
   private final GatewaySessions gateways;
@@ -96,9 +98,20 @@ public final class Leader {
             this::resolveTakenSequence,
             this::wakeSequencer);
     ReadBarrier barrier = new ReadBarrier(state, releases, this::wakeSequencer);
+    RevokedDelegates revoked = new RevokedDelegates(context, loop, state, barrier, watchers);
+    revocations = new RevocationQueue(state, revoked, this::wakeSequencer);
     sequencer =
         new Sequencer(
-            context, generation, clock, ledger, links, admission, releases, barrier, group);
+            context,
+            generation,
+            clock,
+            ledger,
+            links,
+            admission,
+            revocations,
+            releases,
+            barrier,
+            group);
     reads =
         new ZoneReads(
             context,
@@ -108,6 +121,7 @@ public final class Leader {
             clock,
             barrier,
             new PendingDebits(context, loop, links, recent),
+            revoked,
             replies);
     gateways = new GatewaySessions(context, loop, state, watchers, reads);
 
@@ -132,6 +146,11 @@ public final class Leader {
       return;
     }
     admission.enqueue(submission, reply, getReads().hasLookupCapacity());
+  }
+
+  /** Replies once a released block holds {@code revocation}. */
+  public void revokeDelegate(Revocation revocation, Reply<Revocation> reply) {
+    revocations.enqueue(revocation, replies.track(reply));
   }
 
   public ZoneReads getReads() {
@@ -222,6 +241,8 @@ public final class Leader {
       outcomes.onDecision(request, result.decisions().get(i), lastBlock);
     }
     releases.runWhenReleased(() -> admission.onReleased(proposal.requests()));
+    int revocationCount = proposal.batch().revocations().size();
+    releases.runWhenReleased(() -> revocations.onReleased(revocationCount));
     isUploadDue |= machine.getState().getEntryCount() / entriesPerUpload > uploadCount;
     if (snapshot != null) {
       uploadSnapshot(snapshot);

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.Batch;
@@ -31,6 +32,7 @@ final class Sequencer {
   private final LedgerFollower ledger;
   private final Links links;
   private final Admission admission;
+  private final RevocationQueue revocations;
   private final ReleaseQueue releases;
   private final ReadBarrier reads;
   private final GroupSequencer group;
@@ -46,6 +48,7 @@ final class Sequencer {
       LedgerFollower ledger,
       Links links,
       Admission admission,
+      RevocationQueue revocations,
       ReleaseQueue releases,
       ReadBarrier reads,
       GroupSequencer group) {
@@ -56,6 +59,7 @@ final class Sequencer {
     this.ledger = ledger;
     this.links = links;
     this.admission = admission;
+    this.revocations = revocations;
     this.releases = releases;
     this.reads = reads;
     this.group = group;
@@ -83,6 +87,7 @@ final class Sequencer {
     return !releases.isFull()
         && (admission.getQueueLength() > 0
             || reads.hasInput()
+            || revocations.hasInput()
             || ledger.hasInput()
             || links.hasArrivals()
             || (loop.nanoTime() - lastStartNanos >= CONFIRMATION_DELAY.toNanos()
@@ -99,6 +104,7 @@ final class Sequencer {
     round = started;
     links.takeSegments(started, MAX_SEGMENT_TRANSFERS);
     admission.takeRequests(started, MAX_SUBMISSIONS);
+    revocations.startRound(verifier);
     reads.startRound(verifier);
   }
 
@@ -110,8 +116,10 @@ final class Sequencer {
     context.metrics().verificationTime.accept(loop.nanoTime() - lastStartNanos);
     long time = clock.getTime();
     List<Request> requests = admission.admit(verified.requests, time, MAX_SUBMISSIONS);
+    List<Revocation> accepted = revocations.finishRound(time);
     reads.finishRound();
     if (requests.isEmpty()
+        && accepted.isEmpty()
         && verified.arrivals.isEmpty()
         && verified.confirmations.isEmpty()
         && !ledger.hasInput()) {
@@ -130,7 +138,8 @@ final class Sequencer {
             verified.arrivals,
             verified.confirmations,
             requests.stream().map(request -> request.submission).toList(),
-            Admission.listRefusals(requests));
+            Admission.listRefusals(requests),
+            accepted);
     uncommitted.add(new Proposal(batch, requests, loop.nanoTime()));
     context.metrics().batchCount++;
     return new ZoneBatch(context.getZone(), generation, batch);

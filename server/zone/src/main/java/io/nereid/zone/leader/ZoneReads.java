@@ -12,6 +12,7 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 public final class ZoneReads {
-  private static final ApiError HISTORY_UNAVAILABLE =
+  static final ApiError HISTORY_UNAVAILABLE =
       ApiError.ofRetryable(ErrorCode.UNAVAILABLE, "the zone's watchtowers did not answer", 200);
 
   private static final int MAX_OPEN_LOOKUPS = 2_048;
@@ -56,6 +57,7 @@ public final class ZoneReads {
   private final ZoneClock clock;
   private final ReadBarrier barrier;
   private final PendingDebits pendingDebits;
+  private final RevokedDelegates revoked;
   private final OpenReplies replies;
   private final OpenReplies lookups = new OpenReplies();
 
@@ -67,6 +69,7 @@ public final class ZoneReads {
       ZoneClock clock,
       ReadBarrier barrier,
       PendingDebits pendingDebits,
+      RevokedDelegates revoked,
       OpenReplies replies) {
     this.context = context;
     this.loop = loop;
@@ -76,12 +79,18 @@ public final class ZoneReads {
     this.clock = clock;
     this.barrier = barrier;
     this.pendingDebits = pendingDebits;
+    this.revoked = revoked;
     this.replies = replies;
   }
 
   /** See {@link ChannelHistory#tryVerifyToken}. */
   public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
     return barrier.tryVerifyToken(token, () -> replies.track(reply));
+  }
+
+  /** See {@link ChannelHistory#readRevocation}. */
+  public void readRevocation(Revocation.Terms terms, Reply<Boolean> reply) {
+    revoked.readRevocation(terms, replies.track(reply));
   }
 
   public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {

@@ -1,5 +1,6 @@
 package io.nereid.zone.state;
 
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.core.Hash;
@@ -34,7 +35,8 @@ public record Batch(
     List<DebitSegment> arrivals,
     List<CreditSegment> confirmations,
     List<Submission> submissions,
-    List<Refusal> refusals) {
+    List<Refusal> refusals,
+    List<Revocation> revocations) {
   /** Refuses the submission at {@code index}, unless a rule of the state machine decides first. */
   public record Refusal(int index, RefusalReason reason) {}
 

@@ -52,6 +52,7 @@ final class BatchExecution {
     if (batch.ledgerUpdate() != null) {
       consumeLedgerUpdate(batch.ledgerUpdate());
     }
+    batch.revocations().forEach(revocation -> append(new Entry.DelegateRevoked(revocation)));
     prefetchChannels();
     batch.confirmations().forEach(this::consumeConfirmation);
     batch.arrivals().forEach(this::consumeArrival);

@@ -35,6 +35,7 @@ public record BatchV1(
         arrivals,
         confirmations,
         submissions,
-        refusals);
+        refusals,
+        List.of());
   }
 }

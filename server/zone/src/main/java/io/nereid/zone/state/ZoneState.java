@@ -251,7 +251,7 @@ public final class ZoneState {
       }
       case Entry.LedgerNotice(LedgerEvent event) -> applyLedgerEvent(event);
       case Entry.StateDigest digest -> applyDigest(digest);
-      case Entry.Arrival _, Entry.Checkpoint _ -> {}
+      case Entry.Arrival _, Entry.Checkpoint _, Entry.DelegateRevoked _ -> {}
     }
     books.apply(entry);
     entryCount++;

@@ -148,6 +148,7 @@ final class ZoneFixture {
                 arrivals,
                 List.of(),
                 submissions,
+                List.of(),
                 List.of()));
     result.blocks().forEach(block -> blocks.add(block.sign(ZONE_KEY)));
     return result;

@@ -13,6 +13,7 @@ import io.nereid.peer.watchtower.QueryTopics.LinkCredits;
 import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.Query;
 import io.nereid.peer.watchtower.QueryTopics.States;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
@@ -78,6 +79,13 @@ public final class QueryEndpoint {
               minHeight,
               QueryTopics.CREDIT_PAGE,
               history -> history.readCredits(page),
+              responder);
+      case QueryTopics.FindRevocation(Revocation.Terms terms, long minHeight) ->
+          readHistory(
+              request,
+              minHeight,
+              QueryTopics.IS_REVOKED,
+              history -> history.isRevoked(terms),
               responder);
       case DebitSegments(int peerZone, long from) ->
           readSegments(

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store.log;
 
 import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
@@ -81,6 +82,8 @@ final class BlockIndexer {
               offset);
       case Entry.LedgerNotice(LedgerEvent.Delivered delivered) ->
           addLink(Kind.DELIVERIES, delivered.recipientZone(), delivered.linkSequence(), offset);
+      case Entry.DelegateRevoked(Revocation revocation) ->
+          records.add(keys.getRevocationKey(revocation.terms()), height, height, offset);
       case Entry.Checkpoint checkpoint ->
           records.add(
               keys.getZoneKey(Kind.CHECKPOINTS, zone), checkpoint.nextEpoch() - 1, height, offset);

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.store.log;
 
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
@@ -39,7 +40,9 @@ public final class IndexKeys {
     /** By channel and deposit id: credit sequence, to height and entry. */
     DEPOSITS(31),
     /** By channel and the id of the refunded payment: sequence, to height and entry. */
-    REFUNDS(32);
+    REFUNDS(32),
+    /** By channel and delegate: present if the owner has revoked it. */
+    REVOCATIONS(33);
 
     final int tag;
 
@@ -88,6 +91,10 @@ public final class IndexKeys {
             out ->
                 sourceId.writeTo(
                     channel.key().value().writeTo(writePrefix(out, kind, channel.zone())))));
+  }
+
+  public IndexKey getRevocationKey(Revocation.Terms terms) {
+    return getSourceKey(Kind.REVOCATIONS, terms.channel(), terms.delegate().value());
   }
 
   public IndexKey getZoneKey(Kind kind, int zone, long... qualifiers) {

@@ -4,6 +4,7 @@ import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.BooksAccumulator;
@@ -98,6 +99,11 @@ public final class HistoryReader implements ZoneHistory {
   public long findCreditHead(Address channel) {
     IndexEntry last = findLast(Kind.CREDITS, channel);
     return last == null ? 0 : last.sequence();
+  }
+
+  @Override
+  public boolean isRevoked(Revocation.Terms terms) {
+    return index.findLast(keys.getRevocationKey(terms)) != null;
   }
 
   @Override

@@ -1,0 +1,255 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A revoked delegate reads nothing at any node, and other readers keep their access. */
+class RevocationTest extends ZoneFixture {
+  private static final NodeId GATEWAY = NodeId.ofGateway(0);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Hash networkId = cluster.getGenesis().computeNetworkId();
+  private final Account merchant = new Account(cluster, 0, 1);
+  private final SigningKey revokedKey = SigningKey.generate(simulation.getRandom());
+  private final SigningKey otherKey = SigningKey.generate(simulation.getRandom());
+
+  @Override
+  int getGatewayCount() {
+    return 1;
+  }
+
+  @Test
+  void holdsAtEveryNodeAtOnceAndAfterFailoverRestartAndRebuild() {
+    assertThat(readEverywhere(revokedKey)).containsOnly(200, 404);
+
+    assertThat(revokeDelegate(merchant, revokedKey).status()).isEqualTo(200);
+    assertOnlyOtherKeyReads();
+
+    simulation.getHost(cluster.waitForLeader(0)).crash();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertOnlyOtherKeyReads();
+
+    List<Host> hosts = new ArrayList<>(cluster.listWatchtowers(0));
+    hosts.addAll(cluster.listReplicas(0));
+    hosts.stream().filter(Host::isRunning).forEach(Host::crash);
+    hosts.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertOnlyOtherKeyReads();
+
+    rebuildZone();
+    assertOnlyOtherKeyReads();
+    assertThat(revokeDelegate(merchant, revokedKey).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void endsOnlyTheDelegatesStream(boolean usesGateway) {
+    NodeId node = usesGateway ? GATEWAY : cluster.waitForLeader(0);
+    CreditStream revoked = openStream(node, revokedKey);
+    CreditStream other = openStream(node, otherKey);
+    payMerchant(5);
+
+    revokeDelegate(merchant, revokedKey);
+    payMerchant(6);
+
+    assertThat(revoked.hasEnded).isTrue();
+    assertThat(revoked.listAmounts()).containsExactly(1L, 5L);
+    assertThat(other.hasEnded).isFalse();
+    assertThat(other.listAmounts()).containsExactly(1L, 5L, 6L);
+    assertThat(openStream(node, revokedKey).status).isEqualTo(401);
+  }
+
+  @Test
+  void nextLeaderEndsAStreamWhoseGatewayMissedTheRevocation() {
+    CreditStream revoked = openStream(GATEWAY, revokedKey);
+    CreditStream other = openStream(GATEWAY, otherKey);
+    simulation.runFor(Duration.ofSeconds(1));
+    NodeId leader = cluster.waitForLeader(0);
+    network.isolate(simulation.getHost(GATEWAY));
+    assertThat(
+            cluster
+                .fetch(leader, createRevocation(merchant.address, revokedKey, merchant.key))
+                .status())
+        .isEqualTo(200);
+    simulation.getHost(leader).crash();
+    payMerchant(6);
+
+    network.heal();
+    payMerchant(7);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(revoked.hasEnded).isTrue();
+    assertThat(revoked.listAmounts()).containsExactly(1L);
+    assertThat(other.listAmounts()).containsExactly(1L, 6L, 7L);
+  }
+
+  /** A lookup that overlaps the revocation must not leave its old answer in the leader's cache. */
+  @Test
+  void winsOverAConcurrentFirstRead() {
+    NodeId leader = cluster.waitForLeader(0);
+    for (int offsetMillis = -20; offsetMillis <= 20; offsetMillis++) {
+      SigningKey key = SigningKey.generate(simulation.getRandom());
+      HttpRequest read = createRead("", Map.of(), key);
+      HttpRequest revocation = createRevocation(merchant.address, key, merchant.key);
+      CompletableFuture<?> first =
+          cluster.send(leader, offsetMillis < 0 ? read : revocation, TIMEOUT);
+      simulation.runFor(Duration.ofMillis(Math.abs(offsetMillis)));
+      cluster.fetch(leader, offsetMillis < 0 ? revocation : read);
+      cluster.await(first);
+
+      assertThat(cluster.fetch(leader, read).status()).as("offset %d", offsetMillis).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void needsTheOwnersSignatureAndAffectsOneChannel() {
+    assertThat(getErrorCode(createRevocation(merchant.address, otherKey, revokedKey)))
+        .isEqualTo(ErrorCode.BAD_SIGNATURE);
+    Revocation foreign =
+        Revocation.sign(
+            new Revocation.Terms(Hash.ZERO, merchant.address, otherKey.getPublicKey()),
+            merchant.key);
+    assertThat(getErrorCode(SimulatedCluster.createPost("/v1/revocations", foreign)))
+        .isEqualTo(ErrorCode.WRONG_NETWORK);
+    assertThat(revokeDelegate(alice, otherKey).status()).isEqualTo(200);
+
+    assertThat(readEverywhere(otherKey)).containsOnly(200, 404);
+  }
+
+  @Test
+  void worksBeforeAChannelOpensAtALimitedRate() {
+    Account unopened = new Account(cluster, 0, 0);
+    List<CompletableFuture<HttpResponse>> responses =
+        Stream.of(revokedKey, otherKey)
+            .map(
+                key ->
+                    cluster.send(
+                        GATEWAY, createRevocation(unopened.address, key, unopened.key), TIMEOUT))
+            .toList();
+    assertThat(responses.stream().map(response -> cluster.await(response).status()))
+        .containsExactlyInAnyOrder(200, 429);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(revokeDelegate(unopened, revokedKey).status()).isEqualTo(200);
+
+    cluster.deposit(unopened.address, 5);
+
+    HttpRequest read =
+        unopened.createRead("", Map.of(), revokedKey, signDelegation(unopened, revokedKey));
+    assertThat(getErrorCode(read)).isEqualTo(ErrorCode.UNAUTHORIZED);
+  }
+
+  private void assertOnlyOtherKeyReads() {
+    assertThat(readEverywhere(revokedKey)).containsOnly(401);
+    assertThat(readEverywhere(otherKey)).containsOnly(200, 404);
+    assertThat(merchant.readBalance()).isEqualTo(1);
+  }
+
+  /** Returns the status of each kind of read. Only that of an unknown transfer is 404. */
+  private List<Integer> readEverywhere(SigningKey delegate) {
+    List<Integer> statuses = new ArrayList<>();
+    List<NodeId> zoneNodes = List.of(cluster.waitForLeader(0), GATEWAY);
+    for (NodeId node : cluster.getTopology().getWatchtowers(0)) {
+      for (String consistency : List.of("current", "stale")) {
+        for (String suffix : List.of("/states", "/credits", "/evidence")) {
+          statuses.add(
+              cluster
+                  .fetch(node, createRead(suffix, Map.of("consistency", consistency), delegate))
+                  .status());
+        }
+      }
+    }
+    for (NodeId node : zoneNodes) {
+      for (String suffix :
+          List.of("", "/states", "/credits", "/evidence", "/transfers/" + Hash.ZERO)) {
+        statuses.add(
+            cluster.fetch(node, createRead(suffix, Map.of("sequence", "1"), delegate)).status());
+      }
+      List<ReadAuthorization> tokens =
+          Stream.of(otherKey, delegate)
+              .map(
+                  key ->
+                      ReadAuthorization.fromHeader(
+                          createRead("", Map.of(), key).headers().get("authorization")))
+              .toList();
+      statuses.add(
+          cluster
+              .fetch(
+                  node,
+                  new HttpRequest(
+                      "POST",
+                      "/v1/channels/batch",
+                      Map.of(),
+                      Map.of(),
+                      new Bytes(BatchFormat.READS.encode(tokens))))
+              .status());
+    }
+    return statuses;
+  }
+
+  private void payMerchant(long amount) {
+    pay(alice, merchant, amount);
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private CreditStream openStream(NodeId node, SigningKey delegate) {
+    CreditStream stream = new CreditStream();
+    cluster
+        .getClientHost()
+        .getHttpClient()
+        .send(
+            cluster.getTopology().getNode(node).url(),
+            createRead("/credits/stream", Map.of(), delegate),
+            Duration.ofMinutes(5),
+            stream);
+    simulation.runUntil(() -> stream.status != 0, TIMEOUT);
+    return stream;
+  }
+
+  private HttpRequest createRead(String suffix, Map<String, String> query, SigningKey delegate) {
+    return merchant.createRead(suffix, query, delegate, signDelegation(merchant, delegate));
+  }
+
+  private Delegation signDelegation(Account owner, SigningKey delegate) {
+    return Delegation.sign(
+        new Delegation.Terms(networkId, owner.address, delegate.getPublicKey(), Long.MAX_VALUE),
+        owner.key);
+  }
+
+  private HttpResponse revokeDelegate(Account owner, SigningKey delegate) {
+    return cluster.fetch(GATEWAY, createRevocation(owner.address, delegate, owner.key));
+  }
+
+  private HttpRequest createRevocation(Address channel, SigningKey delegate, SigningKey signer) {
+    return SimulatedCluster.createPost(
+        "/v1/revocations",
+        Revocation.sign(new Revocation.Terms(networkId, channel, delegate.getPublicKey()), signer));
+  }
+
+  private ErrorCode getErrorCode(HttpRequest request) {
+    return Json.decode(cluster.fetch(GATEWAY, request).body().array(), ApiError.class).code();
+  }
+}
