@@ -82,6 +82,22 @@ class DeliveryRulesTest {
   }
 
   @Test
+  void zoneThatNeverClosesTheLinkIsSealedOnlyIfADeliveryWaits() {
+    ledger.include(createClaim(pay(25)));
+    ledger.runUntilSealed(zoneA);
+    ledger.runBlocks(WINDOW / 2 + WINDOW - 1);
+    assertThat(ledger.getAccount(1).isSealed()).isFalse();
+
+    ledger.runBlocks(1);
+    assertThat(ledger.getAccount(1).isSealed()).isTrue();
+    assertThat(ledger.getAccount(2).isSealed()).isFalse();
+    ledger.runBlocks(WINDOW);
+    ledger.include(ledger.signExit(zoneB, BOB, null, null));
+    ledger.runBlocks(WINDOW);
+    assertThat(ledger.getBalance(BOB)).isEqualTo(25);
+  }
+
+  @Test
   void exitsOwnPendingDebitReachesItsPayeeWithNoFurtherClaim() {
     ledger.include(ledger.signExit(zoneA, ALICE, zoneA.signDebit(ALICE, bob, 70), null));
     ledger.runUntilSealed(zoneA);

@@ -241,7 +241,7 @@ public final class Contract {
     deliveries.recordDeferredPayments();
     pool.settleDebts(fallbackZones);
     if (rulesV1 == null) {
-      deliveries.deliverPayments(openHeight);
+      deliveries.deliverPayments(openHeight, genesis.challengeWindow());
     }
     makePayouts(fallbackZones);
     openHeight++;

@@ -134,7 +134,7 @@ final class Deliveries {
   }
 
   /** Ends block {@code height}, after the debts have been settled and before the payouts. */
-  void deliverPayments(long height) {
+  void deliverPayments(long height, int window) {
     int limit = MAX_DELIVERIES_PER_BLOCK;
     for (ZoneState sender : zones) {
       for (ZoneState recipient : zones) {
@@ -142,10 +142,26 @@ final class Deliveries {
             sender.zone == recipient.zone
                 ? deliverWithinZone(sender, limit)
                 : deliverOnLink(sender, recipient, height, limit);
+        requestCloseIfOverdue(sender.links.get(recipient.zone), recipient, height, window);
       }
     }
     changedChannels.forEach(channel -> zones.get(channel.zone()).exits.updatePayout(channel.key()));
     changedChannels.clear();
+  }
+
+  /**
+   * A delivery waits until the recipient's zone closes the link or is sealed. No watchtower
+   * requests that for a transfer that is already proven, and the zone may have no owner left to
+   * exit.
+   */
+  private static void requestCloseIfOverdue(
+      Link link, ZoneState recipient, long height, int window) {
+    if (link.hasUndelivered()
+        && link.closeRequestedAt > recipient.authority.getBooks().ledgerHeight()
+        && height - link.closeRequestedAt >= window / 2
+        && recipient.authority.acceptsCloseRequest()) {
+      recipient.authority.requestClose(height);
+    }
   }
 
   private int deliverWithinZone(ZoneState zone, int limit) {

@@ -113,6 +113,10 @@ final class Link {
     return proven.getPrefixLength();
   }
 
+  boolean hasUndelivered() {
+    return !undelivered.isEmpty();
+  }
+
   boolean isNetted(long linkSequence) {
     return netted.contains(linkSequence);
   }
