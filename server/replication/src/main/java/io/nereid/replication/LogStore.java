@@ -33,6 +33,7 @@ final class LogStore {
   private final EntryIndex entries;
   private final LongConsumer syncTimer;
   private final Consumer<String> onDamage;
+  private final Consumer<String> onEntryLost;
   private final Deque<Long> flushStartNanos = new ArrayDeque<>();
   private final List<SnapshotFile> obsoleteSnapshots = new ArrayList<>();
   private final List<Runnable> tasksAfterReads = new ArrayList<>();
@@ -44,16 +45,21 @@ final class LogStore {
   private int activeReadCount;
   private boolean closed;
 
-  /** {@code onDamage} receives the cause of each background read that fails. */
+  /**
+   * {@code onDamage} receives the cause of each background read that fails. {@code onEntryLost}
+   * does instead for an uncommitted entry that is not cached, which no snapshot can replace.
+   */
   LogStore(
       EventLoop loop,
       Disk disk,
       LogId logId,
       int segmentBytes,
       LongConsumer syncTimer,
-      Consumer<String> onDamage) {
+      Consumer<String> onDamage,
+      Consumer<String> onEntryLost) {
     RecoveredState state = RecoveredState.load(loop, disk, logId, segmentBytes);
     this.onDamage = onDamage;
+    this.onEntryLost = onEntryLost;
     this.loop = loop;
     this.disk = disk;
     this.syncTimer = syncTimer;
@@ -201,7 +207,21 @@ final class LogStore {
       long firstIndex, long lastIndex, Consumer<@Nullable List<Message.Entry>> callback) {
     long[] positions =
         LongStream.rangeClosed(firstIndex, lastIndex).map(entries::getDiskPosition).toArray();
-    runRead(() -> Arrays.stream(positions).mapToObj(this::readEntry).toList(), callback);
+    List<Message.Entry> intact = new ArrayList<>();
+    runRead(
+        () -> {
+          Arrays.stream(positions).forEach(position -> intact.add(readEntry(position)));
+          return intact;
+        },
+        cause ->
+            (isIrreplaceable(firstIndex + intact.size()) ? onEntryLost : onDamage).accept(cause),
+        callback);
+  }
+
+  private boolean isIrreplaceable(long index) {
+    return index > commitIndex
+        && index <= getLastIndex()
+        && entries.getCachedCommand(index) == null;
   }
 
   private Message.Entry readEntry(long position) {
@@ -219,6 +239,7 @@ final class LogStore {
           }
           return file.readChunks(disk, offset, byteLimit);
         },
+        onDamage,
         callback);
   }
 
@@ -325,7 +346,8 @@ final class LogStore {
     return records.append(StoredRecord.CODEC.encode(record));
   }
 
-  private <T> void runRead(Supplier<T> read, Consumer<@Nullable T> callback) {
+  private <T> void runRead(
+      Supplier<T> read, Consumer<String> onFailure, Consumer<@Nullable T> callback) {
     activeReadCount++;
     Supplier<Runnable> work =
         () -> {
@@ -334,7 +356,7 @@ final class LogStore {
             return () -> callback.accept(result);
           } catch (CorruptDataException e) {
             return () -> {
-              onDamage.accept(String.valueOf(e.getMessage()));
+              onFailure.accept(String.valueOf(e.getMessage()));
               callback.accept(null);
             };
           }

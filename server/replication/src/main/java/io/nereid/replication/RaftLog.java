@@ -107,7 +107,8 @@ public final class RaftLog implements ReplicatedLog {
             logId,
             policy.getSegmentBytes(),
             syncTimer.andThen(serviceTimes::recordSync),
-            this::repairDamage);
+            this::repairDamage,
+            this::discard);
     supportedVersion = machine.getSupportedVersion();
     guard = new StartupGuard(peers);
     sessions = new PeerSessions(env, peers, logId, supportedVersion, store, events);

@@ -3,6 +3,7 @@ package io.nereid.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.simulator.Host;
@@ -64,6 +65,30 @@ class RepairTest extends RunningGroupFixture {
     group.waitForProgress(0);
     assertThat(group.isLeading(leader)).isTrue();
     assertThat(group.discardCount).isZero();
+  }
+
+  @Test
+  void aLeaderThatCannotReadAnUncommittedEntryLetsItsPeersContinue() {
+    group.stopLoad();
+    network.dropMessages(
+        sent ->
+            ReplicaGroup.decode(sent) instanceof Message.Append append
+                && !append.entries().isEmpty());
+    // The cache holds 256 entries, so the first of these is read from the disk.
+    for (int index = 0; index < 300; index++) {
+      propose(100);
+    }
+    runMillis(200);
+    SimulatedDrive drive = leader.getDrive();
+    drive.listPaths().stream()
+        .filter(path -> path.endsWith(".log"))
+        .forEach(path -> drive.writeFile(path, Bytes.EMPTY));
+    runMillis(200);
+    network.dropMessages(_ -> false);
+
+    group.loadEnabled = true;
+    group.waitForProgress(10);
+    assertThat(group.discardCount).isEqualTo(1);
   }
 
   @ParameterizedTest
