@@ -1,10 +1,12 @@
 package io.nereid.cluster.operator;
 
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.node.ClusterException;
 import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.core.Address;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,8 @@ public final class ZoneOperator {
   /** A healthy zone answers a countdown within about 6 blocks. */
   private static final int ANSWER_TIMEOUT_BLOCKS = 10;
 
+  private static final Duration INITIAL_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
   private final NetworkClient network;
   private final LedgerHttpClient ledger;
   private final SigningKey operatorKey;
@@ -65,7 +70,8 @@ public final class ZoneOperator {
   }
 
   public CompletableFuture<ZoneAccount> readAccount(Duration timeout) {
-    return ledger.getHead(timeout).thenApply(head -> head.getZone(zone));
+    return readHead(Deadline.after(network.getLoop(), timeout))
+        .thenApply(head -> head.getZone(zone));
   }
 
   /**
@@ -154,9 +160,7 @@ public final class ZoneOperator {
       CutSelector selector,
       Deadline deadline) {
     CompletableFuture<LedgerHead> current =
-        change == KeyChange.ROTATION
-            ? waitUntilRotatable(deadline)
-            : ledger.getHead(deadline.getRemaining());
+        change == KeyChange.ROTATION ? waitUntilRotatable(deadline) : readHead(deadline);
     return current.thenCompose(
         head -> {
           ZoneAccount account = head.getZone(zone);
@@ -289,9 +293,9 @@ public final class ZoneOperator {
   private CompletableFuture<ZoneAccount> executeClaim(Claim claim, Deadline deadline) {
     return ledger
         .pollUntilFound(
-            timeout ->
-                ledger
-                    .submit(claim, timeout)
+            _ ->
+                callLedger(
+                        timeout -> ledger.submit(claim, timeout), INITIAL_ATTEMPT_TIMEOUT, deadline)
                     .thenApply(result -> Optional.of(result).filter(ClaimResult.DONE::equals)),
             deadline)
         .thenCompose(
@@ -304,5 +308,23 @@ public final class ZoneOperator {
               }
               return readAccount(deadline.getRemaining());
             });
+  }
+
+  private CompletableFuture<LedgerHead> readHead(Deadline deadline) {
+    return callLedger(ledger::getHead, INITIAL_ATTEMPT_TIMEOUT, deadline);
+  }
+
+  /**
+   * A ledger that loses power resets no connection, and the SDK waits 5 s for a silent one. The
+   * zone is stopped meanwhile, so this repeats {@code call} sooner, with a timeout that doubles.
+   */
+  private <T> CompletableFuture<T> callLedger(
+      Function<Duration, CompletableFuture<T>> call, Duration attemptTimeout, Deadline deadline) {
+    return call.apply(deadline.clamp(attemptTimeout))
+        .exceptionallyCompose(
+            failure ->
+                Futures.hasCode(failure, ErrorCode.UNAVAILABLE) && !deadline.isExpired()
+                    ? callLedger(call, attemptTimeout.multipliedBy(2), deadline)
+                    : CompletableFuture.failedFuture(failure));
   }
 }

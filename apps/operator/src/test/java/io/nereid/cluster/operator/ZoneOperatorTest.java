@@ -82,6 +82,18 @@ class ZoneOperatorTest {
   }
 
   @Test
+  void repeatsARequestThatTheLedgerLostWithItsPower() {
+    Host ledger = simulation.getHost(NodeId.LEDGER);
+    ledger.pause();
+    CompletableFuture<ZoneAccount> account = operator.readAccount(Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofMillis(100));
+    ledger.losePower();
+    ledger.start();
+
+    assertThat(cluster.await(account).isSealed()).isFalse();
+  }
+
+  @Test
   void rotationLateInASealCountdownWaitsForTheZonesAnswer() {
     pauseZoneDuringCountdown(cluster.getGenesis().challengeWindow() - 8);
     ZoneOperator pausingOperator =
