@@ -31,7 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks, once all faults have ended, that the network makes progress and has lost no money. */
 final class HealedPhase {
@@ -46,10 +46,14 @@ final class HealedPhase {
   /** What is not done yet, and by when after the heal it must be. */
   private record Problem(String description, Duration deadline) {}
 
+  /** Changes with every transfer, deposit, exit, payout and seal. */
+  record Activity(int signedDebitCount, List<List<?>> ledgerTotals) {}
+
   private final RunContext context;
   private final Wallets wallets;
   private final NetworkClient network;
   private final LedgerProbe ledger;
+  private final TrafficObserver traffic;
   private final List<ZoneIncident> incidents;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -64,11 +68,13 @@ final class HealedPhase {
       Wallets wallets,
       NetworkClient network,
       LedgerProbe ledger,
+      TrafficObserver traffic,
       List<ZoneIncident> incidents) {
     this.context = context;
     this.wallets = wallets;
     this.network = network;
     this.ledger = ledger;
+    this.traffic = traffic;
     this.incidents = incidents;
     this.cluster = context.cluster();
     this.simulation = context.getSimulation();
@@ -84,25 +90,52 @@ final class HealedPhase {
     pollUntilNoProblem("P4", "Progress", _ -> findStall());
   }
 
-  /** P3 and P5: each slice comes to equal its zone's titles, and exits are paid in full. */
-  void checkSettlement() {
+  /**
+   * P3 and P5: each slice comes to equal its zone's titles, and exits are paid in full. Returns the
+   * activity at the start of the last poll.
+   */
+  Activity checkSettlement() {
+    List<Activity> polls = new ArrayList<>();
     pollUntilNoProblem(
         "P3",
         "Settlement",
-        head -> findUnsettledZone(head).map(text -> new Problem(text, getSettlementDeadline())));
+        head -> {
+          polls.add(getActivity(head));
+          return findUnsettledZone(head).map(text -> new Problem(text, getSettlementDeadline()));
+        });
+    return polls.isEmpty() ? getActivity(cluster.await(ledger.readBlocks())) : polls.getLast();
   }
 
-  /** P3: the ledger's accounts and its pool hold the money of the genesis, no more and no less. */
-  void checkSupply(LedgerHead head) {
-    Int128 expected = Int128.ZERO;
-    Int128 actual = head.summary().pool();
-    for (Genesis.Account account : cluster.getGenesis().accounts()) {
-      expected = expected.add(account.balance());
-      actual = actual.add(readBalance(account.key()));
-    }
-    for (Address channel : wallets.listChannels()) {
-      actual = actual.add(readBalance(channel.key()));
-    }
+  Activity getActivity(LedgerHead head) {
+    return new Activity(
+        traffic.getSignedDebitCount(),
+        head.summary().zones().stream()
+            .<List<?>>map(
+                zone ->
+                    List.of(
+                        zone.depositsTotal(),
+                        zone.withdrawalsPaid(),
+                        zone.exitPayoutsPaid(),
+                        zone.openExitCount(),
+                        zone.sealedAt()))
+            .toList());
+  }
+
+  /** Returns the sum of the ledger's accounts and its pool. It makes one request per account. */
+  Int128 readSupply(LedgerHead head) {
+    return Stream.concat(
+            cluster.getGenesis().accounts().stream().map(Genesis.Account::key),
+            wallets.listChannels().stream().map(Address::key))
+        .map(key -> Int128.of(readBalance(key)))
+        .reduce(head.summary().pool(), Int128::add);
+  }
+
+  /** P3: the ledger holds the money of the genesis, no more and no less. */
+  void checkSupply(Int128 actual) {
+    Int128 expected =
+        cluster.getGenesis().accounts().stream()
+            .map(account -> Int128.of(account.balance()))
+            .reduce(Int128.ZERO, Int128::add);
     if (!actual.equals(expected)) {
       context.reportViolation("P3", "Supply", "the supply is " + actual + ", expected " + expected);
     }
@@ -234,10 +267,21 @@ final class HealedPhase {
         return Optional.of("zone " + zone + " has open claims: " + account);
       }
     }
-    return IntStream.range(0, context.getZoneCount())
-        .mapToObj(zone -> compareSlice(zone, head.getZone(zone)))
-        .flatMap(Optional::stream)
-        .findFirst();
+    // Zones in the fallback share their slices, so only their sum is defined.
+    Int128 sharedSlice = Int128.ZERO;
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      if (head.getDisputes(zone).isInFallback()) {
+        sharedSlice = sharedSlice.add(head.getZone(zone).slice());
+        continue;
+      }
+      Optional<String> difference = compareSlice(zone, head.getZone(zone));
+      if (difference.isPresent()) {
+        return difference;
+      }
+    }
+    return sharedSlice.signum() == 0
+        ? Optional.empty()
+        : Optional.of("the slices in the fallback add up to " + sharedSlice);
   }
 
   /** Returns whether a zone's owners have all their money, having exited before it was lost. */

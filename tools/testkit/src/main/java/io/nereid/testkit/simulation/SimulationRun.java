@@ -3,6 +3,7 @@ package io.nereid.testkit.simulation;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
@@ -38,10 +39,12 @@ public final class SimulationRun {
   private static final Duration READ_PERIOD = Duration.ofMillis(40);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_ROUNDS = 12;
+  private static final int MAX_FINAL_READS = 5;
 
   private final RunContext context;
   private final Simulation simulation;
   private final Supervisor supervisor;
+  private final TrafficObserver traffic;
   private final Wallets wallets;
   private final FaultInjector faults;
   private final DiskLosses disks;
@@ -60,7 +63,7 @@ public final class SimulationRun {
     HistoryChecker checker =
         new HistoryChecker(cluster.getGenesis(), () -> simulation.getElapsedTime().toMillis());
     context = new RunContext(scenario, cluster, checker, new Coverage(), trace);
-    TrafficObserver traffic = new TrafficObserver(context);
+    traffic = new TrafficObserver(context);
     wallets = new Wallets(context, traffic);
     supervisor = new Supervisor(context);
     Partitions partitions = new Partitions(simulation.getNetwork());
@@ -168,31 +171,58 @@ public final class SimulationRun {
         return;
       }
       if (round == MAX_ROUNDS) {
-        context.reportViolation("P4", "Progress", "the operator cannot replace the key");
+        context.reportViolation(
+            "P4", "Progress", "an incident has not ended after " + round + " rounds");
       }
     }
   }
 
   private void runHealedPhase(StreamMonitor streams) {
     SimulatedCluster cluster = context.cluster();
-    HealedPhase healed = new HealedPhase(context, wallets, probes.network(), ledger, incidents);
+    HealedPhase healed =
+        new HealedPhase(context, wallets, probes.network(), ledger, traffic, incidents);
     healed.checkProgress();
     if (hasViolation()) {
       return;
     }
-    healed.checkSettlement();
-    cluster.await(new FinalReads(probes).readEverything());
-    LedgerHead head = cluster.await(ledger.readBlocks());
-    healed.checkSupply(head);
-    streams.finish(head);
-    wallets.listHonestWallets().forEach(wallet -> healed.checkVerdicts(wallet, head));
-    checkKeys(head);
+    for (int attempt = 1; !tryFinalReads(healed, streams); attempt++) {
+      if (attempt == MAX_FINAL_READS) {
+        context.reportViolation("P3", "Settlement", "money still moves after the settlement");
+      }
+      if (hasViolation()) {
+        return;
+      }
+      context.coverage().increment("read.final_repeats");
+    }
+    streams.finish();
     supervisor.finish();
     if (context.checker().finish().isEmpty()) {
       cluster.await(ledger.readNextAudit(TIMEOUT));
     }
     context.coverage().add("audit.verified", ledger.getAuditCount());
     context.coverage().add("ledger.exits_paid", context.checker().countExitsPaidExactly());
+  }
+
+  /**
+   * The final checks add up many reads, which agree only if no money moved between them. Returns
+   * false if some did: a client's request from the fault phase can arrive seconds after the heal.
+   */
+  private boolean tryFinalReads(HealedPhase healed, StreamMonitor streams) {
+    HealedPhase.Activity settled = healed.checkSettlement();
+    if (hasViolation()) {
+      return false;
+    }
+    context.cluster().await(new FinalReads(probes).readEverything());
+    LedgerHead head = context.cluster().await(ledger.readBlocks());
+    Int128 supply = healed.readSupply(head);
+    streams.checkProgress(head);
+    wallets.listHonestWallets().forEach(wallet -> healed.checkVerdicts(wallet, head));
+    if (!healed.getActivity(context.cluster().await(ledger.readBlocks())).equals(settled)) {
+      return false;
+    }
+    healed.checkSupply(supply);
+    checkKeys(head);
+    return true;
   }
 
   /** P2: no claim that anyone can make from an honest history retires a key. */

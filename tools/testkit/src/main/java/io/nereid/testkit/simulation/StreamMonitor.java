@@ -26,12 +26,15 @@ final class StreamMonitor {
     this.feeds = probe.start(channel);
   }
 
-  void finish(LedgerHead head) {
+  void checkProgress(LedgerHead head) {
     ReadStart known = context.checker().beginRead(channel);
     if (!head.getZone(channel.zone()).isSealed()
         && !context.getSimulation().tryRunUntil(() -> probe.hasReached(known), TIMEOUT)) {
       context.reportViolation("P4", "StreamProgress", "the streams have not reached " + known);
     }
+  }
+
+  void finish() {
     feeds.cancel();
     context.coverage().add("read.stream_elements", probe.getElementCount());
   }

@@ -43,11 +43,17 @@ final class TrafficObserver {
   private final List<Submission> submissions = new ArrayList<>();
   private final List<DebitEvidence> debits = new ArrayList<>();
 
+  private int signedDebitCount;
+
   TrafficObserver(RunContext context) {
     this.context = context;
     this.durability = new DurabilityRules(context);
     context.getSimulation().getNetwork().addMessageObserver(this::observeMessage);
     context.getSimulation().getNetwork().addResponseObserver(this::observeResponse);
+  }
+
+  int getSignedDebitCount() {
+    return signedDebitCount;
   }
 
   /** Returns the last message of a random topic. */
@@ -91,6 +97,7 @@ final class TrafficObserver {
     durability.checkSignedBlock(block);
     context.checker().recordSignedBlock(block);
     for (Entry entry : block.entries()) {
+      signedDebitCount += entry instanceof Entry.Debit ? 1 : 0;
       if (entry instanceof Entry.Debit(SignedTransfer transfer, _, _)
           && transfer.terms().reference().equals(MaliciousWallet.INVALID_REFERENCE)) {
         context.reportViolation("P3", "InvalidNeverSigned", "a zone signed " + transfer);

@@ -30,6 +30,9 @@ final class ZoneIncident {
   private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration MAX_REACTION_TIME = Duration.ofSeconds(2);
 
+  /** 20 s, so that the seal and the fallback follow within the rounds of a run. */
+  private static final int MAX_POLLS_BEFORE_RETIREMENT = 80;
+
   private final RunContext context;
   private final Supervisor supervisor;
   private final Partitions partitions;
@@ -208,17 +211,17 @@ final class ZoneIncident {
                   if (away.size() < watchtowers.size()) {
                     wallets.exitZone(zone);
                   }
-                  runAfterFallback(endIncident);
+                  runAfterFallback(endIncident, 0);
                 }));
   }
 
-  private void runAfterFallback(Runnable step) {
+  private void runAfterFallback(Runnable step, int pollCount) {
     if (context.isGaugeSet(context.getLedgerHost(), "nereid_ledger_zone_in_fallback", zone)) {
       scheduleStep(context.drawDuration(MAX_REACTION_TIME), step);
       return;
     }
     // Unless an exit or a peer's claim seals the zone first.
-    if (context.getRandom().nextInt(30) == 0) {
+    if (context.getRandom().nextInt(30) == 0 || pollCount >= MAX_POLLS_BEFORE_RETIREMENT) {
       isDecommissioned = true;
       Futures.observe(
           operatorClient.getLoop(),
@@ -226,7 +229,7 @@ final class ZoneIncident {
           _ -> {},
           _ -> {});
     }
-    scheduleStep(POLL_PERIOD.multipliedBy(5), () -> runAfterFallback(step));
+    scheduleStep(POLL_PERIOD.multipliedBy(5), () -> runAfterFallback(step, pollCount + 1));
   }
 
   private Claim signRetirement(int generation) {
