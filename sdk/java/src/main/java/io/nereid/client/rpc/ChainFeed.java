@@ -216,7 +216,13 @@ public final class ChainFeed<R> implements AutoCloseable {
       fillBuffer();
       return;
     }
-    headSequence = Long.MAX_VALUE;
+    if (stream instanceof StreamCall ended && ended.isLost() && reader.usesGateways()) {
+      // All of a gateway's merchants come back at once. A page would double their handshakes, and
+      // take them to the payers' listener.
+      ended.reportFailure();
+    } else {
+      headSequence = Long.MAX_VALUE;
+    }
     stream =
         loop.schedule(
             RECONNECT_BACKOFF.computeDelay(emptyStreamCount, 0, loop.getRandom()),

@@ -28,7 +28,9 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private final Cancellable timer;
   private final long startTime;
   private long lastActivityTime;
+  private boolean isOpen;
   private boolean isRenewable;
+  private boolean isLost;
   private boolean isClosed;
 
   /** {@code onClose} runs once, unless the call is cancelled. */
@@ -47,7 +49,8 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
 
   @Override
   public void onHeaders(int status, Map<String, String> headers) {
-    if (status != 200) {
+    isOpen = status == 200;
+    if (!isOpen) {
       close();
     }
   }
@@ -70,6 +73,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
 
   @Override
   public void onFailure(IOException cause) {
+    isLost = isOpen;
     close();
   }
 
@@ -85,6 +89,16 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     return isRenewable;
   }
 
+  /** Returns true if the connection of an open stream broke, or went silent. */
+  boolean isLost() {
+    return isLost;
+  }
+
+  /** Makes the next request go to another server. */
+  void reportFailure() {
+    servers.reportFailure(url);
+  }
+
   private void close() {
     if (!isClosed) {
       cancel();
@@ -97,8 +111,10 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     if (silence < CHECK_INTERVAL.toNanos()) {
       return;
     }
-    if (!url.equals(servers.getUrl())
-        || silence > servers.getKeepAliveInterval().multipliedBy(9).dividedBy(4).toNanos()) {
+    if (!url.equals(servers.getUrl())) {
+      close();
+    } else if (silence > servers.getKeepAliveInterval().multipliedBy(9).dividedBy(4).toNanos()) {
+      isLost = isOpen;
       close();
     } else {
       servers.reportSlow(url);

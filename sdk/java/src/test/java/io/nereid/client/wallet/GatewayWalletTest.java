@@ -62,6 +62,28 @@ class GatewayWalletTest {
   }
 
   @Test
+  void reopensLostStreamWithoutAnyOtherRequest() {
+    List<SentResponse> responses = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addResponseObserver(
+            response -> {
+              if (response.client() == shop.getHost()) {
+                responses.add(response);
+              }
+            });
+    ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
+    for (Host gateway : gateways) {
+      assertThat(credits.poll(Duration.ofSeconds(10))).isEmpty();
+      gateway.crash();
+      alice.pay(shop, 1, gateway.toString());
+      assertThat(credits.poll(Duration.ofSeconds(60))).hasSize(1);
+      gateway.start();
+    }
+    assertThat(responses).allMatch(response -> response.request().path().endsWith("/stream"));
+  }
+
+  @Test
   void exitsWithoutAnyGateway() {
     alice.pay(shop, 30, "order");
     gateways.forEach(Host::crash);
