@@ -107,8 +107,9 @@ public final class JvmOptions {
       case ZONE -> listZoneHeapOptions(zoneCount);
       // Holds the full block cache.
       case WATCHTOWER -> listStableHeapOptions("512m", "4g");
-      // Holds 17,000 streams and the visits in progress.
-      case GATEWAY -> listStableHeapOptions("320m", "2g");
+      // A visit outlives a young collection, so G1 would pause to copy it (journal/gateways.md).
+      case GATEWAY ->
+          List.of("-XX:-UseG1GC", "-XX:+UseZGC", "-Xms256m", "-XX:SoftMaxHeapSize=1g", "-Xmx4g");
       // Small except during a mass exit, and not on the payment path.
       case LEDGER ->
           List.of(
