@@ -170,7 +170,7 @@ final class GatewayApi {
   private void read(HttpExchange exchange, List<String> path, String name) {
     HttpRequest request = exchange.getRequest();
     Address channel = Address.parse(path.getFirst());
-    readLimiter.requireWithinRate(channel);
+    int rateSlot = readLimiter.requireWithinRate(channel);
     Backends.Zone zone = backends.getZone(channel.zone());
     Supplier<Backend> selector =
         HISTORY_READS.contains(name) ? selectHistory(zone, request.query()) : zone::replicas;
@@ -189,7 +189,7 @@ final class GatewayApi {
             .continueWith(
                 part -> {
                   // Only authorized reads count, so that a stranger cannot use up the limit.
-                  readLimiter.recordRequest(channel);
+                  readLimiter.recordRequest(rateSlot);
                   Map<String, String> labels = TunnelTopics.Field.toMap(part.headers());
                   byte[] body = part.body().array();
                   if (!acceptsBinary) {

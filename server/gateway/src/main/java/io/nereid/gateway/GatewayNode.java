@@ -100,8 +100,7 @@ public final class GatewayNode {
     if (client == null) {
       return;
     }
-    clientLimiter.requireWithinRate(client);
-    clientLimiter.recordRequest(client);
+    clientLimiter.recordRequest(clientLimiter.requireWithinRate(client));
     if (exchange.getRequest().path().equals("/metrics") && !client.isSiteLocalAddress()) {
       throw new ApiException(ErrorCode.NOT_FOUND, "/metrics is served to private addresses only");
     }

@@ -4,6 +4,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.EventLoop;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,29 +36,27 @@ final class RateLimiter<T> {
     this.multiplier = loop.getRandom().nextLong() | 1;
   }
 
-  /** Throws an {@link ApiException} if {@code subject} is above its rate. */
-  void requireWithinRate(T subject) {
-    if (dueTimes.get(computeSlot(subject)) - (clock.nanoTime() - startTime) >= BURST_NANOS) {
+  /** Throws an {@link ApiException} if {@code subject} is above its rate, and returns its slot. */
+  int requireWithinRate(T subject) {
+    int slot = (int) ((keyFunction.applyAsLong(subject) * multiplier) >>> (Long.SIZE - SLOT_BITS));
+    if (dueTimes.get(slot) - (clock.nanoTime() - startTime) >= BURST_NANOS) {
       refusalCount.increment();
+      Object name = subject instanceof InetAddress address ? address.getHostAddress() : subject;
       throw new ApiException(
           ApiError.ofRetryable(
               ErrorCode.OVERLOADED,
-              "%s is above its limit of %d requests a second".formatted(subject, requestsPerSecond),
+              "%s is above its limit of %d requests a second".formatted(name, requestsPerSecond),
               1_000));
     }
+    return slot;
   }
 
-  void recordRequest(T subject) {
+  void recordRequest(int slot) {
     long now = clock.nanoTime() - startTime;
-    dueTimes.updateAndGet(
-        computeSlot(subject), due -> Math.max(due, now) + BURST_NANOS / requestsPerSecond);
+    dueTimes.updateAndGet(slot, due -> Math.max(due, now) + BURST_NANOS / requestsPerSecond);
   }
 
   long countRefusals() {
     return refusalCount.sum();
-  }
-
-  private int computeSlot(T subject) {
-    return (int) ((keyFunction.applyAsLong(subject) * multiplier) >>> (Long.SIZE - SLOT_BITS));
   }
 }

@@ -46,6 +46,12 @@ final class GatewayListeners implements HttpListeners {
   private static final double MAX_STREAM_SHARE = 0.9;
   private static final int RELOADS_PER_KEY_ROTATION = 600;
 
+  /** A saturated gateway works through this many handshakes well within a wallet's timeout. */
+  private static final int API_BACKLOG = 1_024;
+
+  /** Merchants reconnect all at once. The kernel may have a lower limit. */
+  private static final int STREAM_BACKLOG = 16_384;
+
   private final NodeDirectory config;
   private final ClientConfig network;
   private final Topology.Node self;
@@ -106,9 +112,12 @@ final class GatewayListeners implements HttpListeners {
   @Override
   public void listen(String bindAddress) {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
-    NettyHttpServer.listen(new InetSocketAddress(bindAddress, streamPort), streamServers);
     NettyHttpServer.listen(
-        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()), apiServers);
+        new InetSocketAddress(bindAddress, streamPort), STREAM_BACKLOG, streamServers);
+    NettyHttpServer.listen(
+        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
+        API_BACKLOG,
+        apiServers);
     if (tls == null) {
       isWarm = true;
     } else {

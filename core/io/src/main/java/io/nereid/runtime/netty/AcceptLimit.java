@@ -3,6 +3,7 @@ package io.nereid.runtime.netty;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a listener accept many connections in one loop iteration. Netty 4.2's epoll transport
@@ -17,16 +18,20 @@ final class AcceptLimit extends DefaultMaxMessagesRecvByteBufAllocator {
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
       private int acceptedCount;
+      private @Nullable ChannelConfig listener;
 
       @Override
       public void reset(ChannelConfig config) {
         super.reset(config);
         acceptedCount = 0;
+        listener = config;
       }
 
       @Override
       public boolean continueReading(UncheckedBooleanSupplier maybeMoreData) {
-        return ++acceptedCount < MAX_ACCEPTS_PER_ITERATION;
+        return ++acceptedCount < MAX_ACCEPTS_PER_ITERATION
+            && listener != null
+            && listener.isAutoRead();
       }
 
       @Override

@@ -6,26 +6,37 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import java.util.List;
-import java.util.Map;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
-/** Deals a listener's connections to event loops in turn. Owned by the listener's loop. */
+/** Passes a listener's connections to their event loops. Owned by the listener's loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Acceptor extends ChannelInboundHandlerAdapter {
-  private final List<Map.Entry<NettyEventLoop, Consumer<Channel>>> targets;
-  private int nextIndex;
+  private static final Duration BACKLOG_PAUSE = Duration.ofMillis(2);
+  private static final Duration FAILURE_PAUSE = Duration.ofSeconds(1);
 
-  Acceptor(Map<NettyEventLoop, Consumer<Channel>> targets) {
-    this.targets = List.copyOf(targets.entrySet());
+  /**
+   * Where connections are served.
+   *
+   * @param onAccept runs on {@code loop}
+   * @param isBacklogged tells any thread whether {@code loop} is behind with its input
+   */
+  record Target(NettyEventLoop loop, Consumer<Channel> onAccept, BooleanSupplier isBacklogged) {}
+
+  private final Supplier<Target> selector;
+
+  /** {@code selector} returns a backlogged target only if it has no other. */
+  Acceptor(Supplier<Target> selector) {
+    this.selector = selector;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    Map.Entry<NettyEventLoop, Consumer<Channel>> target = targets.get(nextIndex);
-    nextIndex = (nextIndex + 1) % targets.size();
+    Target target = selector.get();
     Channel accepted = (Channel) message;
     accepted.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     accepted
@@ -34,20 +45,30 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
             new ChannelInitializer<Channel>() {
               @Override
               protected void initChannel(Channel channel) {
-                target.getKey().runGuarded(() -> target.getValue().accept(channel));
+                target.loop.runGuarded(() -> target.onAccept.accept(channel));
               }
             });
-    target.getKey().getExecutor().register(accepted);
+    target.loop.getExecutor().register(accepted);
+    // New clients then wait in the kernel at no cost. A refusal would bring them back at once.
+    if (target.isBacklogged.getAsBoolean()) {
+      pauseAccepting(context, BACKLOG_PAUSE);
+    }
   }
 
   /** Pauses after a failed accept, such as one without a free descriptor, instead of spinning. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LoggerFactory.getLogger(Acceptor.class).warn("Could not accept: {}", cause.toString());
+    pauseAccepting(context, FAILURE_PAUSE);
+  }
+
+  private static void pauseAccepting(ChannelHandlerContext context, Duration duration) {
     ChannelConfig config = context.channel().config();
     if (config.isAutoRead()) {
-      LoggerFactory.getLogger(Acceptor.class).warn("Could not accept: {}", cause.toString());
       config.setAutoRead(false);
-      context.executor().schedule(() -> config.setAutoRead(true), 1, TimeUnit.SECONDS);
+      context
+          .executor()
+          .schedule(() -> config.setAutoRead(true), duration.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 }

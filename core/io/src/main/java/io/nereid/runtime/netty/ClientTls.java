@@ -2,6 +2,8 @@ package io.nereid.runtime.netty;
 
 import io.nereid.runtime.tls.Pem;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -22,14 +24,42 @@ final class ClientTls {
 
   /** Trusts only the authority {@code authorityPem}, or the system's authorities if it is null. */
   static SslContext createHttpClient(@Nullable String authorityPem) {
+    return createHttpClient(authorityPem, SslProvider.OPENSSL);
+  }
+
+  /**
+   * Returns a context that resumes no session. Its engines need no finalizer, which is much cheaper
+   * for the collector, but the context itself is never freed.
+   */
+  static SslContext createIsolatedClient(@Nullable String authorityPem) {
+    SslContext context = createHttpClient(authorityPem, SslProvider.OPENSSL_REFCNT);
+    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setSessionCacheEnabled(false);
+    }
+    return context;
+  }
+
+  private static SslContext createHttpClient(@Nullable String authorityPem, SslProvider provider) {
     SslContextBuilder builder =
-        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+        authorityPem == null
+            ? SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS")
+            : createNodeClient().trustManager(Pem.parseCertificate(authorityPem));
     // Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2.
-    return build(
-        authorityPem == null ? builder : builder.trustManager(Pem.parseCertificate(authorityPem)),
-        SslProvider.OPENSSL,
-        "TLSv1.3",
-        "TLSv1.2");
+    return build(builder, provider, "TLSv1.3", "TLSv1.2");
+  }
+
+  /**
+   * Offers only P-256, which every TLS 1.3 server has, unless the JDK's property names the groups.
+   * The post-quantum hybrid costs both ends 2.5 times as much (journal/gateways.md).
+   */
+  private static SslContextBuilder createNodeClient() {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .endpointIdentificationAlgorithm("HTTPS")
+            .option(OpenSslContextOption.USE_TASKS, false);
+    return System.getProperty("jdk.tls.namedGroups") == null
+        ? builder.option(OpenSslContextOption.GROUPS, new String[] {"P-256"})
+        : builder;
   }
 
   /** Trusts the system's authorities and {@code authorityPem}. */
@@ -41,12 +71,7 @@ final class ClientTls {
           new ArrayList<>(
               List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
       authorities.add(Pem.parseCertificate(authorityPem));
-      return build(
-          SslContextBuilder.forClient()
-              .endpointIdentificationAlgorithm("HTTPS")
-              .trustManager(authorities),
-          SslProvider.OPENSSL,
-          "TLSv1.3");
+      return build(createNodeClient().trustManager(authorities), SslProvider.OPENSSL, "TLSv1.3");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot read the system's certificate authorities", e);
     }

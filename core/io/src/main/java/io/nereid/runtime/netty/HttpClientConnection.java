@@ -37,8 +37,9 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
 
   void send(HttpCall next) {
     call = next;
-    channel.write(next.start(this), channel.voidPromise());
-    loop.scheduleFlush(channel);
+    // At once, so that the first request shares a packet with the end of the handshake.
+    channel.writeAndFlush(next.start(this), channel.voidPromise());
+    TcpOptions.delayAcknowledgements(channel);
   }
 
   /** Closes the connection without an event for its call. */
@@ -53,6 +54,7 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
     if (!isClosed) {
       isClosed = true;
       pool.onClose(this);
+      TcpOptions.cork(channel);
       channel.close();
     }
   }
@@ -118,6 +120,7 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
     close();
   }
 
+  /** Returns {@code headers} with lower-case names and repeated values joined by commas. */
   static Map<String, String> toMap(HttpHeaders headers) {
     Map<String, String> map = new LinkedHashMap<>();
     for (Map.Entry<String, String> header : headers) {

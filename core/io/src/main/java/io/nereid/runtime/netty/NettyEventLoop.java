@@ -126,9 +126,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return System.nanoTime();
   }
 
+  /** Thread-safe. */
   @Override
   public long getCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return ManagementFactory.getThreadMXBean().getThreadCpuTime(executor.threadProperties().id());
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.http.HttpRequest;
-import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
@@ -51,10 +50,7 @@ public final class NettyHttpClient implements HttpClient {
   /** Returns a source of cheap clients that, like separate devices, never resume a TLS session. */
   public static Supplier<NettyHttpClient> createIsolatedFactory(
       NettyEventLoop loop, @Nullable String caCertificatePem) {
-    SslContext shared = ClientTls.createHttpClient(caCertificatePem);
-    if (shared.sessionContext() instanceof OpenSslSessionContext sessions) {
-      sessions.setSessionCacheEnabled(false);
-    }
+    SslContext shared = ClientTls.createIsolatedClient(caCertificatePem);
     return () -> new NettyHttpClient(loop, () -> shared);
   }
 

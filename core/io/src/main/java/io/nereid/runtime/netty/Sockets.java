@@ -20,10 +20,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Opens TCP sockets on an event loop. Callbacks never run inside the call that registers them. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -33,24 +32,28 @@ final class Sockets {
   /** Binds {@code address}. Blocks, so it must be called from outside the event loop. */
   static Channel listen(
       NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> onAccept) {
-    return listen(Map.of(loop, onAccept), address);
+    Acceptor.Target target = new Acceptor.Target(loop, onAccept, () -> false);
+    return listen(loop, address, NetUtil.SOMAXCONN, () -> target);
   }
 
-  /** The first loop accepts, and each connection goes to the next loop in turn. */
+  /** Accepts on {@code loop}, and passes each connection to the target from {@code selector}. */
   static Channel listen(
-      Map<NettyEventLoop, Consumer<Channel>> acceptors, InetSocketAddress address) {
-    List<NettyEventLoop> loops = List.copyOf(acceptors.keySet());
+      NettyEventLoop loop,
+      InetSocketAddress address,
+      int backlog,
+      Supplier<Acceptor.Target> selector) {
     ChannelFuture binding =
         new Bootstrap()
-            .group(loops.get(0).getExecutor())
+            .group(loop.getExecutor())
             .channelFactory(
                 () ->
                     Epoll.isAvailable()
                         ? new EpollServerSocketChannel()
                         : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, backlog)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptLimit())
-            .handler(new Acceptor(acceptors))
+            .handler(new Acceptor(selector))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -58,6 +61,7 @@ final class Sockets {
           describeFailure(
               "listen on", address.getHostString(), address.getPort(), binding.cause()));
     }
+    TcpOptions.delayAcknowledgements(binding.channel());
     return binding.channel();
   }
 
@@ -128,12 +132,18 @@ final class Sockets {
       NettyEventLoop loop, InetSocketAddress address, Duration timeout, ChannelHandler handler) {
     return new Bootstrap()
         .group(loop.getExecutor())
-        .channelFactory(
-            () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
+        .channelFactory(Sockets::createClientChannel)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(timeout.toMillis()))
         .disableResolver()
         .handler(handler)
         .connect(address);
+  }
+
+  /** Every client speaks first, so its first data can acknowledge the server's SYN. */
+  private static Channel createClientChannel() {
+    Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    TcpOptions.delayAcknowledgements(channel);
+    return channel;
   }
 
   private static void reportConnection(

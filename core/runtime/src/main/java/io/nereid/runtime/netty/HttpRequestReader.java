@@ -125,7 +125,6 @@ final class HttpRequestReader {
         start.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(start));
   }
 
-  /** Returns {@code headers} with lower-case names and repeated values joined by commas. */
   private static String getOnlyValue(String name, List<String> values) {
     if (values.size() > 1) {
       throw new MalformedException("query parameter '" + name + "' is repeated");

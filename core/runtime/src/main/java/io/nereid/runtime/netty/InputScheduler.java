@@ -17,6 +17,7 @@ import java.util.Deque;
 final class InputScheduler {
   private static final long MIN_BUDGET_NANOS = Duration.ofMillis(4).toNanos();
   private static final long MAX_BUDGET_NANOS = Duration.ofMillis(64).toNanos();
+  private static final long MAX_QUEUE_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
   private final NettyEventLoop loop;
   private final Deque<Gate> waitingGates = new ArrayDeque<>();
@@ -26,15 +27,17 @@ final class InputScheduler {
   private boolean isResetScheduled;
 
   /** Whether connections waited at the last reset, so that the loop has not been idle since. */
-  private boolean wasBacklogged;
+  private boolean hadWaitingGates;
+
+  private volatile boolean isBacklogged;
 
   InputScheduler(NettyEventLoop loop) {
     this.loop = loop;
   }
 
-  /** Returns how long the oldest held input has waited for its turn. */
-  long getQueueDelayNanos() {
-    return waitingGates.isEmpty() ? 0 : loop.nanoTime() - waitingGates.element().queueTime;
+  /** Returns true if held input has waited too long for its turn. Thread-safe. */
+  boolean isBacklogged() {
+    return isBacklogged;
   }
 
   private void runMetered(Gate gate) {
@@ -53,13 +56,15 @@ final class InputScheduler {
    */
   private void resetBudget() {
     long now = loop.nanoTime();
-    long otherNanos = wasBacklogged ? now - lastResetNanos - spentNanos : 0;
+    long otherNanos = hadWaitingGates ? now - lastResetNanos - spentNanos : 0;
     budgetNanos = Math.clamp(otherNanos, MIN_BUDGET_NANOS, MAX_BUDGET_NANOS);
     lastResetNanos = now;
-    wasBacklogged = !waitingGates.isEmpty();
+    hadWaitingGates = !waitingGates.isEmpty();
+    isBacklogged =
+        hadWaitingGates && now - waitingGates.element().queueTime > MAX_QUEUE_DELAY_NANOS;
     isResetScheduled = false;
     spentNanos = 0;
-    if (wasBacklogged) {
+    if (hadWaitingGates) {
       loop.execute(this::resumeGates);
     }
   }

@@ -12,10 +12,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -29,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class NettyHttpServer {
   private static final int SMALL_BODY_BYTES = 4 << 10;
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(500);
-
-  private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(250);
 
   /** A connection that has been idle for less is probably between two requests of one visit. */
   private static final Duration MIN_EVICTION_IDLE_TIME = Duration.ofSeconds(2);
@@ -83,12 +79,27 @@ public final class NettyHttpServer {
         Sockets.listen(loop, checkAddress(address), this::accept).localAddress();
   }
 
-  /** Deals the connections of one port to {@code servers}, each on its own loop, in turn. */
-  public static InetSocketAddress listen(InetSocketAddress address, List<NettyHttpServer> servers) {
-    Map<NettyEventLoop, Consumer<Channel>> acceptors = new LinkedHashMap<>();
-    servers.forEach(server -> acceptors.put(server.loop, server::acceptUnlessOverloaded));
+  /**
+   * Shares one port among {@code servers}, each on its own loop. While all are behind with their
+   * input, up to {@code backlog} new connections wait in the kernel, before their handshake.
+   */
+  public static InetSocketAddress listen(
+      InetSocketAddress address, int backlog, List<NettyHttpServer> servers) {
+    NettyHttpServer first = servers.getFirst();
+    LoopBalancer<Acceptor.Target> balancer =
+        new LoopBalancer<>(
+            servers.stream()
+                .map(
+                    it ->
+                        new Acceptor.Target(
+                            it.loop, it::acceptUnlessFull, it.scheduler::isBacklogged))
+                .toList(),
+            target -> target.isBacklogged().getAsBoolean(),
+            first.loop::nanoTime,
+            () -> servers.stream().mapToLong(server -> server.loop.getCpuNanos()).sum());
     return (InetSocketAddress)
-        Sockets.listen(acceptors, servers.getFirst().checkAddress(address)).localAddress();
+        Sockets.listen(first.loop, first.checkAddress(address), backlog, balancer::selectLoop)
+            .localAddress();
   }
 
   private InetSocketAddress checkAddress(InetSocketAddress address) {
@@ -130,13 +141,13 @@ public final class NettyHttpServer {
   }
 
   /** Refuses before the handshake, which costs most, so that admitted clients can finish. */
-  private void acceptUnlessOverloaded(Channel channel) {
+  private void acceptUnlessFull(Channel channel) {
     boolean wouldEvictActiveClient =
         connectionCount.get() >= limits.maxConnections()
             && !idleConnections.isEmpty()
             && loop.nanoTime() - idleConnections.getFirst().getWaitingSince()
                 < MIN_EVICTION_IDLE_TIME.toNanos();
-    if (wouldEvictActiveClient || scheduler.getQueueDelayNanos() > MAX_QUEUE_DELAY.toNanos()) {
+    if (wouldEvictActiveClient) {
       droppedConnections++;
       channel.close();
     } else {

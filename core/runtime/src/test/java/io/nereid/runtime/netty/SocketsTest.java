@@ -4,44 +4,57 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class SocketsTest {
+  private static final int CLIENT_COUNT = AcceptLimit.MAX_ACCEPTS_PER_ITERATION + 10;
+
   @Test
-  void acceptsABoundedBatchOfWaitingConnectionsInOneIteration() throws IOException {
+  void acceptsABoundedBatchOfWaitingConnectionsInOneIteration() throws Exception {
+    assertThat(measureFirstBatch(false)).isEqualTo(AcceptLimit.MAX_ACCEPTS_PER_ITERATION);
+  }
+
+  @Test
+  void leavesConnectionsInTheKernelWhileBackloggedAndRefusesNone() throws Exception {
+    assertThat(measureFirstBatch(true)).isEqualTo(1);
+  }
+
+  /** Returns the number of connections in the first iteration, once all are accepted. */
+  private static int measureFirstBatch(boolean isBacklogged) throws Exception {
     List<Socket> clients = new ArrayList<>();
     CompletableFuture<Integer> firstBatchSize = new CompletableFuture<>();
-    int[] acceptedCount = {0};
-    try (NettyEventLoop loop =
-        NettyEventLoop.start("test", 1, firstBatchSize::completeExceptionally)) {
+    AtomicInteger acceptedCount = new AtomicInteger();
+    try (NettyFixture fixture = new NettyFixture()) {
+      NettyEventLoop loop = fixture.startLoop();
+      Acceptor.Target target =
+          new Acceptor.Target(
+              loop,
+              _ -> {
+                acceptedCount.incrementAndGet();
+                loop.execute(() -> firstBatchSize.complete(acceptedCount.get()));
+              },
+              () -> isBacklogged);
       SocketAddress address =
-          Sockets.listen(
-                  loop,
-                  new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                  _ -> {
-                    acceptedCount[0]++;
-                    loop.execute(() -> firstBatchSize.complete(acceptedCount[0]));
-                  })
-              .localAddress();
+          Sockets.listen(loop, NettyFixture.ANY_PORT, CLIENT_COUNT, () -> target).localAddress();
 
       // The loop accepts nothing while it runs this task.
       loop.runAndWait(
           () -> {
-            while (clients.size() < AcceptLimit.MAX_ACCEPTS_PER_ITERATION + 10) {
+            while (clients.size() < CLIENT_COUNT) {
               clients.add(openSocket(address));
             }
           });
 
-      assertThat(firstBatchSize.join()).isEqualTo(AcceptLimit.MAX_ACCEPTS_PER_ITERATION);
+      NettyFixture.waitUntil(() -> acceptedCount.get() == CLIENT_COUNT);
+      return firstBatchSize.join();
     } finally {
       for (Socket client : clients) {
         client.close();

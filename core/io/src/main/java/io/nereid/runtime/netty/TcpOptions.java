@@ -1,0 +1,44 @@
+package io.nereid.runtime.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+
+/**
+ * Linux's options that save packets on a short connection, where they cost more than its bytes
+ * (journal/gateways.md). Elsewhere they do nothing.
+ */
+final class TcpOptions {
+  private static final int IPPROTO_TCP = 6;
+  private static final ChannelOption<Integer> TCP_CORK =
+      new IntegerUnixChannelOption("nereid.TCP_CORK", IPPROTO_TCP, 3);
+  private static final ChannelOption<Integer> TCP_QUICKACK =
+      new IntegerUnixChannelOption("nereid.TCP_QUICKACK", IPPROTO_TCP, 12);
+
+  private TcpOptions() {}
+
+  /**
+   * Lets the next data carry the acknowledgements, until one of them is delayed for 40 ms. The
+   * connections of a bound listener inherit it.
+   */
+  static void delayAcknowledgements(Channel channel) {
+    setOption(channel, TCP_QUICKACK, 0);
+  }
+
+  /** Holds back further writes, so that they share a packet with the FIN of a close. */
+  static void cork(Channel channel) {
+    setOption(channel, TCP_CORK, 1);
+  }
+
+  private static void setOption(Channel channel, ChannelOption<Integer> option, int value) {
+    if (Epoll.isAvailable() && channel.isOpen()) {
+      try {
+        channel.config().setOption(option, value);
+      } catch (ChannelException unsupported) {
+        // A sandbox's network stack may lack the option, which then costs only packets.
+      }
+    }
+  }
+}
