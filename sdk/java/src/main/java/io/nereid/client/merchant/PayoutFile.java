@@ -35,6 +35,10 @@ public final class PayoutFile {
   private static final long MAX_FILE_BYTES = 512L << 20;
   private static final int MAX_REPORTED_ERRORS = 20;
   private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+  private static final Pattern ARITHMETIC =
+      Pattern.compile("[-+=][\\d. ()]+[-+*/][-+*/\\d. ()]+|=\\d+");
+  private static final Pattern ERROR_VALUE =
+      Pattern.compile("#(DIV/0!|N/A|NAME\\?|NUM!|REF!|VALUE!|#{2,})|Err:\\d{3}");
 
   /**
    * How to read a file.
@@ -194,6 +198,14 @@ public final class PayoutFile {
     if (SCIENTIFIC_NOTATION.matcher(cell).matches()) {
       throw new MalformedException(
           "reference '" + cell + "' was rounded by a spreadsheet; format the column as text");
+    }
+    if (ERROR_VALUE.matcher(cell).matches()) {
+      throw new MalformedException(
+          "reference '" + cell + "' is a spreadsheet's error value; restore its text");
+    }
+    if (ARITHMETIC.matcher(cell).matches()) {
+      throw new MalformedException(
+          "a spreadsheet would replace the reference '" + cell + "' with its result; put an apostrophe before it");
     }
     if (!cell.isEmpty()) {
       return CsvWriter.unprotectText(cell);

@@ -125,9 +125,9 @@ final class PayoutLayout {
         "%s is '%s', expected %s".formatted(header.headings().get(column), cell, units.getCode());
     if (isCurrencyColumn[column]) {
       throw new MalformedException(error);
-    } else if (PayoutUnits.isCurrency(cell)) {
+    } else if (PayoutUnits.isUnit(cell)) {
       foreignCurrencyByColumn.putIfAbsent(
-          column, "line " + line + ": " + error + "; delete the column if it is not the currency");
+          column, "line " + line + ": " + error + "; delete the column if it is not the amounts' unit");
     } else {
       hasOtherText[column] = true;
       foreignCurrencyByColumn.remove(column);

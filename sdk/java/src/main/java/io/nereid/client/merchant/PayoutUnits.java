@@ -3,6 +3,7 @@ package io.nereid.client.merchant;
 import io.nereid.client.Amounts;
 import io.nereid.protocol.codec.MalformedException;
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -14,29 +15,58 @@ import java.util.stream.Stream;
 final class PayoutUnits {
   private static final Pattern CURRENCY =
       Pattern.compile("(?<![\\p{L}\\d])[A-Z]{3}(?![\\p{L}\\d])|[A-Z]{0,2}\\p{Sc}");
-  private static final Pattern SCALE =
-      Pattern.compile("(?i)\\bin (cents|pence|minor units|thousands|millions|'?000s?)\\b");
-  private static final Pattern CURRENCY_HEADING = Pattern.compile("(?i).*(currency|ccy).*");
+  private static final String SCALES = "cents|pence|minor units|thousands|millions|'?000s|'000";
+  private static final Pattern CURRENCY_HEADING =
+      Pattern.compile("(?iu).*(currency|ccy|w\u00e4hrung|moneda|moeda).*|curr?\\.?");
 
-  /** Codes that are also words or names, and so prove nothing outside a currency column. */
+  /** Codes and names that are also words, and so prove nothing outside a currency column. */
   private static final Set<String> WORDS =
-      Set.of("ALL", "BOB", "CUP", "GEL", "MAD", "PEN", "RON", "SOS", "TOP", "TRY");
+      Set.of(
+          "ALL", "BOB", "CUP", "GEL", "MAD", "PEN", "RON", "SOS", "TOP", "TRY", "GOLD", "MARK",
+          "REAL");
 
-  private static final Set<String> CODES =
+  private static final List<Currency> CURRENCIES =
       Stream.of(Locale.getISOCountries())
           .flatMap(
               country ->
                   Stream.ofNullable(Currency.getInstance(Locale.forLanguageTag("und-" + country))))
+          .distinct()
+          .toList();
+  private static final Set<String> CODES =
+      CURRENCIES.stream()
           .map(Currency::getCurrencyCode)
           .filter(code -> !WORDS.contains(code))
           .collect(Collectors.toUnmodifiableSet());
 
+  /** A unit in English words, such as {@code euros}, {@code Japanese yen} or {@code cents}. */
+  private static final Pattern UNIT_NAME =
+      Pattern.compile(
+          CURRENCIES.stream()
+              .map(currency -> getName(currency).replaceFirst(".* ", ""))
+              .filter(name -> name.matches("[A-Z]+") && !WORDS.contains(name))
+              .distinct()
+              .collect(Collectors.joining("|", "(?i)(?:\\p{L}+ )?(?:", ")s?|" + SCALES)));
+
+  private static final Pattern UNIT_IN_TITLE =
+      Pattern.compile("(?i)\\bin (" + UNIT_NAME + "|[a-z]{3})\\b");
+
   private final String code;
   private final String symbol;
+  private final String name;
 
   PayoutUnits(Amounts amounts) {
     this.code = amounts.currency().code();
     this.symbol = amounts.getSymbol();
+    this.name =
+        CURRENCIES.stream()
+            .filter(currency -> currency.getCurrencyCode().equals(code))
+            .map(PayoutUnits::getName)
+            .findAny()
+            .orElse(code);
+  }
+
+  private static String getName(Currency currency) {
+    return currency.getDisplayName(Locale.US).toUpperCase(Locale.ROOT);
   }
 
   String getCode() {
@@ -50,25 +80,23 @@ final class PayoutUnits {
   boolean isOwnCurrency(String cell) {
     return cell.equalsIgnoreCase(code)
         || cell.equals(symbol)
-        || (cell.length() == 3 && cell.equals(code.substring(0, 2) + symbol));
+        || (cell.length() == 3 && cell.equals(code.substring(0, 2) + symbol))
+        || (" " + name).endsWith(" " + cell.toUpperCase(Locale.ROOT).replaceFirst("S$", ""));
   }
 
-  /** Returns whether {@code cell} is nothing but the code or the symbol of a currency. */
-  static boolean isCurrency(String cell) {
-    return cell.length() <= 3
-        && CURRENCY.matcher(cell).matches()
-        && (CODES.contains(cell) || !cell.matches("[A-Z]+"));
+  /** Returns whether {@code cell} is nothing but a currency's code, symbol or name, or a scale. */
+  static boolean isUnit(String cell) {
+    return CODES.contains(cell.toUpperCase(Locale.ROOT))
+        || (CURRENCY.matcher(cell).matches() && !cell.matches("[A-Z]+"))
+        || UNIT_NAME.matcher(cell).matches();
   }
 
   /** Throws if the title or note {@code line} names another currency, or a scale. */
   void checkTitle(String line, int lineNumber) {
     Stream.concat(
-            CURRENCY
-                .matcher(line)
-                .results()
-                .map(MatchResult::group)
-                .filter(unit -> isCurrency(unit) && !isOwnCurrency(unit)),
-            SCALE.matcher(line).results().map(MatchResult::group))
+            CURRENCY.matcher(line).results().map(MatchResult::group),
+            UNIT_IN_TITLE.matcher(line).results().map(match -> match.group(1)))
+        .filter(unit -> isUnit(unit) && !isOwnCurrency(unit))
         .findFirst()
         .ifPresent(
             unit -> {

@@ -52,6 +52,7 @@ class PayoutFileTest {
         "sep=;\nJanuary payouts\n\nName;REF;Payee address;Amount\n\"Doe; J\";a;@1;1 234,5\n\nRoe;b;@2;7 EUR\nTotal;;;1241,50",
         "to\tamount\treference\tcurrency\r @1 \t\u20ac1,234.50\t a \teur\r@2\t7\tb\tEUR\r",
         "ALL STAFF, in EUR\nrecipient,Amount (\u20ac),reference,Currency code,name\n@1,1234.50,a,EUR,USD\n@2,7,b,\u20ac,Bob",
+        "Paid in May, in euros\nrecipient,amount,reference,currency,name\n@1,1234.50,a,Euro,Mark\n@2,7,b,euros,Mark",
         "\"recipient\", \"amount\", \"reference\",\n@1, \"1,234.50\", a,\n@2, 7, b,\n"
       })
   void readsFileAsSpreadsheetsSaveIt(String content) throws IOException {
@@ -111,7 +112,14 @@ class PayoutFileTest {
         "recipient,Amount ($),reference/@1,5,a            # has the unit '$'",
         "recipient,Amount (000),reference/@1,5,a          # has the unit '000'",
         "Salaries in JPY/recipient,amount,reference/@1,5,a # line 1 says 'JPY'",
-        "Amounts in cents/recipient,amount,reference/@1,5,a # line 1 says 'in cents'",
+        "Amounts in cents/recipient,amount,reference/@1,5,a # line 1 says 'cents'",
+        "Paid in US dollars/recipient,amount,reference/@1,5,a # line 1 says 'US dollars'",
+        "Amounts in jpy/recipient,amount,reference/@1,5,a # line 1 says 'jpy'",
+        "recipient,amount,unit,reference/@1,5,cents,a     # line 2: unit is 'cents'",
+        "recipient,amount,in,reference/@1,5,usd,a         # line 2: in is 'usd'",
+        "recipient,amount,paid in,reference/@1,5,Yen,a    # line 2: paid in is 'Yen'",
+        "recipient,amount,reference/@1,5,+49-151          # with its result",
+        "recipient,amount,reference/@1,5,Err:502          # is a spreadsheet's error value",
         "recipient,amount,reference/@1,5,M\ufffdrz        # U+FFFD",
         "recipient,amount/@1,5                            # no 'reference' column",
         "@1,5,a/recipient,amount,reference/@2,5,a         # no header row",
