@@ -12,11 +12,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +38,14 @@ final class HttpConnectionPool {
   /** Below the server's idle timeout, so that a request rarely races with the server's close. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  private record IdleConnection(HttpClientConnection connection, long expiryNanoTime) {}
+
   private final NettyEventLoop loop;
   private final URI base;
   private final int port;
   private final @Nullable SslContext tlsContext;
   private final @Nullable URI proxy;
-  private final Deque<HttpClientConnection> idleConnections = new ArrayDeque<>(1);
-  private final Map<HttpClientConnection, Long> idleSince = new HashMap<>();
+  private final Deque<IdleConnection> idleConnections = new ArrayDeque<>(1);
   private final LinkedHashSet<HttpCall> waitingCalls = new LinkedHashSet<>();
   private final Set<HttpClientConnection> connections = new HashSet<>();
   private @Nullable Cancellable idleTimer;
@@ -68,10 +67,8 @@ final class HttpConnectionPool {
   }
 
   void submit(HttpCall call) {
-    if (!idleSince.isEmpty()) {
-      HttpClientConnection connection = idleConnections.removeLast();
-      idleSince.remove(connection);
-      connection.send(call);
+    if (!idleConnections.isEmpty()) {
+      idleConnections.removeLast().connection.send(call);
     } else if (waitingCalls.size() < MAX_WAITING_CALLS) {
       waitingCalls.add(call);
       connectIfNeeded();
@@ -88,8 +85,7 @@ final class HttpConnectionPool {
 
   void release(HttpClientConnection connection) {
     if (waitingCalls.isEmpty()) {
-      idleConnections.addLast(connection);
-      idleSince.put(connection, loop.nanoTime());
+      idleConnections.addLast(new IdleConnection(connection, loop.nanoTime() + IDLE_TIMEOUT.toNanos()));
       scheduleIdleCheck();
     } else {
       connection.send(Backports.removeFirst(waitingCalls));
@@ -97,9 +93,7 @@ final class HttpConnectionPool {
   }
 
   void onClose(HttpClientConnection connection) {
-    if (idleSince.remove(connection) != null) {
-      idleConnections.remove(connection);
-    }
+    idleConnections.removeIf(idle -> idle.connection.equals(connection));
     connections.remove(connection);
     connectionCount--;
     connectIfNeeded();
@@ -196,19 +190,16 @@ final class HttpConnectionPool {
    * A pool without an idle connection has no timer, since a process may hold thousands of pools.
    */
   private void scheduleIdleCheck() {
-    if (idleTimer == null && !idleSince.isEmpty() && !isClosed) {
+    if (idleTimer == null && !idleConnections.isEmpty() && !isClosed) {
       idleTimer = loop.schedule(IDLE_TIMEOUT.dividedBy(4), this::closeIdleConnections);
     }
   }
 
   private void closeIdleConnections() {
     idleTimer = null;
-    while (!idleSince.isEmpty()
-        && loop.nanoTime() - Objects.requireNonNull(idleSince.get(idleConnections.getFirst()))
-            > IDLE_TIMEOUT.toNanos()) {
-      HttpClientConnection connection = idleConnections.removeFirst();
-      idleSince.remove(connection);
-      connection.close();
+    while (!idleConnections.isEmpty()
+        && loop.nanoTime() - idleConnections.getFirst().expiryNanoTime > 0) {
+      idleConnections.removeFirst().connection.close();
     }
     scheduleIdleCheck();
   }
