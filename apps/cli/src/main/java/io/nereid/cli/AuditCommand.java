@@ -12,6 +12,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.TitleList;
 import io.nereid.runtime.config.JsonFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,7 +69,8 @@ final class AuditCommand implements Callable<Integer> {
   Duration timeout;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
+    OutputFile.checkIfGiven("--output", outputFile, OutputFile.Kind.PROOF);
     if (fresh && (proofFile != null || epoch != null || titlesFile != null)) {
       throw new CommandException("--fresh excludes --proof, --epoch and --titles");
     }

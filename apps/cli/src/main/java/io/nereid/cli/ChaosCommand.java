@@ -1,6 +1,5 @@
 package io.nereid.cli;
 
-import io.nereid.cli.bench.ReportOptions;
 import io.nereid.cli.bench.ScratchDirectory;
 import io.nereid.cli.bench.TargetOptions;
 import io.nereid.cli.bench.WorkloadOptions;
@@ -112,7 +111,7 @@ final class ChaosCommand implements Callable<Integer> {
   }
 
   private ChaosReport runScenario(String name) throws IOException {
-    ReportOptions.requireWritable("--report", reportFile);
+    OutputFile.checkIfGiven("--report", reportFile, OutputFile.Kind.CHAOS_REPORT);
     BenchTarget target = targetOptions.openTarget();
     if (name.equals(ExternalFaults.NAME) != (target != null)) {
       throw new CommandException(

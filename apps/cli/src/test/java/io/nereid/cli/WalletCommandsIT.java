@@ -231,6 +231,7 @@ class WalletCommandsIT {
 
     for (String command :
         List.of(
+            "audit --cluster " + cluster.getManifestFile() + " --output",
             "wallet statement -w @payer -o",
             "wallet delegate -w @payer " + payee + " -o",
             "wallet pay -w @payer " + payee + " 1 -r order --receipt",
@@ -242,6 +243,11 @@ class WalletCommandsIT {
       runCommand(0, command + " @output");
       runCommand(0, command + " @output");
       Files.delete(directory.resolve("output"));
+    }
+    for (String command :
+        List.of("bench --report", "bench --balances", "bench --results", "chaos --scenario kill-leader --report")) {
+      assertThat(runCommand(1, command + " @payee/key.json").at("/error/message").asString())
+          .contains("holds something other than");
     }
     runCommand(0, "wallet statement -w @payer -o @statement.json");
     runCommand(0, "wallet statement -w @payer -o @statement.json");

@@ -2,6 +2,7 @@ package io.nereid.cli.bench;
 
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.cli.OutputFile;
 import io.nereid.cli.ServerOptions;
 import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.client.submit.WireFormat;
@@ -135,7 +136,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     reportOptions.checkFiles();
-    ReportOptions.requireWritable("--results", resultsFile);
+    OutputFile.checkIfGiven("--results", resultsFile, OutputFile.Kind.RESULT_TABLE);
     ProgressPrinter progress = ReportOptions.createProgressPrinter(output);
     BenchTarget target = targetOptions.openTarget();
     BenchReport report;

@@ -1,6 +1,7 @@
 package io.nereid.cli.wallet;
 
 import io.nereid.cli.Output;
+import io.nereid.cli.OutputFile;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;

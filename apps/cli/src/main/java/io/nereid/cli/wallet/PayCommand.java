@@ -2,6 +2,7 @@ package io.nereid.cli.wallet;
 
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.cli.OutputFile;
 import io.nereid.client.Amounts;
 import io.nereid.client.Wallet;
 import io.nereid.client.wallet.PaymentResult;

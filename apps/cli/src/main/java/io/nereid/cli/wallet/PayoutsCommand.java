@@ -3,6 +3,7 @@ package io.nereid.cli.wallet;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.cli.OutputFile;
 import io.nereid.client.Amounts;
 import io.nereid.client.Wallet;
 import io.nereid.client.merchant.PayoutFile;

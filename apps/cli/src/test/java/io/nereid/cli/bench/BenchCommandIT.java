@@ -113,7 +113,7 @@ class BenchCommandIT {
     "bench --rate 0,                         rate is 0.0",
     "bench --shard 0/2,                      --shard needs",
     "bench --trace t.csv --warmup-seconds 1, --trace has no warm-up",
-    "bench --report DIR/absent/report.json,  cannot be written"
+    "bench --report DIR/absent/report.json,  in a writable directory"
   })
   void rejectsBadOptionsBeforeItStartsACluster(String commandLine, String expectedMessage) {
     CommandResult result = runCommand(commandLine);

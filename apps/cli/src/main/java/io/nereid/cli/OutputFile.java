@@ -1,6 +1,5 @@
-package io.nereid.cli.wallet;
+package io.nereid.cli;
 
-import io.nereid.cli.CommandException;
 import io.nereid.client.WalletDirectory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,21 +10,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that a command writes. It appears only once it is complete, and replaces nothing but an
  * empty file or an earlier output of its kind, so that no option can destroy a key or a store.
  */
-record OutputFile(Path path) {
+public record OutputFile(Path path) {
   private static final int RECOGNIZED_BYTES = 4_096;
 
   /** The kinds of output, with the start of their content. */
-  enum Kind {
+  public enum Kind {
+    BALANCE_TABLE("account,balance\n.*"),
+    BENCH_REPORT("\\{.*\"offered\".*"),
+    CHAOS_REPORT("\\{.*\"scenario\".*"),
     DELEGATION("\\{\\s*\"terms\".*\"delegate\".*"),
     PAYOUT_RECORD("line,recipient,amount,reference,status,.*"),
+    PROOF("\\{\\s*\"version\"[^,]*,\\s*\"epoch\".*"),
     QR_CODE("\\x89PNG.*"),
     RECEIPT("\\{\\s*\"debit\".*"),
+    RESULT_TABLE("row,outcome,latency_us\n.*"),
     STATEMENT("time,type,sequence,.*|\\{\\s*\"address\".*\"opening\".*\"rows\".*");
 
     private final String pattern;
@@ -36,12 +42,12 @@ record OutputFile(Path path) {
   }
 
   /** Writes the content of a file. */
-  interface Content<T> {
+  public interface Content<T> {
     T writeTo(Writer out) throws IOException;
   }
 
   /** Checks the value {@code path} of {@code option}. Call it before the command has any effect. */
-  static OutputFile check(String option, Path path, Kind kind) throws IOException {
+  public static OutputFile check(String option, Path path, Kind kind) throws IOException {
     Path directory = path.toAbsolutePath().resolveSibling("");
     if (!Files.isDirectory(directory)
         || !Files.isWritable(directory)
@@ -61,14 +67,20 @@ record OutputFile(Path path) {
           && !Pattern.compile(kind.pattern, Pattern.DOTALL).matcher(start).matches()) {
         throw new CommandException(
             "%s is %s, which holds something other than a %s; name another file, or delete it first"
-                .formatted(option, path, Terminal.toLowerCase(kind).replace('_', ' ')));
+                .formatted(option, path, kind.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
       }
     }
     return new OutputFile(path.toRealPath());
   }
 
-  <T> T write(Content<T> content) throws IOException {
+  /** Like {@link #check}, for an option that may be absent. */
+  public static void checkIfGiven(String option, @Nullable Path path, Kind kind) throws IOException {
+    if (path != null) {
+      check(option, path, kind);
+    }
+  }
 
+  public <T> T write(Content<T> content) throws IOException {
     Path partial =
         Files.createTempFile(
             path.toAbsolutePath().resolveSibling(""), "." + path.getFileName(), ".tmp");
