@@ -2,6 +2,7 @@ import { type Address, address, parseAddress } from '../encoding/address.js';
 import { checkField, parseJson } from '../encoding/codec.js';
 import { hash, type Hex, positiveU64 } from '../encoding/primitives.js';
 import { InputError, requireEqual, requireEvidence, TimeoutError } from '../errors.js';
+import { ChannelView } from '../protocol/api-types.js';
 import { referenceText } from '../protocol/channel-types.js';
 import type { ChannelEndpoint } from './channel-endpoint.js';
 import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js';
@@ -179,9 +180,16 @@ export class Chain<E extends ChainEntry> {
   async *#followChain(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
     for await (const entries of this.#readPages(cursor.sequence, { signal })) {
       // An empty page is no sign of a connection: a gateway serves it from the watchtowers during an outage.
-      if (entries.length > 0 || !this.endpoint.nodes.canStream) yield entries;
+      if (entries.length > 0) yield entries;
     }
-    if (!this.endpoint.nodes.canStream) return;
+    if (!this.endpoint.nodes.canStream) {
+      // Only the zone's leader serves the view.
+      await this.endpoint.network.runCall({ signal }, (readSignal) =>
+        this.endpoint.read(ChannelView, '', readSignal),
+      );
+      yield [];
+      return;
+    }
     const chunks = this.endpoint.streamChunks(`${this.format.path}/stream?from=${cursor.sequence}`, signal);
     for await (const lines of splitLines(chunks)) {
       yield await this.#verifyRecords(

@@ -60,7 +60,7 @@ export class Network {
   readonly verifier: Verifier;
   /** For the answers of the network's own nodes. It waits for the ledger only to learn a new key. */
   readonly answerVerifier: Verifier;
-  readonly clock = new NetworkClock();
+  readonly clock = new NetworkClock(() => this.#headSources);
   readonly timeoutMillis: number;
   readonly streamIdleMillis: number;
   readonly ledger: NodeGroup;

@@ -52,18 +52,18 @@ export class KeyChannels {
     );
   }
 
-  /** Returns the zones besides `ownZone` from which the key has paid, or in which it may have. */
-  async findPayingZones(ownZone: number, signal: AbortSignal): Promise<number[]> {
+  /** Returns the zones besides `ownZone` in which the key has a channel. The ledger answers for a silent one. */
+  async findUsedZones(ownZone: number, signal: AbortSignal): Promise<number[]> {
     const zones = [...this.network.genesis.zones.keys()].filter((zone) => zone !== ownZone);
     const channels = await this.fetchEvidence(zones, signal);
-    const isPaying = await mapConcurrently([...zones.entries()], async ([index, zone]) => {
+    const isUsed = await mapConcurrently([...zones.entries()], async ([index, zone]) => {
       const evidence = channels[index];
-      if (evidence) return evidence.state !== undefined;
+      if (evidence) return evidence.credit !== undefined;
       return (
         (await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal })) !== undefined
       );
     });
-    return zones.filter((_, index) => isPaying[index]);
+    return zones.filter((_, index) => isUsed[index]);
   }
 
   /** Returns the debit that paid `payment` from one of `zones`. It waits for a zone unless that is lost. */

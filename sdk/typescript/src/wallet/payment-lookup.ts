@@ -166,8 +166,15 @@ export class PaymentLookup {
     await this.state.save();
   }
 
-  #findMovedDebits(payments: readonly PaymentKey[], signal: AbortSignal): Promise<(Debit | undefined)[]> {
-    const zones = this.state.earlierZones;
+  async #findMovedDebits(
+    payments: readonly PaymentKey[],
+    signal: AbortSignal,
+  ): Promise<(Debit | undefined)[]> {
+    if (payments.length > 0 && !this.state.earlierZones) {
+      const { zone } = parseAddress(this.state.address);
+      await this.state.addEarlierZones(await this.keyChannels.findUsedZones(zone, signal));
+    }
+    const zones = this.state.earlierZones ?? [];
     return mapConcurrently(zones.length > 0 ? payments : [], (payment) =>
       this.keyChannels.findDebit(zones, payment, signal),
     );

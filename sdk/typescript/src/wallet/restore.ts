@@ -44,7 +44,9 @@ export async function restoreWallet(
           `the key has no channel in zone ${zone}, but in ${usedZones.join(', ')}`,
           'zone',
         );
-      return { zone, earlierZones: zones.filter((other) => other !== zone && channels[other]?.state) };
+      // The first payment searches again if a zone was silent.
+      const isComplete = zones.every((other) => other === zone || channels[other]);
+      return { zone, earlierZones: isComplete ? usedZones.filter((other) => other !== zone) : undefined };
     })
     .catch(async (error: unknown) => {
       await store.close?.();

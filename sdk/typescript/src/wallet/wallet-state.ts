@@ -48,8 +48,8 @@ export class WalletState implements ChannelObserver {
   hasExit = false;
   /** A ledger head with the zones' replaced keys, which saves a cold start from fetching one. */
   keysHead: LedgerHead | undefined;
-  /** The other zones in which the key has made payments. */
-  earlierZones: readonly number[] = [];
+  /** The other zones in which the key has a channel, or undefined until they have been searched. */
+  earlierZones: readonly number[] | undefined;
   /** This wallet's debits whose arrival is not confirmed, by sequence. */
   readonly #pending = new Map<bigint, StateRecord>();
   /** The expiries of the newest invoices, by reference, oldest first. */
@@ -128,7 +128,7 @@ export class WalletState implements ChannelObserver {
   }
 
   addEarlierZones(zones: readonly number[]): Promise<void> {
-    this.earlierZones = [...new Set([...this.earlierZones, ...zones])];
+    this.earlierZones = [...new Set([...(this.earlierZones ?? []), ...zones])];
     return this.save();
   }
 
@@ -222,7 +222,7 @@ export class WalletState implements ChannelObserver {
     this.earlierCredits = content.credits ?? [];
     this.hasExit = content.hasExit ?? false;
     this.keysHead = content.keysHead;
-    this.earlierZones = content.earlierZones ?? [];
+    this.earlierZones = content.earlierZones;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
     for (const record of content.pending ?? []) this.#pending.set(getSequence(record), record);
     for (const { reference, expiresAt } of content.invoices ?? []) this.addInvoice(reference, expiresAt);

@@ -104,7 +104,7 @@ export class Wallet extends Channel {
   static async open(
     network: Network,
     { key, zone, store }: WalletOptions,
-    earlierZones: readonly number[] = [],
+    earlierZones?: readonly number[],
   ): Promise<Wallet> {
     try {
       const state = new WalletState(
@@ -115,7 +115,7 @@ export class Wallet extends Channel {
       );
       await state.load();
       if (state.keysHead) await network.answerVerifier.verifyLedgerHead(state.keysHead);
-      await state.addEarlierZones(earlierZones);
+      await (earlierZones ? state.addEarlierZones(earlierZones) : state.save());
       return new Wallet(network, key, state);
     } catch (error) {
       await store.close?.();
@@ -220,7 +220,7 @@ export class Wallet extends Channel {
       checkField('amount', positiveU64, params.amount);
       checkReference(params.reference);
       // Before the money can be spent, the store knows where else its references may have been paid.
-      await this.#state.addEarlierZones(await this.#keyChannels.findPayingZones(this.zone, signal));
+      await this.#state.addEarlierZones(await this.#keyChannels.findUsedZones(this.zone, signal));
       return depositOnce(parts, { ...params, from }, { ...options, signal });
     });
   }
@@ -250,7 +250,7 @@ export class Wallet extends Channel {
     return importEvidenceFile(content, this.#state, this.network.verifier);
   }
 
-  /** Signs a payment request. It makes no network request. */
+  /** Signs a payment request. Offline, it waits up to 3 s for the network's time, and then uses the local clock. */
   async createInvoice({
     amount,
     reference,
@@ -262,7 +262,7 @@ export class Wallet extends Channel {
       merchant: this.address,
       amount,
       reference: checkReference(reference),
-      expiresAt: this.#computeExpiry(expiresInMillis),
+      expiresAt: await this.#computeExpiry(expiresInMillis),
       description,
     });
     this.#state.addInvoice(canonicalizeReference(reference), invoice.expiresAt);
@@ -287,7 +287,7 @@ export class Wallet extends Channel {
       networkId: this.#state.networkId,
       channel: this.address,
       delegate,
-      expiresAt: this.#computeExpiry(expiresInMillis),
+      expiresAt: await this.#computeExpiry(expiresInMillis),
     });
   }
 
@@ -321,13 +321,13 @@ export class Wallet extends Channel {
     return this.#queue.enqueuePayment({ ...request, recipient }, options);
   }
 
-  #computeExpiry(expiresInMillis: number): bigint {
+  async #computeExpiry(expiresInMillis: number): Promise<bigint> {
     if (!Number.isSafeInteger(expiresInMillis) || expiresInMillis <= 0) {
       throw new InputError(
         `expected a positive integer, got ${describeValue(expiresInMillis)}`,
         'expiresInMillis',
       );
     }
-    return BigInt(this.network.clock.getTime() + expiresInMillis);
+    return BigInt((await this.network.clock.readTime()) + expiresInMillis);
   }
 }

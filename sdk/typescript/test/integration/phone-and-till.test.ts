@@ -1,11 +1,12 @@
 // A phone and a till on a network from `nereid init`. The last test destroys it.
 import assert from 'node:assert/strict';
-import { readFile, writeFile } from 'node:fs/promises';
+import { mkdir, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import {
   formatKeyFile,
   formatSeedPhrase,
+  type Invoice,
   MemoryStore,
   Nereid,
   parseSeedPhrase,
@@ -13,12 +14,17 @@ import {
   ZoneSealedError,
 } from '../../src/index.js';
 import { createFetch, loadClient, loadKey, loadKeyFile } from '../../src/node/index.js';
+import { DriverProcess, type Sdk } from '../scenarios/driver-process.js';
 import { SlowLink } from '../support/slow-link.js';
 import { PASSPHRASE, TestCluster } from '../support/test-cluster.js';
 import { assertStatus, openWallet, runConcurrently } from '../support/test-wallets.js';
 
 /** HISTORY_LENGTH=100000 repeats the cold start at full size. */
 const HISTORY_LENGTH = Number(process.env.HISTORY_LENGTH ?? 1500);
+
+type LinkSpeed = readonly [roundTripMillis: number, kilobitsPerSecond: number];
+const MOBILE_LINK: LinkSpeed = [150, 1600];
+const SLOW_LINK: LinkSpeed = [700, 128];
 
 const cluster = await TestCluster.startDeployment(2);
 after(() => cluster.stop());
@@ -39,24 +45,52 @@ async function createHistory(paymentCount: number) {
   return { key, payer, shop };
 }
 
+/** Starts a device's process behind a new link, and pays `invoice`. */
+async function measureColdStart(sdk: Sdk, key: SigningKey, invoice: Invoice, speed: LinkSpeed, name: string) {
+  const link = await SlowLink.start(cluster.clientJson, ...speed);
+  const driver = new DriverProcess(sdk);
+  try {
+    const directory = join(cluster.directory, key.publicKey.slice(0, 16), sdk, name);
+    await mkdir(directory, { recursive: true });
+    const client_file = join(directory, 'client.json');
+    await writeFile(client_file, JSON.stringify(link.clientJson));
+    await driver.call('open', {
+      client_file,
+      directory,
+      seed: key.exportSeed(),
+      zone: 0,
+      clock_offset_millis: 0,
+    });
+    const startTime = performance.now();
+    const { status } = await driver.call('pay_invoice', { uri: invoice.uri, timeout_millis: 120_000 });
+    assert.equal(status, 'final');
+    const { roundTripCount, byteCount } = link;
+    return { roundTripCount, byteCount, millis: Math.round(performance.now() - startTime) };
+  } finally {
+    await driver.kill();
+    link.stop();
+  }
+}
+
 for (const paymentCount of [5, HISTORY_LENGTH]) {
   test(`after ${paymentCount} payments, a cold start pays within 5 round trips and 25 KB`, async (context) => {
     const { key, shop } = await createHistory(paymentCount);
-    for (const [roundTripMillis, kilobitsPerSecond] of [
-      [150, 1600],
-      [700, 128],
-    ] as const) {
-      const link = await SlowLink.start(cluster.clientJson, roundTripMillis, kilobitsPerSecond);
-      context.after(() => link.stop());
-      const invoice = await shop.createInvoice({ amount: 450n, reference: `order-${roundTripMillis}` });
-      const startTime = performance.now();
-      const client = new Nereid(link.clientJson, { fetch: createClusterFetch(), timeoutMillis: 120_000 });
-      const wallet = await client.openWallet({ key, zone: 0, store: new MemoryStore() });
-      assertStatus(await wallet.payInvoice(invoice.uri), 'final');
-      const { roundTripCount, byteCount } = link;
-      const summary = `${roundTripCount} round trips of ${roundTripMillis} ms and ${byteCount} bytes`;
-      context.diagnostic(`${summary}, in ${Math.round(performance.now() - startTime)} ms`);
-      if (roundTripMillis === 150) assert.ok(roundTripCount <= 5 && byteCount <= 25_000, summary);
+    for (const sdk of ['typescript', 'java'] as const) {
+      for (const speed of [MOBILE_LINK, SLOW_LINK]) {
+        // A new store also searches the other zones, on one more connection.
+        for (const [start, maxByteCount] of [
+          ['the key alone', 35_000],
+          ['its store', 25_000],
+        ] as const) {
+          const reference = `${sdk} at ${speed[0]} ms, from ${start}`;
+          const invoice = await shop.createInvoice({ amount: 450n, reference });
+          const cost = await measureColdStart(sdk, key, invoice, speed, String(speed[0]));
+          const summary = `${reference}: ${JSON.stringify(cost)}`;
+          context.diagnostic(summary);
+          if (speed === MOBILE_LINK)
+            assert.ok(cost.roundTripCount <= 5 && cost.byteCount <= maxByteCount, summary);
+        }
+      }
     }
   });
 }

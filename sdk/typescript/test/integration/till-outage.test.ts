@@ -26,7 +26,13 @@ test('a till reports its lost connection, and marks and refunds a late credit', 
   ]);
   const directClient = await loadClient(cluster.clientFile, { useGateways: false });
   const directTill = await directClient.openWallet({ key, zone: 1, store: new MemoryStore() });
-  const streams = [till, directTill].map((wallet) => {
+  // As in React Native, a response has no stream.
+  const bufferingFetch: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    return { status: response.status, arrayBuffer: () => response.arrayBuffer() };
+  };
+  const pollingTill = await openWallet(cluster, { key, zone: 1, fetch: bufferingFetch });
+  const streams = [till, directTill, pollingTill].map((wallet) => {
     const states: boolean[] = [];
     const credits = wallet.credits.stream({
       from: 2n,
@@ -64,7 +70,7 @@ test('a till reports its lost connection, and marks and refunds a late credit', 
   for (const stream of streams) await stream.credits.return();
   assert.deepEqual(
     credits.map((credit) => credit?.amount),
-    [45n, 45n],
+    [45n, 45n, 45n],
   );
   assert.equal(credits[0]?.isLate, true);
 

@@ -30,6 +30,7 @@ export interface Operations {
   /** Aborts the running payment with the id `target`, which then answers too. */
   abort: [{ target: number }, object];
   get_payment: [Timed & PaymentId, PaymentReport];
+  create_invoice: [{ expires_in_millis: number }, { uri: string }];
   list_unresolved: [object, { payments: (PaymentId & { amount: string })[] }];
   get_balance: [Timed & { offline: boolean }, { balance: string }];
   /** Answers once the deposit is credited. */

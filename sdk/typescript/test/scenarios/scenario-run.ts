@@ -153,6 +153,17 @@ export class ScenarioRun {
           await this.#shop.createInvoice({ ...step, amount: BigInt(PRICE) }),
         );
         return;
+      case 'check-invoice-expiry': {
+        const driver = await device.getDriver();
+        const startTime = Date.now();
+        const { uri } = await driver.call('create_invoice', { expires_in_millis: 120_000 });
+        const issuedAt = Number((await nereid.parseInvoice(uri)).expiresAt) - 120_000;
+        assert.ok(
+          issuedAt >= startTime - 1 && issuedAt <= Date.now(),
+          `it is dated ${issuedAt - startTime} ms later`,
+        );
+        return;
+      }
       case 'wait-for-expiry':
         return sleep(Number(this.#invoices.get(step.reference)?.expiresAt) - Date.now());
       case 'set-online':

@@ -48,6 +48,8 @@ export type Step = { readonly on?: string } & (
   /** Exits, and waits until the ledger has paid `payout`. */
   | { readonly do: 'exit'; readonly payout: number }
   | { readonly do: 'create-invoice'; readonly reference: string; readonly expiresInMillis: number }
+  /** The device creates an invoice, whose expiry must follow the network's clock. */
+  | { readonly do: 'check-invoice-expiry' }
   | { readonly do: 'wait-for-expiry'; readonly reference: string }
   | { readonly do: 'set-online'; readonly isOnline: boolean }
   | { readonly do: 'set-disk-full'; readonly isFull: boolean }

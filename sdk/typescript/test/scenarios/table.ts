@@ -197,6 +197,10 @@ export const DEVICE_SCENARIOS: readonly Scenario[] = [
       GET_BALANCE,
     ],
   })),
+  ...[-180_000, 180_000].map((clockOffsetMillis): Scenario => ({
+    name: `a till whose clock is off by ${clockOffsetMillis / 1000} s dates its invoice correctly`,
+    steps: [{ do: 'kill', clockOffsetMillis }, GET_BALANCE, { do: 'check-invoice-expiry' }],
+  })),
   {
     name: 'a streamed credit is in the store',
     steps: [
@@ -228,6 +232,7 @@ export const DEVICE_SCENARIOS: readonly Scenario[] = [
         GET_BALANCE,
         { do: 'get-stored-balance', balance: 5000 - PRICE },
       ),
+      ...runOn('new-tablet', { do: 'choose-zone', zone: 1 }, payInvoice('a', 'final:duplicate')),
       checkPaid('a', 'b'),
     ],
   },

@@ -41,6 +41,10 @@ const handlers: {
     return {};
   },
   get_payment: async (payment, options) => describePayment(await wallet.getPayment(payment, options)),
+  create_invoice: async ({ expires_in_millis }) => ({
+    uri: (await wallet.createInvoice({ amount: 1n, reference: 'order', expiresInMillis: expires_in_millis }))
+      .uri,
+  }),
   list_unresolved: () => ({
     payments: wallet
       .listUnresolvedPayments()

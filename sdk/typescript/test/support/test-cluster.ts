@@ -1,7 +1,7 @@
 import { type ChildProcess, execFile, spawn } from 'node:child_process';
 import { randomInt } from 'node:crypto';
 import { once } from 'node:events';
-import { existsSync } from 'node:fs';
+import { existsSync, readFileSync } from 'node:fs';
 import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
@@ -28,6 +28,8 @@ export interface ClientJson {
 export interface ClusterNode {
   readonly name: string;
   readonly url: string;
+  /** The log file of a node of `nereid dev`. */
+  readonly log?: string;
   readonly command: [string, ...string[]];
   pid: number;
 }
@@ -173,7 +175,14 @@ export class TestCluster {
   }
 
   signalZone(zone: number, signal: NodeJS.Signals): void {
-    for (const { pid } of this.listReplicas(zone)) process.kill(pid, signal);
+    for (const { name, pid, log } of this.listReplicas(zone)) {
+      try {
+        process.kill(pid, signal);
+      } catch (cause) {
+        const logTail = log === undefined ? '' : readFileSync(log, 'utf8').slice(-4000);
+        throw new Error(`${name} exited before ${signal}. Its log ends with:\n${logTail}`, { cause });
+      }
+    }
   }
 
   waitForLeader(zone: number): Promise<ClusterNode> {

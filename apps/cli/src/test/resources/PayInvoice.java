@@ -6,7 +6,7 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.Duration;
 
 /** An application with only the SDK on its class path. SmallSdkIT runs it. */
 public class PayInvoice {
@@ -19,7 +19,7 @@ public class PayInvoice {
       payer.setTimeout(timeout);
       shop.setTimeout(timeout);
       payer.deposit(KeyFiles.read(Path.of(arguments[1])), 5_000, "first");
-      Invoice invoice = shop.createInvoice(1_250, "order-1", "Tea", Instant.now().plusSeconds(900));
+      Invoice invoice = shop.createInvoice(1_250, "order-1", "Tea", Duration.ofMinutes(15));
       System.out.println("payment " + payer.pay(invoice).status());
       try (var credits = shop.getViewer().subscribe(Chain.CREDITS, 1)) {
         for (CreditRecord credit : credits.poll(timeout)) {

@@ -74,7 +74,8 @@ public record OutputFile(Path path) {
   }
 
   /** Like {@link #check}, for an option that may be absent. */
-  public static void checkIfGiven(String option, @Nullable Path path, Kind kind) throws IOException {
+  public static void checkIfGiven(String option, @Nullable Path path, Kind kind)
+      throws IOException {
     if (path != null) {
       check(option, path, kind);
     }

@@ -245,7 +245,11 @@ class WalletCommandsIT {
       Files.delete(directory.resolve("output"));
     }
     for (String command :
-        List.of("bench --report", "bench --balances", "bench --results", "chaos --scenario kill-leader --report")) {
+        List.of(
+            "bench --report",
+            "bench --balances",
+            "bench --results",
+            "chaos --scenario kill-leader --report")) {
       assertThat(runCommand(1, command + " @payee/key.json").at("/error/message").asString())
           .contains("holds something other than");
     }

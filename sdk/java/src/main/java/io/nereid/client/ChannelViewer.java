@@ -142,7 +142,8 @@ public final class ChannelViewer {
   /** Returns the balance at the zone. */
   public Balance getBalance() {
     ChannelView view = getView();
-    return Balance.fromEvidence(getAddress(), getEvidence(), view, 0);
+    Balance balance = Balance.fromEvidence(getAddress(), getEvidence(), view, 0);
+    return connection.await(() -> balance.excludeExitPayout(connection.getNetwork().getLedger()));
   }
 
   public ChannelEvidence getEvidence() {

@@ -3,6 +3,7 @@ package io.nereid.client;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -32,6 +33,11 @@ public interface Connection extends AutoCloseable {
   /** Runs {@code task} on the event loop, and returns its result. */
   default <T> T call(Supplier<T> task) {
     return await(() -> CompletableFuture.completedFuture(task.get()));
+  }
+
+  /** Returns the network's time, from which to compute an expiry. Offline, it waits up to 3 s. */
+  default Instant readTime() {
+    return await(() -> getNetwork().getClock().readTime());
   }
 
   /** Stops the event loop. Operations in progress fail. */

@@ -67,7 +67,8 @@ public final class NearDuplicates {
     }
     // In one notation, 1/2/2027 and 2/1/2027 are two dates.
     return !Collections.disjoint(a.dates, b.dates)
-        && (!isSameNotation(a.text, b.text) || listLastDigits(a.text).equals(listLastDigits(b.text)));
+        && (!isSameNotation(a.text, b.text)
+            || listLastDigits(a.text).equals(listLastDigits(b.text)));
   }
 
   private static boolean isSameNotation(String first, String second) {

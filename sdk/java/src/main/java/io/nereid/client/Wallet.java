@@ -205,6 +205,12 @@ public final class Wallet implements AutoCloseable {
     return connection.await(() -> core.synchronize(timeout));
   }
 
+  /** Signs an invoice that expires after {@code lifetime}, also if the local clock is wrong. */
+  public Invoice createInvoice(
+      long amount, String reference, String description, Duration lifetime) {
+    return createInvoice(amount, reference, description, connection.readTime().plus(lifetime));
+  }
+
   public Invoice createInvoice(
       long amount, String reference, String description, Instant expiresAt) {
     return signer.signInvoice(amount, reference, description, expiresAt);

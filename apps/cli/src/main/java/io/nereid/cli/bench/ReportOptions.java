@@ -1,7 +1,7 @@
 package io.nereid.cli.bench;
 
-import io.nereid.cli.OutputFile;
 import io.nereid.cli.Output;
+import io.nereid.cli.OutputFile;
 import io.nereid.cli.wallet.Terminal;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.load.ProgressPrinter;

@@ -1,6 +1,7 @@
 package io.nereid.cli.wallet;
 
 import io.nereid.cli.Output;
+import io.nereid.cli.OutputFile;
 import io.nereid.client.Amounts;
 import io.nereid.client.merchant.QrCode;
 import io.nereid.protocol.api.Invoice;
@@ -9,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,7 +69,9 @@ final class InvoiceCommand implements Callable<Integer> {
     OutputFile qrOutput =
         qrFile == null ? null : OutputFile.check("--qr-file", qrFile, OutputFile.Kind.QR_CODE);
     Invoice invoice =
-        options.unlock().signInvoice(amount, reference, description, Instant.now().plus(lifetime));
+        options
+            .unlock()
+            .signInvoice(amount, reference, description, options.computeExpiry(lifetime));
     options.getDirectory().getIssuedInvoices().saveInvoice(invoice);
     if (qrOutput != null) {
       ByteArrayOutputStream png = new ByteArrayOutputStream();

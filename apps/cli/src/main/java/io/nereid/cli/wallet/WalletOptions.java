@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,13 @@ final class WalletOptions {
   /** Connects without locking the wallet. */
   Connection connect() {
     return Connection.open(getDirectory().readConfig());
+  }
+
+  /** Returns the network's time after {@code lifetime}. */
+  Instant computeExpiry(Duration lifetime) {
+    try (Connection connection = connect()) {
+      return connection.readTime().plus(lifetime);
+    }
   }
 
   /**

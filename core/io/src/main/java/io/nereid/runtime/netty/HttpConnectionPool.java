@@ -85,7 +85,8 @@ final class HttpConnectionPool {
 
   void release(HttpClientConnection connection) {
     if (waitingCalls.isEmpty()) {
-      idleConnections.addLast(new IdleConnection(connection, loop.nanoTime() + IDLE_TIMEOUT.toNanos()));
+      idleConnections.addLast(
+          new IdleConnection(connection, loop.nanoTime() + IDLE_TIMEOUT.toNanos()));
       scheduleIdleCheck();
     } else {
       connection.send(Backports.removeFirst(waitingCalls));

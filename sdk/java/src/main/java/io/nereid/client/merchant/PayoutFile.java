@@ -205,7 +205,9 @@ public final class PayoutFile {
     }
     if (ARITHMETIC.matcher(cell).matches()) {
       throw new MalformedException(
-          "a spreadsheet would replace the reference '" + cell + "' with its result; put an apostrophe before it");
+          "a spreadsheet would replace the reference '"
+              + cell
+              + "' with its result; put an apostrophe before it");
     }
     if (!cell.isEmpty()) {
       return CsvWriter.unprotectText(cell);

@@ -127,7 +127,8 @@ final class PayoutLayout {
       throw new MalformedException(error);
     } else if (PayoutUnits.isUnit(cell)) {
       foreignCurrencyByColumn.putIfAbsent(
-          column, "line " + line + ": " + error + "; delete the column if it is not the amounts' unit");
+          column,
+          "line " + line + ": " + error + "; delete the column if it is not the amounts' unit");
     } else {
       hasOtherText[column] = true;
       foreignCurrencyByColumn.remove(column);

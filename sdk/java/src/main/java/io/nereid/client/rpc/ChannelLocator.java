@@ -18,18 +18,21 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
    */
   public record Location(int zone, boolean isClosed) {}
 
-  /** Asks each of {@code zones}, or else its watchtowers. It omits a zone if neither answers. */
+  /** Searches each of {@code zones}. It omits those about which no server answers. */
   public CompletableFuture<List<Location>> findChannels(List<Integer> zones, Deadline deadline) {
     List<CompletableFuture<Optional<Location>>> searches =
-        zones.stream().map(zone -> findChannel(zone, deadline)).toList();
+        zones.stream()
+            .map(zone -> findChannel(zone, deadline).exceptionally(unused -> Optional.empty()))
+            .toList();
     return Futures.joinAll(searches)
         .thenApply(unused -> searches.stream().flatMap(search -> search.join().stream()).toList());
   }
 
-  private CompletableFuture<Optional<Location>> findChannel(int zone, Deadline deadline) {
+  /** Asks {@code zone}, or else its watchtowers, or else the ledger, which knows only exits. */
+  public CompletableFuture<Optional<Location>> findChannel(int zone, Deadline deadline) {
     ReadCredentials owner = ReadCredentials.ofOwner(zone, key);
     Duration timeout =
-        Collections.min(List.of(MAX_SERVER_WAIT, deadline.getRemaining().dividedBy(2)));
+        Collections.min(List.of(MAX_SERVER_WAIT, deadline.getRemaining().dividedBy(3)));
     return network
         .createReader(owner)
         .getView(timeout)
@@ -46,6 +49,11 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
                         evidence ->
                             Optional.of(new Location(zone, network.getSeals().isSealed(zone)))
                                 .filter(ignored -> evidence.credit() != null)))
-        .exceptionally(unused -> Optional.empty());
+        .exceptionallyCompose(
+            unused ->
+                network
+                    .getLedger()
+                    .findExit(owner.channel(), timeout)
+                    .thenApply(exit -> exit.map(ignored -> new Location(zone, true))));
   }
 }

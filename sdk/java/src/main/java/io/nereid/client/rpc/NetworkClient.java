@@ -36,6 +36,7 @@ public final class NetworkClient {
   private final ServerGroup ledgerServer;
   private final LedgerHttpClient ledger;
   private final SealMonitor seals;
+  private final NetworkClock clock;
 
   /**
    * In a random order, so that the clients of a lost gateway spread over all others. Every group
@@ -64,6 +65,7 @@ public final class NetworkClient {
     this.verifier = new RefreshingVerifier(loop, genesis, this::listHeadSources);
     this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
 
+    this.clock = new NetworkClock(preferGateways(getAllWatchtowers()));
     this.seals = new SealMonitor(loop, ledger, verifier);
   }
 
@@ -73,6 +75,10 @@ public final class NetworkClient {
 
   public HttpClient getHttpClient() {
     return http;
+  }
+
+  public NetworkClock getClock() {
+    return clock;
   }
 
   public SealMonitor getSeals() {

@@ -60,7 +60,10 @@ public final class WalletStore implements AutoCloseable {
 
   /** What changes rarely. {@code pendingSequences} are the stored states without a receipt yet. */
   record Summary(
-      List<Long> pendingSequences, List<OtherChannel> otherChannels, boolean isExiting) {}
+      List<Long> pendingSequences,
+      List<OtherChannel> otherChannels,
+      boolean hasSearchedZones,
+      boolean isExiting) {}
 
   record Identity(Hash networkId, Address address) {}
 
@@ -86,6 +89,7 @@ public final class WalletStore implements AutoCloseable {
   private @Nullable Position committedPosition;
   private boolean isSummaryChanged;
   private boolean isExiting;
+  private boolean hasSearchedZones;
   private long confirmedSequence;
   private long signedSequence;
   private long latestSequence;
@@ -110,6 +114,7 @@ public final class WalletStore implements AutoCloseable {
     if (summary != null) {
       pendingSequences.addAll(summary.pendingSequences);
       summary.otherChannels.forEach(channel -> otherChannels.put(channel.zone, channel));
+      hasSearchedZones = summary.hasSearchedZones;
       isExiting = summary.isExiting;
     }
     this.index = new PaymentIndex(log, this::getState, !otherChannels.isEmpty());
@@ -288,6 +293,16 @@ public final class WalletStore implements AutoCloseable {
     isSummaryChanged |= !channel.equals(otherChannels.put(channel.zone, channel));
   }
 
+  /** Returns whether every other zone has been searched for a channel of the key. */
+  public boolean hasSearchedZones() {
+    return hasSearchedZones;
+  }
+
+  public void markZonesSearched() {
+    isSummaryChanged |= !hasSearchedZones;
+    hasSearchedZones = true;
+  }
+
   public boolean isExiting() {
     return isExiting;
   }
@@ -387,7 +402,8 @@ public final class WalletStore implements AutoCloseable {
       log.put(
           SUMMARY,
           Summary.class,
-          new Summary(List.copyOf(pendingSequences), listOtherChannels(), isExiting));
+          new Summary(
+              List.copyOf(pendingSequences), listOtherChannels(), hasSearchedZones, isExiting));
     }
     orphans.writeChanges();
     List<Runnable> callbacks = commitCallbacks;

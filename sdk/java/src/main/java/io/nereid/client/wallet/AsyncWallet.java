@@ -183,13 +183,15 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Returns the balance that the zone's latest signed states prove, and stores that evidence. */
   public CompletableFuture<Balance> getBalance(Duration timeout) {
-    return refresher.refreshFromZone(createDeadline(timeout)).thenApply(this::createBalance);
+    return refresher
+        .refreshFromZone(createDeadline(timeout))
+        .thenCompose(view -> createBalance(view).excludeExitPayout(network.getLedger()));
   }
 
   /** Returns the balance that the stored evidence proves, which may be out of date. */
   public Balance getStoredBalance() {
     Balance balance = createBalance(null);
-    return store.isExiting() ? balance.withExitPaid() : balance;
+    return store.isExiting() ? balance.withExit(0) : balance;
   }
 
   /**
@@ -232,7 +234,8 @@ public final class AsyncWallet implements AutoCloseable {
                     .waitUntilIdle(timeout)
                     .thenCompose(unused -> history.indexGap(timeout))
                     .thenCompose(unused -> history.indexPendingStates(timeout))
-                    .thenApply(unused -> createBalance(view)));
+                    .thenCompose(
+                        unused -> createBalance(view).excludeExitPayout(network.getLedger())));
   }
 
   /** Like {@link #refreshEvidence}, and finds the channel's exit and the key's other channels. */

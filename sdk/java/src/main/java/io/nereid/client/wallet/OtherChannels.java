@@ -18,36 +18,70 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Indexes the payments that the wallet's key made in other zones, so that a move repeats none. */
-record OtherChannels(NetworkClient network, ReadCredentials owner, WalletStore store) {
+final class OtherChannels {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
 
-  boolean hasOpenChannel() {
-    return store.listOtherChannels().stream().anyMatch(channel -> !channel.isClosed());
+  private final NetworkClient network;
+  private final ReadCredentials owner;
+  private final WalletStore store;
+
+  /** A repeated search skips these, so that it makes progress on a slow link. */
+  private final Set<Integer> searchedZones = new HashSet<>();
+
+  OtherChannels(NetworkClient network, ReadCredentials owner, WalletStore store) {
+    this.network = network;
+    this.owner = owner;
+    this.store = store;
   }
 
-  /** Records the key's channels in the other zones that answer. */
+  /** Returns whether the key may have a payment in another zone that the store lacks. */
+  boolean mayLackPayments() {
+    return !store.hasSearchedZones()
+        || store.listOtherChannels().stream().anyMatch(channel -> !channel.isClosed());
+  }
+
+  /** Searches the other zones again, and records the key's channels in those that answer. */
   CompletableFuture<?> discoverChannels(Deadline deadline) {
-    Set<Integer> knownZones = new HashSet<>(Set.of(owner.channel().zone()));
-    store.listOtherChannels().forEach(channel -> knownZones.add(channel.zone()));
-    List<Integer> zones =
-        IntStream.range(0, network.getGenesis().zones().size())
-            .boxed()
-            .filter(zone -> !knownZones.contains(zone))
-            .toList();
-    return store.commitAfter(
-        new ChannelLocator(network, owner.key()).findChannels(zones, deadline),
-        found ->
-            found.forEach(
-                location -> store.putOtherChannel(new OtherChannel(location.zone(), 0, false))));
+    searchedZones.clear();
+    return searchZones(deadline).exceptionally(unused -> null);
   }
 
-  /** Indexes each open channel up to its head. */
+  /** Indexes each open channel up to its head. A new store first searches for them. */
   CompletableFuture<Void> indexOpenChannels(Deadline deadline) {
-    return Futures.joinAll(
-        store.listOtherChannels().stream()
-            .filter(channel -> !channel.isClosed())
-            .map(channel -> indexChannel(channel, deadline.clamp(READ_TIMEOUT)))
-            .toList());
+    return (store.hasSearchedZones()
+            ? CompletableFuture.<Void>completedFuture(null)
+            : searchZones(deadline))
+        .thenCompose(
+            unused ->
+                Futures.joinAll(
+                    store.listOtherChannels().stream()
+                        .filter(channel -> !channel.isClosed())
+                        .map(channel -> indexChannel(channel, deadline.clamp(READ_TIMEOUT)))
+                        .toList()));
+  }
+
+  private CompletableFuture<Void> searchZones(Deadline deadline) {
+    ChannelLocator locator = new ChannelLocator(network, owner.key());
+    List<CompletableFuture<Optional<ChannelLocator.Location>>> searches =
+        IntStream.range(0, network.getGenesis().zones().size())
+            .filter(zone -> !searchedZones.contains(zone) && !isKnownZone(zone))
+            .mapToObj(
+                zone ->
+                    store.commitAfter(
+                        locator.findChannel(zone, deadline),
+                        found -> {
+                          searchedZones.add(zone);
+                          if (found.isPresent() && !isKnownZone(zone)) {
+                            store.putOtherChannel(new OtherChannel(zone, 0, false));
+                          }
+                        }))
+            .toList();
+    return store.commitAfter(Futures.joinAll(searches), unused -> store.markZonesSearched());
+  }
+
+  private boolean isKnownZone(int zone) {
+    return zone == owner.channel().zone()
+        || store.listOtherChannels().stream().anyMatch(channel -> channel.zone() == zone);
   }
 
   private CompletableFuture<OtherChannel> indexChannel(OtherChannel channel, Duration timeout) {

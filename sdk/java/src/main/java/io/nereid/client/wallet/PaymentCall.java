@@ -18,6 +18,9 @@ final class PaymentCall {
    */
   record Terms(String signedReference, long notAfter, @Nullable Receipt refunded) {}
 
+  /** Its position in the order of the calls. */
+  final long number;
+
   final Payment payment;
   final Payment.Key key;
   final Terms terms;
@@ -39,11 +42,11 @@ final class PaymentCall {
   /** The result, while it waits for its evidence to be durable. */
   @Nullable PaymentResult decision;
 
-  PaymentCall(Payment payment, Terms terms, long priorRefreshCount) {
+  PaymentCall(long number, Payment payment, Terms terms, long priorRefreshCount) {
+    this.number = number;
     this.payment = payment;
     this.key = payment.toKey();
     this.terms = terms;
-
     this.priorRefreshCount = priorRefreshCount;
   }
 

@@ -8,15 +8,17 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +44,11 @@ final class PaymentQueue implements Pipeline.Listener {
   private final Pipeline pipeline;
   private final PaymentChecks checks;
   private final Set<PaymentCall> openCalls = new LinkedHashSet<>();
-  private final Set<PaymentCall> queue = new LinkedHashSet<>();
+  private final NavigableSet<PaymentCall> queue =
+      new TreeSet<>(Comparator.comparingLong(call -> call.number));
   private @Nullable CompletableFuture<Void> idleWaiter;
   private @Nullable String lastReadFailure;
+  private long callCount;
   private long startedRefreshCount;
   private long lastCompletedRefresh;
   private boolean isReading;
@@ -79,7 +83,7 @@ final class PaymentQueue implements Pipeline.Listener {
           ErrorCode.OVERLOADED,
           "the wallet already has " + MAX_OPEN_CALLS + " payments in progress");
     }
-    PaymentCall call = new PaymentCall(payment, terms, startedRefreshCount);
+    PaymentCall call = new PaymentCall(++callCount, payment, terms, startedRefreshCount);
     openCalls.add(call);
     Cancellable timer = loop.schedule(timeout, () -> endCall(call));
     if (precondition == null) {
@@ -140,12 +144,7 @@ final class PaymentQueue implements Pipeline.Listener {
 
   @Override
   public void onRetry(List<PaymentCall> calls) {
-    if (!calls.isEmpty()) {
-      List<PaymentCall> later = List.copyOf(queue);
-      queue.clear();
-      queue.addAll(calls);
-      queue.addAll(later);
-    }
+    queue.addAll(calls);
     onProgress();
   }
 
@@ -175,8 +174,8 @@ final class PaymentQueue implements Pipeline.Listener {
       pipeline.orphanAll();
       resolveInSealedZone();
     } else if (pipeline.catchUp()) {
-      while (!queue.isEmpty() && !pipeline.isFull() && dispatchCall(queue.iterator().next())) {
-        Backports.removeFirst(queue);
+      while (!queue.isEmpty() && !pipeline.isFull() && dispatchCall(queue.first())) {
+        queue.pollFirst();
       }
     } else if (!queue.isEmpty()) {
       refreshChannel();
@@ -196,7 +195,7 @@ final class PaymentQueue implements Pipeline.Listener {
     boolean isRefreshed = lastCompletedRefresh > call.priorRefreshCount;
     Transfer orphan = wallet.findOrphan(call.key);
     if (!wallet.clock().isSynchronized()
-        || (!isRefreshed && (orphan != null || wallet.otherChannels().hasOpenChannel()))) {
+        || (!isRefreshed && (orphan != null || wallet.otherChannels().mayLackPayments()))) {
       refreshChannel();
       return false;
     }
@@ -259,7 +258,7 @@ final class PaymentQueue implements Pipeline.Listener {
       return;
     }
     long number = ++startedRefreshCount;
-    PaymentCall first = queue.iterator().next();
+    PaymentCall first = queue.first();
     // A store that may lack states would need a search next, so starting it saves a round trip.
     CompletableFuture<Void> search =
         first.searchedSequence == 0 && (store.getLatestSequence() == 0 || store.getGapEnd() > 0)

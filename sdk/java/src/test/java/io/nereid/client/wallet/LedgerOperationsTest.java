@@ -77,6 +77,20 @@ class LedgerOperationsTest {
   }
 
   @Test
+  void balanceExcludesPayoutBeforeTheZoneLearnsOfIt() {
+    alice.join(alice.getCore().exit(TIMEOUT));
+    alice.waitForExitPhase(ExitView.Phase.CHALLENGE_WINDOW);
+    simulation
+        .getNetwork()
+        .partition(cluster.listReplicas(0), List.of(simulation.getHost(NodeId.LEDGER)));
+    alice.waitForExitPhase(ExitView.Phase.PAID);
+
+    assertThat(alice.getViewer().getView().balance().signum()).isPositive();
+    assertThat(alice.getBalance()).isZero();
+    assertThat(alice.getViewer().getBalance().balance()).isZero();
+  }
+
+  @Test
   void exitsWithKeyAloneThroughWatchtowers() {
     alice.pay(shop, 700, "order");
     simulation.runFor(Duration.ofSeconds(1));

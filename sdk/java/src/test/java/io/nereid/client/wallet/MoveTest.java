@@ -49,6 +49,16 @@ class MoveTest {
   }
 
   @Test
+  void movedKeyThatIsFundedByAPaymentRepeatsNoPayment() {
+    TestWallet moved = alice.restoreInZone(1);
+    shop.pay(moved, 100, "loan");
+    assertThat(moved.getBalance()).isEqualTo(100);
+
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+    assertThat(alice.restoreInZone(1).getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void sealedZoneHasItsOwnErrorAndStillProvesPayments() {
     Receipt received = alice.pay(shop, 70, "rent").toReceipt().orElseThrow();
     TestWallet backup = alice.restoreFromKey();

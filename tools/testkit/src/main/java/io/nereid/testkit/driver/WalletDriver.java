@@ -125,6 +125,10 @@ public final class WalletDriver {
             wallet.getPayment(Address.parse(text.apply("recipient")), text.apply("reference"));
         return new Report(lookup.status(), lookup.reason(), null);
       }
+      case "create_invoice" -> {
+        Duration lifetime = Duration.ofMillis(request.get("expires_in_millis").asLong());
+        return Map.of("uri", wallet.createInvoice(1, "order", "", lifetime).toUri());
+      }
       case "list_unresolved" -> {
         return Map.of(
             "payments",
