@@ -65,6 +65,18 @@ public record Hash(long word0, long word1, long word2, long word3)
     return Long.hashCode(((word0 * 31 + word1) * 31 + word2) * 31 + word3);
   }
 
+  /**
+   * Returns a hash code that nobody can predict without {@code seed}, for keys that clients choose.
+   */
+  public long mixWith(long seed) {
+    return mixWord(mixWord(mixWord(mixWord(seed ^ word0) ^ word1) ^ word2) ^ word3);
+  }
+
+  private static long mixWord(long value) {
+    long multiplier = 0x9e3779b97f4a7c15L;
+    return value * multiplier ^ Math.multiplyHigh(value, multiplier);
+  }
+
   /** Lets hash maps stay logarithmic when a client picks colliding keys. */
   @Override
   public int compareTo(Hash other) {

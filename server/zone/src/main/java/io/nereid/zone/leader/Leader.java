@@ -41,7 +41,7 @@ public final class Leader {
   private final ScopedLoop loop;
   private final ZoneStateMachine machine;
   private final OpenReplies replies = new OpenReplies();
-  private final RecentOutcomes recent = new RecentOutcomes();
+  private final RecentOutcomes recent;
   private final ChannelWatchers watchers = new ChannelWatchers();
   private final LedgerFollower ledger;
   private final BooksPublisher books;
@@ -73,6 +73,7 @@ public final class Leader {
     this.machine = machine;
     ZoneState state = machine.getState();
     loop = new ScopedLoop(context.env().loop());
+    recent = new RecentOutcomes(loop.getRandom().nextLong());
     ZoneClock clock = new ZoneClock(loop, group.getLog()::getTimeMillis, state.getHead().time());
     ledger = new LedgerFollower(context, loop, machine, this::wakeSequencer);
     books = new BooksPublisher(context, state);

@@ -3,12 +3,11 @@ package io.nereid.zone.leader;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.codec.Decoder;
+import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,26 +19,61 @@ final class RecentOutcomes {
 
   private static final Codec<Outcome> CODEC = Codec.of(Outcome.class);
 
-  /** Encoded, because the collector would copy each of an outcome's objects several times. */
-  private final SequencedMap<Hash, byte[]> byTransferId = new LinkedHashMap<>();
+  private static final int BUFFER_STEP_BYTES = 256;
+
+  /**
+   * A circular array of encoded outcomes. Its buffers are overwritten, because an object for each
+   * outcome would live long enough for the collector to copy it several times.
+   */
+  private final byte[][] buffers = new byte[MAX_SIZE][];
+
+  private final long[] hashCodes = new long[MAX_SIZE];
+
+  // Hash chains of sequence numbers, newest first. A chain ends at one that was overwritten.
+  private final long[] newestByBucket = new long[MAX_SIZE];
+  private final long[] previousByIndex = new long[MAX_SIZE];
+  private final Encoder encoder = new Encoder();
+  private final long seed;
+  private long firstSequence = 1;
+  private long nextSequence = 1;
+
+  RecentOutcomes(long seed) {
+    this.seed = seed;
+  }
 
   /** Records a final or withdrawal outcome, and ignores any other. */
   void recordOutcome(Outcome outcome) {
     DebitEvidence debit = findDebit(outcome);
-    if (debit != null) {
-      byTransferId.put(debit.transfer().id(), CODEC.encode(outcome));
-      if (byTransferId.size() > MAX_SIZE) {
-        byTransferId.pollFirstEntry();
-      }
+    if (debit == null) {
+      return;
     }
+    CODEC.write(encoder.reset(), outcome);
+    int index = toIndex(nextSequence);
+    if (buffers[index] == null || buffers[index].length < encoder.size()) {
+      buffers[index] =
+          new byte[Math.ceilDiv(encoder.size(), BUFFER_STEP_BYTES) * BUFFER_STEP_BYTES];
+    }
+    System.arraycopy(encoder.getBuffer(), 0, buffers[index], 0, encoder.size());
+    hashCodes[index] = debit.transfer().id().mixWith(seed);
+    int bucket = toIndex(hashCodes[index]);
+    previousByIndex[index] = newestByBucket[bucket];
+    newestByBucket[bucket] = nextSequence++;
+    firstSequence = Math.max(firstSequence, nextSequence - MAX_SIZE);
   }
 
   /** Finds only a copy with the signature that was verified, so the caller need not verify it. */
   @Nullable Outcome findOutcome(SignedTransfer transfer) {
-    byte[] encoded = byTransferId.get(transfer.id());
-    Outcome outcome = encoded == null ? null : CODEC.decode(encoded);
-    DebitEvidence debit = findDebit(outcome);
-    return debit != null && debit.transfer().equals(transfer) ? outcome : null;
+    long hashCode = transfer.id().mixWith(seed);
+    for (long sequence = newestByBucket[toIndex(hashCode)];
+        sequence >= firstSequence;
+        sequence = previousByIndex[toIndex(sequence)]) {
+      if (hashCodes[toIndex(sequence)] == hashCode) {
+        Outcome outcome = CODEC.read(new Decoder(buffers[toIndex(sequence)]));
+        DebitEvidence debit = findDebit(outcome);
+        return debit != null && debit.transfer().equals(transfer) ? outcome : null;
+      }
+    }
+    return null;
   }
 
   /** Returns {@code record} with its receipt, if it is pending and known to be final. */
@@ -52,7 +86,11 @@ final class RecentOutcomes {
   }
 
   void clear() {
-    byTransferId.clear();
+    firstSequence = nextSequence;
+  }
+
+  private static int toIndex(long value) {
+    return Math.floorMod(value, MAX_SIZE);
   }
 
   private static @Nullable DebitEvidence findDebit(@Nullable Outcome outcome) {

@@ -150,9 +150,7 @@ final class ChannelTable {
   }
 
   private int computeFirstSlot(Hash key) {
-    return (int)
-            mix(mix(mix(mix(slotSeed ^ key.word0()) ^ key.word1()) ^ key.word2()) ^ key.word3())
-        & (slots.length - 1);
+    return (int) key.mixWith(slotSeed) & (slots.length - 1);
   }
 
   private void rebuildSlots() {
@@ -160,10 +158,5 @@ final class ChannelTable {
     for (int row = 0; row < rowCount; row++) {
       slots[findSlot(Hash.read(openRow(row)))] = row + 1;
     }
-  }
-
-  private static long mix(long value) {
-    long multiplier = 0x9e3779b97f4a7c15L;
-    return value * multiplier ^ Math.unsignedMultiplyHigh(value, multiplier);
   }
 }
