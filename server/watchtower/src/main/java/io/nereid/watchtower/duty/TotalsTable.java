@@ -5,10 +5,8 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.ExitTotals;
@@ -20,9 +18,7 @@ import io.nereid.watchtower.store.ZoneArchive;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TotalsTable {
   private static final Logger LOG = LoggerFactory.getLogger(TotalsTable.class);
-  private static final Codec<ExitTotals> ROW_CODEC = Codec.of(ExitTotals.class);
+
   private static final int MIN_FLUSH_BYTES = 1 << 20;
 
   /** A flush rewrites the file, so the new rows must be at least this part of its size. */
@@ -127,7 +123,7 @@ final class TotalsTable {
           if (rows == null) {
             callback.accept(null);
           } else {
-            loop.compute(() -> selectRows(rows, owners), callback);
+            loop.compute(() -> TotalsRows.selectRows(rows.array(), owners), callback);
           }
         });
   }
@@ -158,7 +154,7 @@ final class TotalsTable {
   }
 
   private void addRow(Address channel, long sequence, Totals totals) {
-    ROW_CODEC.write(
+    TotalsRows.CODEC.write(
         newRows,
         new ExitTotals(channel.key(), sequence, totals.debitTotal(), totals.creditTotal()));
   }
@@ -183,13 +179,16 @@ final class TotalsTable {
     newRows = new Encoder();
     long expectedHeight = fileHeight;
     long height = coveredHeight;
+    long seed = loop.getRandom().nextLong();
     List<Content> merged = new ArrayList<>();
     loop.runBlocking(
         () -> {
           Content stored = readFile();
           long validHeight =
               stored.height == expectedHeight ? height : Math.min(stored.height, height);
-          merged.add(new Content(validHeight, mergeRows(stored.rows, added)));
+          merged.add(
+              new Content(
+                  validHeight, new Bytes(TotalsRows.mergeRows(stored.rows.array(), added, seed))));
           if (added.length > 0 || validHeight != stored.height) {
             file.write(Content.CODEC.encode(merged.getFirst()));
           }
@@ -212,42 +211,6 @@ final class TotalsTable {
     } catch (CorruptDataException e) {
       LOG.warn("Rebuilding the totals of zone {}: {}", archive.getZone(), e.getMessage());
       return Content.EMPTY;
-    }
-  }
-
-  private static Bytes mergeRows(Bytes stored, byte[] added) {
-    Map<PublicKey, ExitTotals> updates = new LinkedHashMap<>();
-    forEachRow(added, row -> updates.merge(row.owner(), row, TotalsTable::mergeRow));
-    Encoder out = new Encoder(stored.size() + added.length);
-    forEachRow(
-        stored.array(),
-        row -> {
-          ExitTotals update = updates.remove(row.owner());
-          ROW_CODEC.write(out, update == null ? row : mergeRow(row, update));
-        });
-    updates.values().forEach(row -> ROW_CODEC.write(out, row));
-    return new Bytes(out.toByteArray());
-  }
-
-  private static List<ExitTotals> selectRows(Bytes rows, List<PublicKey> owners) {
-    Map<PublicKey, ExitTotals> selected = new LinkedHashMap<>();
-    owners.forEach(
-        owner -> selected.put(owner, new ExitTotals(owner, 0, Int128.ZERO, Int128.ZERO)));
-    forEachRow(rows.array(), row -> selected.replace(row.owner(), row));
-    return List.copyOf(selected.values());
-  }
-
-  private static ExitTotals mergeRow(ExitTotals first, ExitTotals second) {
-    return new ExitTotals(
-        first.owner(),
-        Math.max(first.sequence(), second.sequence()),
-        first.debitTotal().max(second.debitTotal()),
-        first.creditTotal().max(second.creditTotal()));
-  }
-
-  private static void forEachRow(byte[] rows, Consumer<ExitTotals> action) {
-    for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
-      action.accept(ROW_CODEC.read(in));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.nereid.protocol.block.BooksAccumulator;
 import io.nereid.protocol.block.BooksHasher;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.read.BlockReader;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * be truncated. It does no I/O. Owned by the event loop.
  */
 public final class ZoneChain {
-  private static final int RECENT_HEADER_COUNT = 256;
+  private static final int RECENT_HASH_COUNT = 256;
 
   /** A block in the log, at {@code position}. */
   public record StoredBlock(DecodedBlock block, Books books, long position) {
@@ -32,14 +33,11 @@ public final class ZoneChain {
     }
   }
 
-  /** A header with its hash. */
-  public record KnownHeader(BlockId id, SignedHeader signed) {}
-
   private final int zone;
   private final Books emptyBooks;
   private final BooksHasher booksHasher = new BooksHasher();
   private final NavigableMap<Long, StoredBlock> unreleased = new TreeMap<>();
-  private final NavigableMap<Long, KnownHeader> recentHeaders = new TreeMap<>();
+  private final HashWindow releasedHashes;
   private @Nullable ZoneHead releasedHead;
   private BlockId releasedId = BlockId.EMPTY_CHAIN;
   private long syncedHeight;
@@ -52,8 +50,8 @@ public final class ZoneChain {
     if (releasedHead != null) {
       releasedId = BlockId.of(releasedHead.block().header());
       syncedHeight = releasedId.height();
-      recentHeaders.put(syncedHeight, new KnownHeader(releasedId, releasedHead.block()));
     }
+    releasedHashes = new HashWindow(releasedId.height(), releasedId.hash());
   }
 
   public int getZone() {
@@ -82,8 +80,8 @@ public final class ZoneChain {
 
   /** Returns the key generation of the last block, or 0 if the chain is empty. */
   public int getLastGeneration() {
-    KnownHeader last = findHeader(getLastHeight());
-    return last == null ? 0 : last.signed.header().generation();
+    SignedHeader last = findHeader(getLastHeight());
+    return last == null ? 0 : last.header().generation();
   }
 
   public long getSyncedHeight() {
@@ -122,14 +120,25 @@ public final class ZoneChain {
     return containsRecent(id) ? unreleased.get(id.height()) : null;
   }
 
-  /** Returns the header of a recent or unsynced block, or null for any other height. */
-  public @Nullable KnownHeader findHeader(long height) {
-    return recentHeaders.get(height);
+  /**
+   * Returns the header of the newest released block or a later one, or null for any other height.
+   */
+  public @Nullable SignedHeader findHeader(long height) {
+    if (height == releasedId.height()) {
+      return releasedHead == null ? null : releasedHead.block();
+    }
+    StoredBlock stored = unreleased.get(height);
+    return stored == null ? null : stored.block.getSignedHeader();
   }
 
+  /** Returns the id of a recent or unsynced block, or null for any other height. */
   public @Nullable BlockId findId(long height) {
-    KnownHeader header = findHeader(height);
-    return height == 0 ? BlockId.EMPTY_CHAIN : header == null ? null : header.id;
+    if (height > releasedId.height()) {
+      StoredBlock stored = unreleased.get(height);
+      return stored == null ? null : stored.block.id();
+    }
+    Hash hash = releasedHashes.findHash(height);
+    return height == 0 ? BlockId.EMPTY_CHAIN : hash == null ? null : new BlockId(height, hash);
   }
 
   public boolean containsRecent(BlockId id) {
@@ -165,7 +174,6 @@ public final class ZoneChain {
     BlockId id = stored.block.id();
     unreleased.put(id.height(), stored);
     unreleasedBytes += stored.block.payload().size();
-    recentHeaders.put(id.height(), new KnownHeader(id, stored.block.getSignedHeader()));
   }
 
   /** Notes that the log is durable up to {@code id}, unless that block has been truncated. */
@@ -181,10 +189,8 @@ public final class ZoneChain {
     unreleasedBytes -= stored.block.payload().size();
     releasedHead = stored.toHead();
     releasedId = stored.block.id();
-    long oldestKept = Math.min(syncedHeight, releasedId.height()) - RECENT_HEADER_COUNT;
-    while (recentHeaders.firstKey() < oldestKept) {
-      recentHeaders.pollFirstEntry();
-    }
+    releasedHashes.append(releasedId.hash());
+    releasedHashes.removeBelow(Math.min(syncedHeight, releasedId.height()) - RECENT_HASH_COUNT);
     return stored;
   }
 
@@ -193,7 +199,6 @@ public final class ZoneChain {
     while (!unreleased.isEmpty() && unreleased.lastKey() > height) {
       StoredBlock stored = unreleased.pollLastEntry().getValue();
       unreleasedBytes -= stored.block.payload().size();
-      recentHeaders.remove(stored.block.id().height());
     }
     syncedHeight = Math.min(syncedHeight, getLastHeight());
   }

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.store.quorum;
 
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.evidence.ProvenBlock;
@@ -9,7 +10,6 @@ import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
 import io.nereid.watchtower.store.log.ZoneChain;
-import io.nereid.watchtower.store.log.ZoneChain.KnownHeader;
 import io.nereid.watchtower.store.read.HistoryReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,17 +56,14 @@ final class StoredArchive implements ZoneArchive {
 
   @Override
   public boolean hasRecentHeader(BlockHeader header) {
-    KnownHeader known = chain.findHeader(header.height());
-    return known != null
-        && header.height() <= chain.getReleasedHeight()
-        && known.signed().header().equals(header);
+    return header.height() <= chain.getReleasedHeight() && chain.containsRecent(BlockId.of(header));
   }
 
   @Override
   public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
-    KnownHeader known = chain.findHeader(height);
+    SignedHeader known = chain.findHeader(height);
     if (known != null) {
-      callback.accept(known.signed());
+      callback.accept(known);
     } else {
       context.reads().read(getZone(), blocks -> blocks.findHeader(height), callback);
     }

@@ -13,7 +13,6 @@ import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.DecodedBlock;
 import io.nereid.watchtower.store.log.ZoneChain;
-import io.nereid.watchtower.store.log.ZoneChain.KnownHeader;
 import io.nereid.watchtower.store.log.ZoneChain.StoredBlock;
 import io.nereid.watchtower.store.quorum.BlockInbox.Slot;
 import io.nereid.watchtower.store.quorum.BlockInbox.Source;
@@ -299,8 +298,7 @@ public final class ZoneStore {
   /** Handles a block at a height that is stored: a retransmission, or an equivocation. */
   private void compareBlock(SignedHeader signed, byte[] payload, PublicKey key, Source source) {
     long height = signed.header().height();
-    KnownHeader known = chain.findHeader(height);
-    if (known != null && known.signed().header().equals(signed.header())) {
+    if (chain.containsRecent(BlockId.of(signed.header()))) {
       if (source == Source.PEER_RELEASED) {
         releaseUpTo(height);
       }
