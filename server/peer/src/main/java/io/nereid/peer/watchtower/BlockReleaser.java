@@ -101,7 +101,7 @@ public final class BlockReleaser {
 
   private long releasedHeight;
   private long journaledHeight;
-  private boolean flushingJournal;
+
   private long appendedHeight;
   private long appendedBytes;
   private long startedRound;
@@ -284,10 +284,13 @@ public final class BlockReleaser {
     }
     pendingNotice = new Released(getBlock(quorumHeight).id);
     while (releasedHeight < quorumHeight) {
-      byte[] payload = getBlock(++releasedHeight).payload;
-      unreleased.remove(releasedHeight);
-      if (journal != null) {
-        journal.append(payload);
+      long height = ++releasedHeight;
+      byte[] payload = getBlock(height).payload;
+      unreleased.remove(height);
+      if (journal == null) {
+        journaledHeight = height;
+      } else {
+        journal.append(payload, () -> journaledHeight = height);
       }
     }
     targets.forEach(this::sendBlocks);
@@ -311,23 +314,9 @@ public final class BlockReleaser {
     }
   }
 
-  private void flushJournal() {
-    long height = releasedHeight;
-    if (journal == null) {
-      journaledHeight = height;
-    } else if (!flushingJournal && journaledHeight < height) {
-      flushingJournal = true;
-      journal.flush(
-          () -> {
-            flushingJournal = false;
-            journaledHeight = height;
-          });
-    }
-  }
-
   private void tick() {
     tickCount++;
-    flushJournal();
+
     sendProbe();
     for (Target target : targets) {
       if (Math.max(target.syncedHeight, releasedHeight) >= appendedHeight) {

@@ -44,7 +44,7 @@ public final class ReleaseJournal {
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int BATCH_BYTES = 1 << 20;
 
-  /** The zones that ask within this time share a sync. */
+  /** The blocks that are released within this time share a sync. */
   private static final Duration FLUSH_DELAY = Duration.ofMillis(50);
 
   private final Environment environment;
@@ -95,24 +95,25 @@ public final class ReleaseJournal {
     }
   }
 
-  /** A disk that falls far behind costs the journal blocks, and never delays a payment. */
-  void append(byte[] payload) {
-    if (log.getUnsyncedBytes() < MAX_UNSYNCED_BYTES) {
-      log.append(payload);
+  /**
+   * Runs {@code onDurable} once the block is synced. A disk that falls far behind costs the journal
+   * blocks, without that call, and never delays a payment.
+   */
+  void append(byte[] payload, Runnable onDurable) {
+    if (log.getUnsyncedBytes() >= MAX_UNSYNCED_BYTES) {
+      return;
     }
-  }
-
-  /** Runs {@code callback} once the blocks appended so far are durable. */
-  void flush(Runnable callback) {
+    log.append(payload);
     if (flushCallbacks.isEmpty()) {
       environment.loop().schedule(FLUSH_DELAY, this::startFlush);
     }
-    flushCallbacks.add(callback);
+    flushCallbacks.add(onDurable);
   }
 
   private void startFlush() {
-    flushCallbacks.forEach(log::flush);
+    List<Runnable> callbacks = List.copyOf(flushCallbacks);
     flushCallbacks.clear();
+    log.flush(() -> callbacks.forEach(Runnable::run));
     long retainedPosition = log.getEndPosition() - RETAINED_BYTES;
     if (log.getSegmentStart(retainedPosition) > log.getStartPosition()) {
       log.deleteBefore(retainedPosition);
