@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -58,7 +60,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
-    this.computePool = Executors.newFixedThreadPool(workerCount, createThreads(name + "-compute-"));
+    this.computePool = createComputePool(name + "-compute-", workerCount);
     this.blockingPool = Executors.newCachedThreadPool(createThreads(name + "-blocking-"));
     this.workerCount = workerCount;
     this.failureHandler = failureHandler;
@@ -72,6 +74,24 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public static NettyEventLoop start(
       String name, int workerCount, Consumer<Throwable> failureHandler) {
     return new NettyEventLoop(name, workerCount, failureHandler);
+  }
+
+  /**
+   * This pool wakes the worker that was idle last, whose scratch buffers are still in the CPU's
+   * cache. A fixed thread pool would use all workers in turn.
+   */
+  private static ExecutorService createComputePool(String prefix, int workerCount) {
+    AtomicInteger threadCount = new AtomicInteger();
+    return new ForkJoinPool(
+        workerCount,
+        pool -> {
+          ForkJoinWorkerThread thread =
+              ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+          thread.setName(prefix + threadCount.getAndIncrement());
+          return thread;
+        },
+        null,
+        true);
   }
 
   private static ThreadFactory createThreads(String prefix) {
