@@ -267,8 +267,12 @@ public record Deployment(Path path) {
       new ServerDirectory(getProcessDirectory(name)).create(name, names);
     }
     names.forEach(node -> getNodeDirectory(topology, node).create(node));
-    int zoneCount = names.stream().mapToInt(node -> topology.getGroup(node.zone()).size()).sum();
-    JvmOptions.write(getProcessDirectory(name), names.getFirst().role(), zoneCount);
+    NodeId.Role role = names.getFirst().role();
+    int zoneCount =
+        role == NodeId.Role.WATCHTOWER
+            ? topology.listAssignedZones(names.getFirst()).size()
+            : names.stream().mapToInt(node -> topology.getGroup(node.zone()).size()).sum();
+    JvmOptions.write(getProcessDirectory(name), role, zoneCount);
   }
 
   private void writeZoneKey(Topology topology, int zone, int generation, ReplicaKey key) {

@@ -22,10 +22,18 @@ public final class JvmOptions {
   public static final String FILE_NAME = "jvm.options";
 
   /** A zone of 260,000 channels, and the garbage that is promoted between two marking cycles. */
-  private static final int INITIAL_MIB_PER_ZONE = 104;
+  private static final int INITIAL_MIB_PER_ZONE = 112;
 
   /** Holds a zone at its default channel limit. */
   private static final int MAX_MIB_PER_ZONE = 1_536;
+
+  private static final int MIN_YOUNG_MIB = 96;
+
+  /**
+   * Fills in about 2 s at the peak load of a zone server or a watchtower
+   * (journal/collector-pauses.md).
+   */
+  private static final int MAX_YOUNG_MIB = 384;
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
@@ -37,9 +45,7 @@ public final class JvmOptions {
           // collector.
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
-          // The defaults grow with the heap limit and the core count, and nodes may share a
-          // machine.
-          "-XX:MaxNewSize=96m",
+          // The defaults grow with the core count, and nodes may share a machine.
           "-XX:ParallelGCThreads=4",
           "-XX:CICompilerCount=3",
           // Less inlining cuts the compiler's time to a third, so a node leaves the slow profiled
@@ -105,14 +111,15 @@ public final class JvmOptions {
     return switch (role) {
       // One zone's process stays below 512 MiB (journal/overload.md).
       case ZONE -> listZoneHeapOptions(zoneCount);
-      // Holds the full block cache.
-      case WATCHTOWER -> listStableHeapOptions("512m", "4g");
+      // Holds the full block cache, and each zone's tables.
+      case WATCHTOWER -> listStableHeapOptions(8 * zoneCount, 416 + 16 * zoneCount, 4_096);
       // A visit outlives a young collection, so G1 would pause to copy it (journal/gateways.md).
       case GATEWAY ->
           List.of("-XX:-UseG1GC", "-XX:+UseZGC", "-Xms256m", "-XX:SoftMaxHeapSize=1g", "-Xmx4g");
       // Small except during a mass exit, and not on the payment path.
       case LEDGER ->
           List.of(
+              "-XX:MaxNewSize=96m",
               "-Xms64m",
               "-Xmx3500m",
               "-XX:G1ExpandByPercentOfAvailable=3",
@@ -123,11 +130,7 @@ public final class JvmOptions {
   }
 
   private static List<String> listZoneHeapOptions(int zoneCount) {
-    List<String> options =
-        new ArrayList<>(
-            listStableHeapOptions(
-                (216 + INITIAL_MIB_PER_ZONE * zoneCount) + "m",
-                (512 + MAX_MIB_PER_ZONE * zoneCount) + "m"));
+    List<String> options = listStableHeapOptions( 24 * zoneCount, INITIAL_MIB_PER_ZONE * (zoneCount + 1), 512 + MAX_MIB_PER_ZONE * zoneCount);
     if (zoneCount > 1) {
       // The default grows with the heap limit, until the young generation has too few regions.
       options.add("-XX:G1HeapRegionSize=2m");
@@ -136,16 +139,18 @@ public final class JvmOptions {
   }
 
   /**
-   * Returns the options of a heap that exceeds {@code initialSize} only for live data. By default
-   * it would grow with the garbage that overload promotes (journal/overload.md).
+   * Returns the options of a heap that exceeds its initial size only for live data. By default it
+   * would grow with the garbage that overload promotes (journal/overload.md).
    */
-  private static List<String> listStableHeapOptions(String initialSize, String maxSize) {
-    return List.of(
-        "-Xms" + initialSize,
-        "-Xmx" + maxSize,
+  private static List<String> listStableHeapOptions(int requestedYoungMib, int oldMib, int maxMib) {
+    int youngMib = Math.clamp(requestedYoungMib, MIN_YOUNG_MIB, MAX_YOUNG_MIB);
+    List<String> options = new ArrayList<>(List.of( "-Xms" + (youngMib + oldMib) + "m",
+        "-Xmx" + maxMib + "m",
         // Without spare CPU every pause is long. G1 would respond by shrinking the young
         // generation, which promotes more, and by expanding the heap, which postpones marking.
-        "-XX:NewSize=96m",
+        "-XX:NewSize=" + youngMib + "m",
+        "-XX:MaxNewSize=" + youngMib + "m",
+        
 
         // Payments in flight must fit the survivor space, or they are promoted and then marked.
         "-XX:SurvivorRatio=5",
@@ -156,6 +161,12 @@ public final class JvmOptions {
         // ratio, each cycle would expand the heap.
         "-XX:MinHeapFreeRatio=20",
         // Memory that is returned must be faulted in again, during a pause.
-        "-XX:MaxHeapFreeRatio=100");
+        "-XX:MaxHeapFreeRatio=100"));
+    if (youngMib == MAX_YOUNG_MIB) {
+      // With seconds between collections, what survives two is permanent. Little else is promoted,
+      // so marking need only start in a nearly full heap. It would otherwise never stop.
+      options.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=85"));
+    }
+    return options;
   }
 }

@@ -1,0 +1,38 @@
+# Collector pauses on zone servers and watchtowers
+
+## Problem
+
+At 30,000 payments a second, G1 paused each zone server for 10 to 20 ms every 350 ms. A cross-zone payment passes two leaders, so more than
+one in twenty met a pause. The collector also took 11% of a zone server's CPU time, and 12 to 24% of a watchtower's.
+
+## What survived a collection
+
+| Objects | Lifetime | Change |
+| --- | --- | --- |
+| An array and a map entry for each recent outcome: 113 MB a server | 26 s, so each was copied several times and promoted | A circular array of reused buffers, with hash chains of integers |
+| The entries of released blocks, on all three replicas | Until the leader's journal was synced, which waited for a 50 ms tick and then for its own 50 ms delay | The journal reports each block at its next sync |
+| 256 signed headers for each zone on a watchtower | 1.3 s | Only their hashes, in an array. An older header is read from the log |
+| A map of every changed row during a flush of a zone's totals | The flush | The rows are merged as bytes |
+
+A watchtower with 16 zones then kept 1.6 MB after a collection, instead of 3.3 to 4.1 MB. What remains is the payments in flight, whose size does
+not depend on the time between collections. So the young generation grew from 96 to 384 MiB.
+
+On 4-core machines with 12.4 million channels, a server then paused for 6 to 15 ms every 2 s, against 8 to 20 ms before. That run also showed a marking
+cycle every 10 s, each with a remark and three mixed collections that freed nothing: the live channels alone exceed G1's adaptive threshold.
+The threshold is now fixed at 85%.
+
+## ZGC
+
+Three alternating runs of the one-machine batching command, before the changes above:
+
+| Collector | p99, ms | CPU a payment, µs | Peak memory of a server, MiB |
+| --- | --- | --- | --- |
+| G1 | 100, 76, 80 | 575, 550, 569 | 1,260 to 1,293 |
+| ZGC, with 1,500 MiB | 79, 306, 85 | 591, 486, 606 | 1,822 to 1,966 |
+
+The guess was that ZGC would halve the p99, as one earlier run had suggested. It did not. On separate machines it took 3.4 GiB a process against 2.5.
+
+## A run that proved nothing
+
+A comparison of the two builds and ZGC on separate machines had a median of about 100 ms for all three. The servers' data was on loop devices, and one server
+reported a mean service time of 36 ms. An attempt before it had filled the watchtowers' 8 GiB disks: funding 12.4 million channels alone writes 7.8 GiB to each.
