@@ -130,7 +130,11 @@ public final class JvmOptions {
   }
 
   private static List<String> listZoneHeapOptions(int zoneCount) {
-    List<String> options = listStableHeapOptions( 24 * zoneCount, INITIAL_MIB_PER_ZONE * (zoneCount + 1), 512 + MAX_MIB_PER_ZONE * zoneCount);
+    List<String> options =
+        listStableHeapOptions(
+            24 * zoneCount,
+            INITIAL_MIB_PER_ZONE * (zoneCount + 1),
+            512 + MAX_MIB_PER_ZONE * zoneCount);
     if (zoneCount > 1) {
       // The default grows with the heap limit, until the young generation has too few regions.
       options.add("-XX:G1HeapRegionSize=2m");
@@ -144,28 +148,37 @@ public final class JvmOptions {
    */
   private static List<String> listStableHeapOptions(int requestedYoungMib, int oldMib, int maxMib) {
     int youngMib = Math.clamp(requestedYoungMib, MIN_YOUNG_MIB, MAX_YOUNG_MIB);
-    List<String> options = new ArrayList<>(List.of( "-Xms" + (youngMib + oldMib) + "m",
-        "-Xmx" + maxMib + "m",
-        // Without spare CPU every pause is long. G1 would respond by shrinking the young
-        // generation, which promotes more, and by expanding the heap, which postpones marking.
-        "-XX:NewSize=" + youngMib + "m",
-        "-XX:MaxNewSize=" + youngMib + "m",
-        
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xms" + (youngMib + oldMib) + "m",
+                "-Xmx" + maxMib + "m",
+                // Without spare CPU every pause is long. G1 would respond by shrinking the young
+                // generation, which promotes more, and by expanding the heap, which postpones
+                // marking.
+                "-XX:NewSize=" + youngMib + "m",
+                "-XX:MaxNewSize=" + youngMib + "m",
 
-        // Payments in flight must fit the survivor space, or they are promoted and then marked.
-        "-XX:SurvivorRatio=5",
-        "-XX:TargetSurvivorRatio=90",
-        "-XX:G1ExpandByPercentOfAvailable=0",
-        "-XX:GCTimeRatio=1",
-        // G1 applies this after marking, while the garbage still counts as used. With a higher
-        // ratio, each cycle would expand the heap.
-        "-XX:MinHeapFreeRatio=20",
-        // Memory that is returned must be faulted in again, during a pause.
-        "-XX:MaxHeapFreeRatio=100"));
+                // Payments in flight must fit the survivor space, or they are promoted and then
+                // marked.
+                "-XX:SurvivorRatio=5",
+                "-XX:TargetSurvivorRatio=90",
+                "-XX:G1ExpandByPercentOfAvailable=0",
+                "-XX:GCTimeRatio=1",
+                // G1 applies this after marking, while the garbage still counts as used. With a
+                // higher
+                // ratio, each cycle would expand the heap.
+                "-XX:MinHeapFreeRatio=20",
+                // Memory that is returned must be faulted in again, during a pause.
+                "-XX:MaxHeapFreeRatio=100"));
     if (youngMib == MAX_YOUNG_MIB) {
       // With seconds between collections, what survives two is permanent. Little else is promoted,
       // so marking need only start in a nearly full heap. It would otherwise never stop.
-      options.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=85"));
+      options.addAll(
+          List.of(
+              "-XX:MaxTenuringThreshold=1",
+              "-XX:-G1UseAdaptiveIHOP",
+              "-XX:InitiatingHeapOccupancyPercent=85"));
     }
     return options;
   }

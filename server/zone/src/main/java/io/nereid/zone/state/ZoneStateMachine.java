@@ -45,7 +45,7 @@ public final class ZoneStateMachine {
       @Nullable SignedLedgerHeader epochHeader,
       int unreleasedBlockCount) {}
 
-  private static final int MIN_SLICE_LEAVES = 128;
+  private static final int MIN_SLICE_LEAVES = 32;
 
   private final ZoneState state;
   private final int generation;
