@@ -31,6 +31,7 @@ import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -397,6 +399,103 @@ class MerchantServerIT {
     startRound(3);
 
     assertRoundsCompleted(4);
+  }
+
+  /**
+   * The first leader stops between storing an attempt and signing it, and resumes after the
+   * failure.
+   */
+  @Test
+  void pausedLeaderCannotPayARefundThatItsSuccessorHasFailed() {
+    assumeTrue(databaseType.equals("postgresql"), "a paused process can hold SQLite's lock");
+    Map<String, Integer> callCounts = new ConcurrentHashMap<>();
+    Map<String, Semaphore> pausedWorkers = new ConcurrentHashMap<>();
+    Runnable pauseAfterCommit =
+        () -> {
+          String worker = Thread.currentThread().getName();
+          boolean isCommitted = callCounts.merge(worker, 1, Integer::sum) % 2 == 0;
+          boolean isPaused =
+              switch (worker) {
+                case "merchant-credit-recorder" -> true;
+                case "merchant-payments" ->
+                    shop.database
+                        .call(sql -> new OutgoingPayments(sql).findRefund("r"))
+                        .filter(refund -> refund.attemptCount() > 0)
+                        .isPresent();
+                case "merchant-heartbeat", "merchant-expiry", "merchant-pruning" ->
+                    pausedWorkers.containsKey("merchant-payments");
+                default -> false;
+              };
+          if (isCommitted && isPaused) {
+            try {
+              pausedWorkers.computeIfAbsent(worker, _ -> new Semaphore(0)).acquire();
+            } catch (InterruptedException e) {
+              throw new IllegalStateException(e);
+            }
+          }
+        };
+    shop.pay(alice, 10, "order");
+    MerchantServer first =
+        shop.closeLater(
+            new MerchantServer(
+                new MerchantConfig(
+                    shop.copyWallet("first"), shop.signer, null, Set.of(), shop.eventRetention),
+                shop.closeLater(new Database(databaseUrl, pauseAfterCommit)),
+                new InetSocketAddress("127.0.0.1", 0),
+                null));
+    shop.url = first.getUrl();
+    shop.post("/v1/payouts", "p", createPayout("row", 1));
+    waitUntil(() -> shop.get("/v1/payouts/p"), payout -> payout.get("completed").asBoolean());
+    shop.post("/v1/refunds?wait_millis=0", "r", Map.of("payment_sequence", 1, "amount", 10));
+    waitUntil(pausedWorkers::size, count -> count == 5);
+
+    shop.startServer(shop.wallet, shop.database);
+    assertThat(shop.waitForWebhooks("refund_failed", 1).getFirst().at("/refund/reason").asString())
+        .isEqualTo("insufficient_funds");
+    shop.pay(alice, 100, "more");
+    assertThat(first.isLeader()).isTrue();
+    pausedWorkers.get("merchant-payments").release();
+    waitUntil(first::isLeader, isLeader -> !isLeader);
+
+    assertThat(joinFields(shop.get("/v1/balance"), "/balance", "/sequence")).isEqualTo("109 1");
+  }
+
+  @Test
+  void revokedKeyCancelsTheUnpaidAttemptsOfAnEarlierLeader() {
+    shop.createKey("support", null, ApiKey.Scope.PAYOUT);
+    shop.pay(alice, 10, "order");
+    try (Wallet copy = Wallet.open(shop.copyWallet("copy"), shop.signer)) {
+      copy.pay(alice.getAddress(), 1, "row0");
+    }
+    // As if a leader had attempted both rows, paid one, and crashed.
+    shop.database.callInTransaction(
+        sql -> {
+          new Payouts(sql).insertPayout("p", Hash.ZERO, 2);
+          OutgoingPayments payments = new OutgoingPayments(sql);
+          payments.insertPayments(
+              IntStream.range(0, 2)
+                  .mapToObj(
+                      i ->
+                          OutgoingPayment.ofPayoutRow(
+                              "p", i, new Payment(alice.getAddress(), 1, "row" + i)))
+                  .toList(),
+              "support");
+          return payments.startAttempts(
+              OutgoingPayment.Kind.PAYOUT, System.currentTimeMillis(), 1, 2);
+        });
+    runKeyCommand("revoke-key", "support");
+
+    shop.startServer(shop.wallet, shop.database);
+
+    shop.waitForWebhooks("payout_completed", 1);
+    assertThat(
+            joinFields(
+                shop.get("/v1/payouts/p/rows"),
+                "/rows/0/status",
+                "/rows/1/status",
+                "/rows/1/reason"))
+        .isEqualTo("final failed api_key_revoked");
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(9);
   }
 
   @Test

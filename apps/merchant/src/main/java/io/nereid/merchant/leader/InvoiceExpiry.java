@@ -1,14 +1,11 @@
 package io.nereid.merchant.leader;
 
-import io.nereid.client.ChannelViewer;
-import io.nereid.client.ZoneSealedException;
 import io.nereid.merchant.store.Event;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Invoices;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.Sql;
 import io.nereid.merchant.store.StoredInvoice;
-import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +14,7 @@ import java.util.List;
  * Expires invoices by the zone's clock, and only once every credit up to that time is recorded. So
  * neither a backlog nor this machine's clock makes a timely payment late.
  */
-record InvoiceExpiry(Lease lease, ChannelViewer viewer, Signal eventSignal) {
+record InvoiceExpiry(Lease lease, ZoneMonitor zone, Signal eventSignal) {
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
   /** Covers a block that has its time but is not released yet. */
@@ -26,16 +23,11 @@ record InvoiceExpiry(Lease lease, ChannelViewer viewer, Signal eventSignal) {
   private static final int BATCH_SIZE = 500;
 
   void expireInvoices() throws InterruptedException {
-    ChannelView view;
-    try {
-      view = viewer.getView();
-    } catch (ApiException | ZoneSealedException reportedByCreditRecorder) {
-      Thread.sleep(INTERVAL);
-      return;
-    }
+    ChannelView view = zone.findLatestView();
     // Gives the recorder time to reach the view.
     Thread.sleep(INTERVAL);
-    while (!Thread.currentThread().isInterrupted()
+    while (view != null
+        && !Thread.currentThread().isInterrupted()
         && lease.callFenced(sql -> expireBatch(sql, view)) > 0) {
       eventSignal.notifyWaiter();
     }

@@ -24,19 +24,22 @@ import java.util.concurrent.CompletionException;
 
 /**
  * Makes one attempt at a queued payment. The state chain pays each recipient and reference once, so
- * any server may repeat an attempt at any time.
+ * any server may repeat an attempt at any time. A payment fails only if the zone had passed the
+ * expiry of every earlier leader's transfer before the attempt began.
  */
 final class PaymentExecutor {
   static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Connection connection;
   private final AsyncWallet wallet;
+  private final ZoneMonitor zone;
   private final CompletableFuture<?> indexing;
 
-  PaymentExecutor(Wallet opened, Connection connection) {
+  PaymentExecutor(Wallet opened, Connection connection, ZoneMonitor zone) {
     AsyncWallet core = opened.await(CompletableFuture::completedFuture);
     this.connection = connection;
     this.wallet = core;
+    this.zone = zone;
     this.indexing = connection.submit(() -> core.synchronize(TIMEOUT));
   }
 
@@ -50,21 +53,27 @@ final class PaymentExecutor {
 
   /** Returns the payment with its new status. It fails only if the wallet has stopped. */
   CompletableFuture<OutgoingPayment> runAttempt(OutgoingPayments.Attempt attempt) {
-    if (attempt.isCancelled()) {
-      return CompletableFuture.completedFuture(failPayment(attempt, "api_key_revoked"));
-    }
+    boolean isCertain =
+        attempt.uncertainUntil() == 0 || attempt.uncertainUntil() < zone.getMinBlockTime();
+    // A cancelled attempt signs nothing, but it finds what an earlier one has paid.
+    long maxExpiry = attempt.isCancelled() ? 0 : attempt.maxExpiry();
+    OutgoingPayment payment = attempt.payment();
     return connection.submit(
         () ->
-            sendPayment(attempt.payment())
-                .thenApply(result -> applyResult(attempt, result))
-                .exceptionally(failure -> applyFailure(attempt, Futures.unwrap(failure))));
+            sendPayment(payment, maxExpiry)
+                .thenApply(result -> applyResult(attempt, result, isCertain))
+                .exceptionally(
+                    failure -> applyFailure(payment, Futures.unwrap(failure), isCertain)));
   }
 
-  private CompletableFuture<PaymentResult> sendPayment(OutgoingPayment payment) {
+  private CompletableFuture<PaymentResult> sendPayment(OutgoingPayment payment, long maxExpiry) {
     Long refundedSequence = payment.paymentSequence();
     if (refundedSequence == null) {
       return wallet.pay(
-          new Payment(payment.recipient(), payment.amount(), payment.reference()), TIMEOUT);
+          wallet.validatePayment(
+              new Payment(payment.recipient(), payment.amount(), payment.reference())),
+          maxExpiry,
+          TIMEOUT);
     }
     return new ChainSearch<>(wallet.getReader(), Chain.CREDITS)
         .readRange(refundedSequence, 1, Deadline.after(wallet.getNetwork().getLoop(), TIMEOUT))
@@ -74,11 +83,12 @@ final class PaymentExecutor {
                     Objects.requireNonNull(credits.getFirst().toReceipt()),
                     payment.amount(),
                     payment.id(),
+                    maxExpiry,
                     TIMEOUT));
   }
 
   private static OutgoingPayment applyResult(
-      OutgoingPayments.Attempt attempt, PaymentResult result) {
+      OutgoingPayments.Attempt attempt, PaymentResult result, boolean isCertain) {
     OutgoingPayment payment = attempt.payment();
     String transferId = result.debit() == null ? null : result.debit().transfer().id().toString();
     return switch (result.status()) {
@@ -89,30 +99,34 @@ final class PaymentExecutor {
       case ABANDONED -> {
         AbandonReason reason = Objects.requireNonNull(result.reason());
         String name = reason.name().toLowerCase(Locale.ROOT);
+        if (attempt.isCancelled()) {
+          yield failPayment(payment, "api_key_revoked", isCertain);
+        }
         yield switch (reason) {
           case LINK_DOWN, LINK_FULL, NET_DEBIT_CAP, EXPIRED, CONFLICT ->
               deferPayment(payment, name);
-          default -> failPayment(attempt, name);
+          default -> failPayment(payment, name, isCertain);
         };
       }
     };
   }
 
   /** Only a conflict proves that the payment was not made. */
-  private static OutgoingPayment applyFailure(OutgoingPayments.Attempt attempt, Throwable failure) {
+  private static OutgoingPayment applyFailure(
+      OutgoingPayment payment, Throwable failure, boolean isCertain) {
     return switch (failure) {
-      case ReferenceConflictException _ -> failPayment(attempt, "reference_conflict");
-      case ZoneSealedException _ -> deferPayment(attempt.payment(), "zone_sealed");
-      case ApiException _, VerificationException _ ->
-          deferPayment(attempt.payment(), "zone_unavailable");
+      case ReferenceConflictException _ -> failPayment(payment, "reference_conflict", isCertain);
+      case ZoneSealedException _ -> deferPayment(payment, "zone_sealed");
+      case ApiException _, VerificationException _ -> deferPayment(payment, "zone_unavailable");
       default -> throw new CompletionException(failure);
     };
   }
 
-  private static OutgoingPayment failPayment(OutgoingPayments.Attempt attempt, String reason) {
-    return attempt.isUncertain()
-        ? deferPayment(attempt.payment(), reason)
-        : attempt.payment().withOutcome(OutgoingPayment.Status.FAILED, reason, null);
+  private static OutgoingPayment failPayment(
+      OutgoingPayment payment, String reason, boolean isCertain) {
+    return isCertain
+        ? payment.withOutcome(OutgoingPayment.Status.FAILED, reason, null)
+        : deferPayment(payment, reason);
   }
 
   private static OutgoingPayment deferPayment(OutgoingPayment payment, String reason) {

@@ -9,7 +9,6 @@ import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.merchant.store.Payout;
 import io.nereid.merchant.store.Payouts;
 import io.nereid.merchant.store.Sql;
-import io.nereid.protocol.channel.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -32,14 +31,11 @@ final class PaymentScheduler {
   /** Any server may queue a payment, so the leader polls. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** How long after a takeover the zone may still sign a transfer of the former leader. */
-  private static final Duration UNCERTAINTY =
-      PaymentExecutor.TIMEOUT.multipliedBy(2).plusMillis(Transfer.MAX_LIFETIME_MILLIS);
-
   private static final Backoff RETRY_BACKOFF = new Backoff(500, 60_000);
 
   private final Lease lease;
   private final PaymentExecutor executor;
+  private final ZoneMonitor zone;
   private final Signal eventSignal;
   private final Signal outcomeSignal = new Signal();
   private final BlockingQueue<CompletableFuture<OutgoingPayment>> outcomes =
@@ -47,14 +43,14 @@ final class PaymentScheduler {
   private final Map<OutgoingPayment.Kind, Integer> inFlightCounts =
       new EnumMap<>(OutgoingPayment.Kind.class);
 
-  PaymentScheduler(Lease lease, PaymentExecutor executor, Signal eventSignal) {
+  private long maxExpiry;
+
+  PaymentScheduler(Lease lease, PaymentExecutor executor, ZoneMonitor zone, Signal eventSignal) {
     this.lease = lease;
     this.executor = executor;
+    this.zone = zone;
     this.eventSignal = eventSignal;
-    lease.runFenced(
-        sql ->
-            new OutgoingPayments(sql)
-                .recoverAttempts(System.currentTimeMillis() + UNCERTAINTY.toMillis()));
+    lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts());
   }
 
   void runRound() throws InterruptedException {
@@ -75,7 +71,9 @@ final class PaymentScheduler {
                         .noneMatch(kind -> new OutgoingPayments(sql).hasDuePayment(kind, now)))) {
       return;
     }
-    // Store, then send: the next leader knows every payment that this one may have signed.
+    // Store, then send: the next leader knows each payment that this one may sign, and until when
+    // the zone would accept it. A wrong estimate only delays payments.
+    maxExpiry = Math.max(maxExpiry, zone.estimateTime() + PaymentExecutor.TIMEOUT.toMillis());
     List<OutgoingPayments.Attempt> attempts =
         lease.callFenced(
             sql -> {
@@ -84,7 +82,7 @@ final class PaymentScheduler {
                   .flatMap(
                       kind ->
                           new OutgoingPayments(sql)
-                              .startAttempts(kind, now, getCapacity(kind)).stream())
+                              .startAttempts(kind, now, maxExpiry, getCapacity(kind)).stream())
                   .toList();
             });
     eventSignal.notifyWaiter();
@@ -101,7 +99,7 @@ final class PaymentScheduler {
   }
 
   private int getCapacity(OutgoingPayment.Kind kind) {
-    return kind == OutgoingPayment.Kind.PAYOUT && executor.isIndexing()
+    return !zone.isStarted() || (kind == OutgoingPayment.Kind.PAYOUT && executor.isIndexing())
         ? 0
         : WINDOW - inFlightCounts.getOrDefault(kind, 0);
   }

@@ -30,8 +30,9 @@ record Term(MerchantConfig config, Lease lease) {
     CreditFeed feed = new CreditFeed(config, workers, cursors.creditCursor());
     workers.startWorker(
         "credit-recorder", new CreditRecorder(config, lease, feed, eventSignal)::recordCredits);
-    workers.startWorker(
-        "expiry", new InvoiceExpiry(lease, feed.getViewer(), eventSignal)::expireInvoices);
+    ZoneMonitor zone = new ZoneMonitor(feed.getViewer());
+    workers.startWorker("zone-monitor", zone::sampleView);
+    workers.startWorker("expiry", new InvoiceExpiry(lease, zone, eventSignal)::expireInvoices);
     workers.startWorker("pruning", this::pruneEvents);
 
     WebhookEndpoint endpoint = config.webhook();
@@ -53,7 +54,8 @@ record Term(MerchantConfig config, Lease lease) {
     workers.runOnClose(wallet::close);
     workers.startWorker(
         "payments",
-        new PaymentScheduler(lease, new PaymentExecutor(wallet, connection), eventSignal)
+        new PaymentScheduler(
+                lease, new PaymentExecutor(wallet, connection, zone), zone, eventSignal)
             ::runRound);
   }
 

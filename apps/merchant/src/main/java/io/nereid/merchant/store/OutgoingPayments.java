@@ -15,10 +15,12 @@ public record OutgoingPayments(Sql sql) {
   /**
    * A payment that the leader has taken from the queue.
    *
-   * @param isUncertain a transfer of an earlier leader may still pay it
-   * @param isCancelled its API key was revoked before its first attempt
+   * @param maxExpiry the zone time after which no transfer of this attempt may be valid
+   * @param uncertainUntil the zone time until which a transfer of an earlier leader may pay it
+   * @param isCancelled its API key is revoked
    */
-  public record Attempt(OutgoingPayment payment, boolean isUncertain, boolean isCancelled) {}
+  public record Attempt(
+      OutgoingPayment payment, long maxExpiry, long uncertainUntil, boolean isCancelled) {}
 
   /**
    * Queues those of {@code payments} whose id and reference are unused, and returns their number.
@@ -74,20 +76,23 @@ public record OutgoingPayments(Sql sql) {
    * Queues the attempts of earlier leaders again, first in line. One that timed out may have left a
    * transfer too.
    */
-  public void recoverAttempts(long uncertainUntil) {
+  public void recoverAttempts() {
     sql.update(
-        "UPDATE outgoing_payments SET uncertain_until = ? WHERE due_at IS NOT NULL AND attempt_count > 0",
-        uncertainUntil);
+        "UPDATE outgoing_payments SET uncertain_until = max_expiry WHERE due_at IS NOT NULL AND max_expiry > uncertain_until");
     sql.update(
         "UPDATE outgoing_payments SET due_at = 0 WHERE kind IN ('REFUND', 'PAYOUT') AND due_at = ?",
         IN_FLIGHT);
   }
 
-  /** Takes up to {@code limit} due payments from the queue. */
-  public List<Attempt> startAttempts(OutgoingPayment.Kind kind, long timeMillis, int limit) {
+  /**
+   * Takes up to {@code limit} due payments from the queue. {@code maxExpiry} must not fall within
+   * an epoch.
+   */
+  public List<Attempt> startAttempts(
+      OutgoingPayment.Kind kind, long timeMillis, long maxExpiry, int limit) {
     return sql.query(
         """
-        UPDATE outgoing_payments SET due_at = ?, attempt_count = attempt_count + 1
+        UPDATE outgoing_payments SET due_at = ?, max_expiry = ?, attempt_count = attempt_count + 1
         WHERE (request_id, kind, row_index) IN (
           SELECT request_id, kind, row_index FROM outgoing_payments
           WHERE kind = ? AND due_at <= ? ORDER BY due_at, row_index LIMIT ?)
@@ -96,9 +101,11 @@ public record OutgoingPayments(Sql sql) {
         row ->
             new Attempt(
                 readPayment(row),
-                row.getLong("uncertain_until") > timeMillis,
-                row.getBoolean("revoked") && row.getInt("attempt_count") == 1),
+                maxExpiry,
+                row.getLong("uncertain_until"),
+                row.getBoolean("revoked")),
         IN_FLIGHT,
+        maxExpiry,
         kind.name(),
         timeMillis,
         limit);

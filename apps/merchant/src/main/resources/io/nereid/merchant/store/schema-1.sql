@@ -72,7 +72,9 @@ CREATE TABLE outgoing_payments (
   -- The next attempt. The largest BIGINT during one, and NULL once it is final or failed.
   due_at BIGINT,
   attempt_count BIGINT NOT NULL DEFAULT 0,
-  -- Until then, a transfer of an earlier leader may still pay it.
+  -- In zone time: no transfer of its latest attempts is valid after it.
+  max_expiry BIGINT NOT NULL DEFAULT 0,
+  -- The same for the attempts of all earlier leaders.
   uncertain_until BIGINT NOT NULL DEFAULT 0,
   status TEXT NOT NULL DEFAULT 'QUEUED',
   reason TEXT,

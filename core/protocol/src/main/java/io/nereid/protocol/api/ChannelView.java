@@ -24,4 +24,11 @@ public record ChannelView(
     Int128 balance,
     boolean exiting,
     long blockHeight,
-    long zoneTime) {}
+    long zoneTime) {
+  public static final long MAX_TIME_LEAD_MILLIS = 10_000;
+
+  /** Returns a time that no later block is before, so a transfer that expires earlier is void. */
+  public long computeMinBlockTime() {
+    return zoneTime - MAX_TIME_LEAD_MILLIS;
+  }
+}

@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * longer be.
  */
 public final class OrphanedTransfers {
-  /**
-   * A zone reports a time at most this far ahead of its last block's, which no leader goes below.
-   */
-  private static final long MAX_ZONE_TIME_LEAD_MILLIS = 10_000;
 
   private static final TrieKey KEY = TrieKey.ofName("orphans");
 
@@ -81,8 +77,7 @@ public final class OrphanedTransfers {
   public void removeExpired(ChannelView view) {
     removeWithSuccessors(
         terms ->
-            terms.sequence() > view.sequence()
-                && view.zoneTime() > terms.expiresAt() + MAX_ZONE_TIME_LEAD_MILLIS);
+            terms.sequence() > view.sequence() && view.computeMinBlockTime() > terms.expiresAt());
   }
 
   void add(Submission submission) {

@@ -113,10 +113,20 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Like {@link #pay(Payment, Duration)}, for a payment that this wallet has validated. */
   public CompletableFuture<PaymentResult> pay(ValidPayment valid, Duration timeout) {
+    return pay(valid, Long.MAX_VALUE, timeout);
+  }
+
+  /**
+   * Like {@link #pay(ValidPayment, Duration)}, but no transfer of this call is valid after the zone
+   * time {@code maxExpiry}, however long this process is paused. From then on, an unpaid payment is
+   * abandoned as expired.
+   */
+  public CompletableFuture<PaymentResult> pay(
+      ValidPayment valid, long maxExpiry, Duration timeout) {
     Payment payment = valid.payment;
     return enqueue(
         payment,
-        new PaymentCall.Terms(payment.toKey().reference(), Long.MAX_VALUE, null),
+        new PaymentCall.Terms(payment.toKey().reference(), Long.MAX_VALUE, maxExpiry, null),
         null,
         timeout);
   }
@@ -128,7 +138,7 @@ public final class AsyncWallet implements AutoCloseable {
     requireValidRecipient(terms.merchant());
     return enqueue(
         Payment.fromInvoice(invoice),
-        new PaymentCall.Terms(terms.reference(), terms.expiresAt(), null),
+        new PaymentCall.Terms(terms.reference(), terms.expiresAt(), Long.MAX_VALUE, null),
         null,
         timeout);
   }
@@ -139,6 +149,12 @@ public final class AsyncWallet implements AutoCloseable {
    */
   public CompletableFuture<PaymentResult> refund(
       Receipt received, long amount, String key, Duration timeout) {
+    return refund(received, amount, key, Long.MAX_VALUE, timeout);
+  }
+
+  /** Refunds with the {@code maxExpiry} of {@link #pay(ValidPayment, long, Duration)}. */
+  public CompletableFuture<PaymentResult> refund(
+      Receipt received, long amount, String key, long maxExpiry, Duration timeout) {
     Transfer original = received.terms();
     if (!original.recipient().equals(getAddress())) {
       throw new IllegalArgumentException(
@@ -148,7 +164,7 @@ public final class AsyncWallet implements AutoCloseable {
     requireValidRecipient(refund.recipient());
     return enqueue(
         refund,
-        new PaymentCall.Terms(refund.reference(), Long.MAX_VALUE, received),
+        new PaymentCall.Terms(refund.reference(), Long.MAX_VALUE, maxExpiry, received),
         network.verifyReceipt(received, timeout),
         timeout);
   }

@@ -14,9 +14,10 @@ final class PaymentCall {
    * What the transfer carries, and the conditions that are checked when it is signed.
    *
    * @param notAfter the zone time at which an invoice expires
+   * @param maxExpiry the call sends no transfer that is valid after this zone time
    * @param refunded for a refund, the receipt of the refunded payment
    */
-  record Terms(String signedReference, long notAfter, @Nullable Receipt refunded) {}
+  record Terms(String signedReference, long notAfter, long maxExpiry, @Nullable Receipt refunded) {}
 
   /** Its position in the order of the calls. */
   final long number;

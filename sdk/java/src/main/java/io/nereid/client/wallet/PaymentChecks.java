@@ -38,6 +38,9 @@ record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
     if (wallet.clock().getTimeMillis() > call.terms.notAfter()) {
       return PaymentResult.ofAbandonment(payment, AbandonReason.INVOICE_EXPIRED, null);
     }
+    if (wallet.clock().getTimeMillis() >= call.terms.maxExpiry()) {
+      return PaymentResult.ofAbandonment(payment, AbandonReason.EXPIRED, null);
+    }
     Receipt original = call.terms.refunded();
     if (original != null) {
       Int128 refunded = pipeline.sumRefunds(payment.recipient(), original.debit().transfer().id());

@@ -190,7 +190,7 @@ final class Pipeline {
             payment.amount(),
             store.getSignedSequence() + 1,
             getLastStateHash(),
-            clock.getTimeMillis() + LIFETIME_MILLIS,
+            Math.min(clock.getTimeMillis() + LIFETIME_MILLIS, call.terms.maxExpiry()),
             call.terms.signedReference(),
             opening);
     append(
@@ -210,6 +210,7 @@ final class Pipeline {
             .take(
                 terms ->
                     terms.priorStateHash().equals(lastHash)
+                        && terms.expiresAt() <= call.terms.maxExpiry()
                         && terms.amount() == call.payment.amount()
                         && Payment.fromTransfer(terms).toKey().equals(call.key));
     orphan.ifPresent(submission -> append(call, TrackedTransfer.fromOrphan(submission)));

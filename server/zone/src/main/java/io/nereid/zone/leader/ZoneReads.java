@@ -14,7 +14,6 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
-import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
@@ -47,7 +46,7 @@ public final class ZoneReads {
    * block's. If this leader's clock is ahead, a later date would block the channel until it
    * arrives.
    */
-  private static final long MAX_TIME_LEAD_MILLIS = Transfer.MAX_LIFETIME_MILLIS / 3;
+  private static final long MAX_TIME_LEAD_MILLIS = ChannelView.MAX_TIME_LEAD_MILLIS;
 
   private final ZoneContext context;
   private final ScopedLoop loop;
