@@ -28,6 +28,7 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Simulation;
 import java.awt.image.BufferedImage;
@@ -44,6 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.imageio.ImageIO;
@@ -189,30 +191,24 @@ class MerchantTest {
     WebhookSecret secret = WebhookSecret.generate(simulation.getRandom());
     List<Long> accepted = new ArrayList<>();
     int[] requestCount = new int[1];
-    simulation.addNode(
-        new Topology.Node(NodeId.ofWatchtower(99), "merchant", 1, "http://merchant"),
-        env ->
-            env.router()
-                .addRoute(
-                    "POST",
-                    "/hooks",
-                    (exchange, _) -> {
-                      Map<String, String> headers = exchange.getRequest().headers();
-                      WebhookEvent event =
-                          WebhookSecret.parse(secret.encode())
-                              .verify(
-                                  headers.get("webhook-id"),
-                                  headers.get("webhook-timestamp"),
-                                  "v1,b3RoZXI= " + headers.get("webhook-signature"),
-                                  exchange.getRequest().body().array(),
-                                  getTime());
-                      assertThat(storedSequence).isGreaterThanOrEqualTo(event.data().sequence());
-                      boolean accept = ++requestCount[0] % 3 != 1;
-                      if (accept) {
-                        accepted.add(event.data().sequence());
-                      }
-                      exchange.respond(accept ? 204 : 500, Map.of(), new byte[0]);
-                    }));
+    startEndpoint(
+        request -> {
+          Map<String, String> headers = request.headers();
+          WebhookEvent event =
+              WebhookSecret.parse(secret.encode())
+                  .verify(
+                      headers.get("webhook-id"),
+                      headers.get("webhook-timestamp"),
+                      "v1,b3RoZXI= " + headers.get("webhook-signature"),
+                      request.body().array(),
+                      getTime());
+          assertThat(storedSequence).isGreaterThanOrEqualTo(event.data().sequence());
+          boolean accept = ++requestCount[0] % 3 != 1;
+          if (accept) {
+            accepted.add(event.data().sequence());
+          }
+          return accept;
+        });
     WebhookEndpoint endpoint = new WebhookEndpoint(URI.create("http://merchant/hooks"), secret, 1);
     createForwarder(endpoint).run(shop.getHost().getDisk().openDirectory("listen"), null);
     alice.joinAll(alice.startPayments(shop, "a", 3));
@@ -377,6 +373,22 @@ class MerchantTest {
 
   private WebhookEndpoint startEndpoint(
       List<Long> accepted, long[] rejectedSequence, int concurrency) {
+    startEndpoint(
+        request -> {
+          long sequence = Json.decode(request.body().array(), WebhookEvent.class).data().sequence();
+          boolean accept = sequence != rejectedSequence[0];
+          if (accept) {
+            accepted.add(sequence);
+          }
+          return accept;
+        });
+    return new WebhookEndpoint(
+        URI.create("http://merchant/hooks"),
+        WebhookSecret.generate(simulation.getRandom()),
+        concurrency);
+  }
+
+  private void startEndpoint(Predicate<HttpRequest> isAccepted) {
     simulation.addNode(
         new Topology.Node(NodeId.ofWatchtower(99), "merchant", 1, "http://merchant"),
         env ->
@@ -385,20 +397,11 @@ class MerchantTest {
                     "POST",
                     "/hooks",
                     (exchange, _) -> {
-                      long sequence =
-                          Json.decode(exchange.getRequest().body().array(), WebhookEvent.class)
-                              .data()
-                              .sequence();
-                      boolean accept = sequence != rejectedSequence[0];
-                      if (accept) {
-                        accepted.add(sequence);
-                      }
-                      exchange.respond(accept ? 204 : 500, Map.of(), new byte[0]);
+                      exchange.respond(
+                          isAccepted.test(exchange.getRequest()) ? 204 : 500,
+                          Map.of(),
+                          new byte[0]);
                     }));
-    return new WebhookEndpoint(
-        URI.create("http://merchant/hooks"),
-        WebhookSecret.generate(simulation.getRandom()),
-        concurrency);
   }
 
   private WebhookForwarder createForwarder(WebhookEndpoint endpoint) {

@@ -3,11 +3,12 @@ package io.nereid.testkit.bench;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.stream.LongStream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** Histograms of microseconds, and their forms in a report. */
-final class Histograms {
+public final class Histograms {
   private Histograms() {}
 
   static Histogram create() {
@@ -24,6 +25,12 @@ final class Histograms {
         getMillis(histogram, 99),
         getMillis(histogram, 99.9),
         getMillis(histogram, 100));
+  }
+
+  public static BenchReport.Percentiles summarizeNanos(LongStream nanos) {
+    Histogram histogram = create();
+    nanos.forEach(value -> recordNanos(histogram, value));
+    return summarize(histogram);
   }
 
   static double getMillis(Histogram histogram, double percentile) {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Measures a local cluster's CPU time, memory and disk growth, from its construction on. */
-final class ResourceMonitor {
+public final class ResourceMonitor {
   private static final class NodeUsage {
     Duration initialCpuTime = Duration.ZERO;
     long initialDiskBytes;
@@ -95,7 +95,7 @@ final class ResourceMonitor {
   }
 
   /** Returns empty if the process has ended, or if the system has no {@code /proc}. */
-  static Optional<Long> readPeakRssMib(long pid) {
+  public static Optional<Long> readPeakRssMib(long pid) {
     return readMaxField(pid, "status", "VmHWM|VmRSS").map(kib -> kib / 1_024);
   }
 

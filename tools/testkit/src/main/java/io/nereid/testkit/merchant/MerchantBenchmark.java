@@ -14,6 +14,7 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
+import io.nereid.testkit.bench.Histograms;
 import io.nereid.testkit.calls.CallFixture;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -166,11 +167,10 @@ public final class MerchantBenchmark {
     return new MerchantReport.Orders(
         options.rate,
         commits.length,
-        MerchantReport.Latency.fromNanos(
-            IntStream.range(warmUpCount, liveCount).mapToLong(latency)),
-        MerchantReport.Latency.fromNanos(
+        Histograms.summarizeNanos(IntStream.range(warmUpCount, liveCount).mapToLong(latency)),
+        Histograms.summarizeNanos(
             IntStream.range(warmUpCount, killIndex - options.rate).mapToLong(latency)),
-        MerchantReport.Latency.fromNanos(
+        Histograms.summarizeNanos(
             IntStream.range(warmUpCount, liveCount)
                 .mapToLong(index -> commitNanos.get(index) - schedule.applyAsLong(index))),
         IntStream.range(1, commits.length)
@@ -212,7 +212,7 @@ public final class MerchantBenchmark {
     } while (!payoutEnd.isDone());
     return new MerchantReport.Refunds(
         latencies.size(),
-        MerchantReport.Latency.fromNanos(latencies.stream().mapToLong(CompletableFuture::join)),
+        Histograms.summarizeNanos(latencies.stream().mapToLong(CompletableFuture::join)),
         options.payoutRowCount,
         (payoutEnd.join() - start) / 1e9);
   }

@@ -1,35 +1,19 @@
 package io.nereid.testkit.merchant;
 
-import java.util.stream.LongStream;
+import io.nereid.testkit.bench.BenchReport;
 
 /**
  * The results of a {@link MerchantBenchmark}, in which each of {@code orderCount} orders was
  * recorded once.
  */
 public record MerchantReport(Orders orders, Refunds refunds, CatchUp catchUp, long orderCount) {
-  /** Percentiles in milliseconds. */
-  public record Latency(double p50, double p99, double max) {
-    static Latency fromNanos(LongStream nanos) {
-      long[] sorted = nanos.map(value -> Math.max(0, value)).sorted().toArray();
-      return new Latency(
-          sorted[sorted.length / 2] / 1e6,
-          sorted[(int) (sorted.length * 0.99)] / 1e6,
-          sorted[sorted.length - 1] / 1e6);
-    }
-
-    @Override
-    public String toString() {
-      return "p50 %.0f ms, p99 %.0f ms, max %.0f ms".formatted(p50, p99, max);
-    }
-  }
-
   /** {@code longestGapSeconds} is between two commits, and covers the takeover. */
   public record Orders(
       int rate,
       int count,
-      Latency receiptToCommit,
-      Latency receiptToCommitBeforeKill,
-      Latency scheduleToCommit,
+      BenchReport.Percentiles receiptToCommit,
+      BenchReport.Percentiles receiptToCommitBeforeKill,
+      BenchReport.Percentiles scheduleToCommit,
       double longestGapSeconds) {
     @Override
     public String toString() {
@@ -43,19 +27,20 @@ public record MerchantReport(Orders orders, Refunds refunds, CatchUp catchUp, lo
           .formatted(
               count,
               rate,
-              receiptToCommit,
-              receiptToCommitBeforeKill,
-              scheduleToCommit,
+              formatLatency(receiptToCommit),
+              formatLatency(receiptToCommitBeforeKill),
+              formatLatency(scheduleToCommit),
               longestGapSeconds);
     }
   }
 
   /** {@code latency} runs from the scheduled request to the response with the final status. */
-  public record Refunds(int count, Latency latency, int payoutRowCount, double payoutSeconds) {
+  public record Refunds(
+      int count, BenchReport.Percentiles latency, int payoutRowCount, double payoutSeconds) {
     @Override
     public String toString() {
       return "%d refunds during a payout of %d rows in %.1f s: %s"
-          .formatted(count, payoutRowCount, payoutSeconds, latency);
+          .formatted(count, payoutRowCount, payoutSeconds, formatLatency(latency));
     }
   }
 
@@ -73,6 +58,11 @@ public record MerchantReport(Orders orders, Refunds refunds, CatchUp catchUp, lo
           .formatted(
               historyCount, apiSeconds, firstCommitSeconds, backlogCount, rate, peakMemoryMib);
     }
+  }
+
+  private static String formatLatency(BenchReport.Percentiles millis) {
+    return "p50 %.0f ms, p99 %.0f ms, max %.0f ms"
+        .formatted(millis.p50(), millis.p99(), millis.max());
   }
 
   public String toText() {

@@ -15,9 +15,9 @@ import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
+import io.nereid.testkit.bench.ResourceMonitor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -128,16 +128,10 @@ final class MerchantSite implements AutoCloseable {
   }
 
   /** Returns 0 on a system without {@code /proc}. */
-  long readPeakMemoryMib(int index) throws IOException {
-    Path status =
-        Path.of(
-            "/proc/" + Objects.requireNonNull(servers.get(index)).getHandle().pid() + "/status");
-    return !Files.exists(status)
-        ? 0
-        : Files.readAllLines(status).stream()
-            .filter(line -> line.startsWith("VmHWM:"))
-            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
-            .sum();
+  long readPeakMemoryMib(int index) {
+    return ResourceMonitor.readPeakRssMib(
+            Objects.requireNonNull(servers.get(index)).getHandle().pid())
+        .orElse(0L);
   }
 
   private String startLoadBalancer(NettyEventLoop loop, Consumer<String> onOrderCommitted) {
