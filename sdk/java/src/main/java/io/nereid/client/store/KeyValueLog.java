@@ -73,7 +73,6 @@ public final class KeyValueLog implements AutoCloseable {
 
   private final EventLoop loop;
   private final RecordLog log;
-  private final @Nullable SqliteMap sqlite;
   private final AtomicFile checkpointFile;
   private final TrieNodeCache namedNodes = new TrieNodeCache(MAX_CACHED_NAMED_NODES);
   private final TrieNodeCache sequenceNodes = new TrieNodeCache(MAX_CACHED_SEQUENCE_NODES);
@@ -85,8 +84,6 @@ public final class KeyValueLog implements AutoCloseable {
   /** Opens or creates the map in {@code directory}, as of its last durable commit. */
   public KeyValueLog(EventLoop loop, Disk directory) {
     this.loop = loop;
-    String sqliteFile = System.getProperty("nereid.sqliteStore");
-    this.sqlite = sqliteFile == null ? null : new SqliteMap(loop, sqliteFile);
     this.log = RecordLog.open(loop, directory.openDirectory("log"));
     this.checkpointFile = new AtomicFile(directory, "checkpoint");
     this.checkpointPosition = checkpointFile.read().map(CHECKPOINT_CODEC::decode).orElse(0L);
@@ -100,10 +97,6 @@ public final class KeyValueLog implements AutoCloseable {
   }
 
   public <T> @Nullable T get(TrieKey key, Class<T> type) {
-    if (sqlite != null) {
-      byte[] bytes = sqlite.get(key.bits);
-      return bytes == null ? null : Codec.of(type).decode(bytes);
-    }
     Hash keyBits = key.bits;
     for (long position = rootPosition; position != NO_POSITION; ) {
       TrieNode node = getNode(position);
@@ -118,10 +111,6 @@ public final class KeyValueLog implements AutoCloseable {
 
   /** Sets {@code key} at once for readers, and on disk with the next {@link #commit}. */
   public <T> void put(TrieKey key, Class<T> type, T value) {
-    if (sqlite != null) {
-      sqlite.put(key.bits, Codec.of(type).encode(value));
-      return;
-    }
     Hash keyBits = key.bits;
     List<Branch> branches = new ArrayList<>();
     int firstUnvisitedBit = 0;
@@ -149,10 +138,6 @@ public final class KeyValueLog implements AutoCloseable {
 
   /** Runs {@code callback} once every earlier {@link #put} is durable. All survive, or none. */
   public void commit(Runnable callback) {
-    if (sqlite != null) {
-      sqlite.commit(callback);
-      return;
-    }
     if (dirty) {
       dirty = false;
       long position = log.append(RECORD_CODEC.encode(new Commit(rootPosition)));
@@ -165,9 +150,6 @@ public final class KeyValueLog implements AutoCloseable {
 
   @Override
   public void close() {
-    if (sqlite != null) {
-      sqlite.close();
-    }
     log.close();
   }
 
