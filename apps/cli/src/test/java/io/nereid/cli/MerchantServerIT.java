@@ -156,6 +156,28 @@ class MerchantServerIT {
   }
 
   @Test
+  void classifiesTheCreditsOfOneBatchInOrder() {
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    createInvoice("order", 500);
+    server.close();
+    shop.pay(alice, 499, "order");
+    shop.pay(shop.createPayer("bob"), 500, "order");
+    shop.pay(shop.createPayer("carol"), 500, "order");
+    shop.pay(shop.createPayer("dave"), 501, "order");
+
+    shop.startServer(shop.wallet, shop.database);
+
+    shop.assertAllDelivered(4);
+    assertThat(shop.get("/v1/events").get("events").values())
+        .map(event -> joinFields(event, "/type", "/invoice/status", "/invoice/payment_sequence"))
+        .containsExactly(
+            "payment_wrong_amount open -",
+            "invoice_paid paid 2",
+            "payment_duplicate paid 2",
+            "payment_duplicate paid 2");
+  }
+
+  @Test
   void keysAreScopedLimitedAndRevocable() {
     shop.startServer(shop.wallet, shop.database);
     shop.pay(alice, 1_000, "order");
@@ -376,7 +398,13 @@ class MerchantServerIT {
     }
 
     assertRoundsCompleted(8);
-    assertThat(Stream.of("", "merchant-credit-recorder", "merchant-payments").map(callCounts::get))
+    assertThat(
+            Stream.of(
+                    "",
+                    "merchant-credit-recorder",
+                    "merchant-refund-scheduler",
+                    "merchant-payout-scheduler")
+                .map(callCounts::get))
         .allMatch(count -> count > 13);
   }
 
@@ -417,13 +445,13 @@ class MerchantServerIT {
           boolean isPaused =
               switch (worker) {
                 case "merchant-credit-recorder" -> true;
-                case "merchant-payments" ->
+                case "merchant-refund-scheduler" ->
                     shop.database
                         .call(sql -> new OutgoingPayments(sql).findRefund("r"))
                         .filter(refund -> refund.attemptCount() > 0)
                         .isPresent();
                 case "merchant-heartbeat", "merchant-expiry", "merchant-pruning" ->
-                    pausedWorkers.containsKey("merchant-payments");
+                    pausedWorkers.containsKey("merchant-refund-scheduler");
                 default -> false;
               };
           if (isCommitted && isPaused) {
@@ -454,7 +482,7 @@ class MerchantServerIT {
         .isEqualTo("insufficient_funds");
     shop.pay(alice, 100, "more");
     assertThat(first.isLeader()).isTrue();
-    pausedWorkers.get("merchant-payments").release();
+    pausedWorkers.get("merchant-refund-scheduler").release();
     waitUntil(first::isLeader, isLeader -> !isLeader);
 
     assertThat(joinFields(shop.get("/v1/balance"), "/balance", "/sequence")).isEqualTo("109 1");

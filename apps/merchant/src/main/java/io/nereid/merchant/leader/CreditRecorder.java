@@ -34,34 +34,60 @@ record CreditRecorder(MerchantConfig config, Lease lease, CreditFeed feed, Signa
   }
 
   private void applyCredits(Sql sql, List<CreditRecord> credits) {
-    Map<String, StoredInvoice> invoices =
-        new Invoices(sql).findInvoices(credits.stream().map(CreditRecorder::getReference).toList());
+    Map<Long, StoredInvoice> paid =
+        new Invoices(sql)
+            .payInvoices(
+                credits.stream()
+                    .filter(credit -> credit.source() == CreditRecord.Source.PAYMENT)
+                    .map(CreditRecorder::toInvoiceCredit)
+                    .toList());
+    Map<String, StoredInvoice> others =
+        new Invoices(sql)
+            .findInvoices(
+                credits.stream()
+                    .filter(credit -> !paid.containsKey(credit.getCreditSequence()))
+                    .map(CreditRecorder::getReference)
+                    .toList());
     Amounts amounts = feed.getViewer().getAmounts();
-    List<StoredInvoice> paidInvoices = new ArrayList<>();
     List<OutgoingPayment> refunds = new ArrayList<>();
     List<Event> events = new ArrayList<>();
     for (CreditRecord credit : credits) {
-      StoredInvoice invoice = invoices.get(getReference(credit));
-      Event.Type type = classifyCredit(credit, invoice);
       HistoryEntry payment = HistoryEntry.fromCredit(credit, amounts);
+      StoredInvoice invoice = paid.get(payment.sequence());
+      Event.Type type = Event.Type.INVOICE_PAID;
+      if (invoice == null) {
+        invoice = findUnpayableInvoice(others, credit);
+        type = classifyCredit(credit, invoice);
+      }
       OutgoingPayment refund = null;
-      if (invoice != null && type == Event.Type.INVOICE_PAID) {
-        invoice = invoice.withPayment(payment.sequence());
-        invoices.put(invoice.reference(), invoice);
-        paidInvoices.add(invoice);
-      } else if (config.refundsAutomatically(type)) {
+      if (config.refundsAutomatically(type)) {
         // No idempotency key has a colon.
         refund = OutgoingPayment.ofRefund("auto:" + payment.sequence(), credit, payment.amount());
         refunds.add(refund);
       }
       events.add(Event.ofCredit(type, payment, invoice, refund));
     }
-    new Invoices(sql).markPaid(paidInvoices);
     new OutgoingPayments(sql).insertPayments(refunds, null);
     new Events(sql).appendEvents(events);
     new Events(sql).saveCreditCursor(credits.getLast().getCreditSequence());
   }
 
+  private static @Nullable StoredInvoice findUnpayableInvoice(
+      Map<String, StoredInvoice> invoices, CreditRecord credit) {
+    StoredInvoice stored = invoices.get(getReference(credit));
+    if (stored == null) {
+      return null;
+    }
+    StoredInvoice invoice = stored.rewindTo(credit.getCreditSequence());
+    // If the credit could have paid it, it was created after the update, and so after the credit.
+    return invoice.status() == StoredInvoice.Status.OPEN
+            && invoice.amount() == credit.credit().state().amount()
+            && !isLate(credit, invoice)
+        ? null
+        : invoice;
+  }
+
+  /** Classifies a credit that has paid no invoice. */
   private static Event.Type classifyCredit(CreditRecord credit, @Nullable StoredInvoice invoice) {
     if (credit.source() != CreditRecord.Source.PAYMENT) {
       return Event.Type.DEPOSIT;
@@ -72,13 +98,20 @@ record CreditRecorder(MerchantConfig config, Lease lease, CreditFeed feed, Signa
     if (invoice.status() == StoredInvoice.Status.PAID) {
       return Event.Type.PAYMENT_DUPLICATE;
     }
-    if (invoice.status() == StoredInvoice.Status.EXPIRED
-        || Chain.CREDITS.getTime(credit) > invoice.parseExpiry().toEpochMilli()) {
-      return Event.Type.PAYMENT_LATE;
-    }
-    return credit.credit().state().amount() == invoice.amount()
-        ? Event.Type.INVOICE_PAID
-        : Event.Type.PAYMENT_WRONG_AMOUNT;
+    return isLate(credit, invoice) ? Event.Type.PAYMENT_LATE : Event.Type.PAYMENT_WRONG_AMOUNT;
+  }
+
+  private static boolean isLate(CreditRecord credit, StoredInvoice invoice) {
+    return invoice.status() == StoredInvoice.Status.EXPIRED
+        || Chain.CREDITS.getTime(credit) > invoice.parseExpiry().toEpochMilli();
+  }
+
+  private static Invoices.Credit toInvoiceCredit(CreditRecord credit) {
+    return new Invoices.Credit(
+        getReference(credit),
+        credit.credit().state().amount(),
+        Chain.CREDITS.getTime(credit),
+        credit.getCreditSequence());
   }
 
   private static String getReference(CreditRecord credit) {

@@ -57,7 +57,8 @@ public final class LeaderElection implements AutoCloseable {
     try {
       while (!isClosed) {
         try {
-          runTerm(runStandby());
+          Optional<Lease> lease = tryAcquireAbandoned(Lease.readState(database));
+          runTerm(lease.isPresent() ? lease.get() : runStandby());
         } catch (RuntimeException e) {
           LOG.warn("This server is now a standby: {}", e.toString());
           Thread.sleep(FAILURE_DELAY);
@@ -93,16 +94,21 @@ public final class LeaderElection implements AutoCloseable {
         previous = state;
         changeNanos = System.nanoTime();
       }
-      if (state.isFree()
-          || database.isDisconnected(state.holder())
-          || System.nanoTime() - changeNanos > LEASE_TIMEOUT.toNanos()) {
-        Optional<Lease> lease = Lease.tryAcquire(database, state);
-        if (lease.isPresent()) {
-          return lease.get();
-        }
+      Optional<Lease> lease =
+          System.nanoTime() - changeNanos > LEASE_TIMEOUT.toNanos()
+              ? Lease.tryAcquire(database, state)
+              : tryAcquireAbandoned(state);
+      if (lease.isPresent()) {
+        return lease.get();
       }
       workers.throwFailure(POLL_INTERVAL);
     }
+  }
+
+  private Optional<Lease> tryAcquireAbandoned(Lease.State state) {
+    return state.isFree() || database.isDisconnected(state.holder())
+        ? Lease.tryAcquire(database, state)
+        : Optional.empty();
   }
 
   private void runTerm(Lease lease) throws InterruptedException {

@@ -11,7 +11,6 @@ import io.nereid.merchant.store.Payouts;
 import io.nereid.merchant.store.Sql;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,20 +18,23 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 
 /**
- * Moves queued payments to the wallet, and their outcomes back. Each kind has its own window, so a
- * refund waits for at most one window of payout rows.
+ * Moves the queued payments of one kind to the wallet, and their outcomes back. Each kind has its
+ * own window and transactions, so a refund waits for at most one window of payout rows.
  */
 final class PaymentScheduler {
   private static final int WINDOW = 256;
+
+  /** A refund waits for the running transaction twice. */
+  private static final int MAX_ROWS_PER_COMMIT = 96;
 
   /** Any server may queue a payment, so the leader polls. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private static final Backoff RETRY_BACKOFF = new Backoff(500, 60_000);
 
+  private final OutgoingPayment.Kind kind;
   private final Lease lease;
   private final PaymentExecutor executor;
   private final ZoneMonitor zone;
@@ -40,35 +42,35 @@ final class PaymentScheduler {
   private final Signal outcomeSignal = new Signal();
   private final BlockingQueue<CompletableFuture<OutgoingPayment>> outcomes =
       new LinkedBlockingQueue<>();
-  private final Map<OutgoingPayment.Kind, Integer> inFlightCounts =
-      new EnumMap<>(OutgoingPayment.Kind.class);
-
+  private int inFlightCount;
   private long maxExpiry;
 
-  PaymentScheduler(Lease lease, PaymentExecutor executor, ZoneMonitor zone, Signal eventSignal) {
+  PaymentScheduler(
+      OutgoingPayment.Kind kind,
+      Lease lease,
+      PaymentExecutor executor,
+      ZoneMonitor zone,
+      Signal eventSignal) {
+    this.kind = kind;
     this.lease = lease;
     this.executor = executor;
     this.zone = zone;
     this.eventSignal = eventSignal;
-    lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts());
   }
 
   void runRound() throws InterruptedException {
-    outcomeSignal.await(POLL_INTERVAL);
+    if (outcomes.isEmpty()) {
+      outcomeSignal.await(POLL_INTERVAL);
+    }
     List<CompletableFuture<OutgoingPayment>> completed = new ArrayList<>();
-    outcomes.drainTo(completed);
+    outcomes.drainTo(completed, MAX_ROWS_PER_COMMIT);
     List<OutgoingPayment> attempted = completed.stream().map(CompletableFuture::join).toList();
-    attempted.forEach(payment -> inFlightCounts.merge(payment.kind(), -1, Integer::sum));
+    inFlightCount -= attempted.size();
     long now = System.currentTimeMillis();
-    List<OutgoingPayment.Kind> kinds =
-        Stream.of(OutgoingPayment.Kind.values()).filter(kind -> getCapacity(kind) > 0).toList();
+    int capacity = getCapacity();
     if (attempted.isEmpty()
-        && lease
-            .database()
-            .call(
-                sql ->
-                    kinds.stream()
-                        .noneMatch(kind -> new OutgoingPayments(sql).hasDuePayment(kind, now)))) {
+        && (capacity == 0
+            || !lease.database().call(sql -> new OutgoingPayments(sql).hasDuePayment(kind, now)))) {
       return;
     }
     // Store, then send: the next leader knows each payment that this one may sign, and until when
@@ -78,16 +80,11 @@ final class PaymentScheduler {
         lease.callFenced(
             sql -> {
               saveOutcomes(sql, attempted, now);
-              return kinds.stream()
-                  .flatMap(
-                      kind ->
-                          new OutgoingPayments(sql)
-                              .startAttempts(kind, now, maxExpiry, getCapacity(kind)).stream())
-                  .toList();
+              return new OutgoingPayments(sql).startAttempts(kind, now, maxExpiry, capacity);
             });
     eventSignal.notifyWaiter();
+    inFlightCount += attempts.size();
     for (OutgoingPayments.Attempt attempt : attempts) {
-      inFlightCounts.merge(attempt.payment().kind(), 1, Integer::sum);
       CompletableFuture<OutgoingPayment> outcome = executor.runAttempt(attempt);
       var _ =
           outcome.whenComplete(
@@ -98,10 +95,10 @@ final class PaymentScheduler {
     }
   }
 
-  private int getCapacity(OutgoingPayment.Kind kind) {
+  private int getCapacity() {
     return !zone.isStarted() || (kind == OutgoingPayment.Kind.PAYOUT && executor.isIndexing())
         ? 0
-        : WINDOW - inFlightCounts.getOrDefault(kind, 0);
+        : Math.min(MAX_ROWS_PER_COMMIT, WINDOW - inFlightCount);
   }
 
   private static void saveOutcomes(Sql sql, List<OutgoingPayment> attempted, long now) {

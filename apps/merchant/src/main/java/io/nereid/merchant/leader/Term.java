@@ -6,7 +6,10 @@ import io.nereid.client.merchant.WebhookEndpoint;
 import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.OutgoingPayment;
+import io.nereid.merchant.store.OutgoingPayments;
 import java.time.Duration;
+import java.util.Locale;
 
 /**
  * The leader's work in one epoch. Any failure ends the term, and the next one starts from the
@@ -52,11 +55,13 @@ record Term(MerchantConfig config, Lease lease) {
     Connection connection = workers.openConnection(config.wallet());
     Wallet wallet = Wallet.open(config.wallet(), config.signer(), _ -> connection);
     workers.runOnClose(wallet::close);
-    workers.startWorker(
-        "payments",
-        new PaymentScheduler(
-                lease, new PaymentExecutor(wallet, connection, zone), zone, eventSignal)
-            ::runRound);
+    PaymentExecutor executor = new PaymentExecutor(wallet, connection, zone);
+    lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts());
+    for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
+      workers.startWorker(
+          kind.name().toLowerCase(Locale.ROOT) + "-scheduler",
+          new PaymentScheduler(kind, lease, executor, zone, eventSignal)::runRound);
+    }
   }
 
   private void pruneEvents() throws InterruptedException {

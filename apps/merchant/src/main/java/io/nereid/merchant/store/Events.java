@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.nereid.protocol.codec.Json;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The event log, whose sequences have no gaps. Only the leader writes it. */
 public record Events(Sql sql) {
+  private static final int MIN_PARALLEL_EVENTS = 500;
+
   /** An event with its JSON. */
   public record Stored(long sequence, String id, String json) {}
 
@@ -22,22 +24,22 @@ public record Events(Sql sql) {
     if (events.isEmpty()) {
       return;
     }
-    long sequence =
+    long first =
         sql.queryLong(
                 "UPDATE leader SET last_event = last_event + ? RETURNING last_event", events.size())
-            - events.size();
-    List<Body> bodies = new ArrayList<>();
-    for (Event event : events) {
-      bodies.add(new Body(++sequence, event));
-    }
+            - events.size()
+            + 1;
+    // Every other transaction of the leader waits for this one.
+    IntStream indices = IntStream.range(0, events.size());
+    List<Stored> rows =
+        (events.size() >= MIN_PARALLEL_EVENTS ? indices.parallel() : indices)
+            .mapToObj(index -> encodeEvent(first + index, events.get(index)))
+            .toList();
     long now = System.currentTimeMillis();
     sql.updateRows(
         "INSERT INTO events VALUES :rows",
-        bodies,
-        body ->
-            new Object[] {
-              body.sequence, now, body.event.id(), Json.MAPPER.writeValueAsString(body)
-            });
+        rows,
+        row -> new Object[] {row.sequence, now, row.id, row.json});
   }
 
   public List<Stored> listEventsAfter(long sequence, int limit) {
@@ -74,6 +76,11 @@ public record Events(Sql sql) {
         first,
         Math.min(maxSequence, first + limit - 1),
         timeMillis);
+  }
+
+  private static Stored encodeEvent(long sequence, Event event) {
+    return new Stored(
+        sequence, event.id(), Json.MAPPER.writeValueAsString(new Body(sequence, event)));
   }
 
   static Stored readEvent(ResultSet row) throws SQLException {

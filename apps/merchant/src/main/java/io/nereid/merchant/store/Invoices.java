@@ -6,11 +6,17 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** The table of invoices, by canonical reference. Only the leader changes a status. */
 public record Invoices(Sql sql) {
+  /** A credit with the canonical {@code reference}, and the time of its block. */
+  public record Credit(String reference, long amount, long timeMillis, long sequence) {}
+
   /** Inserts those of {@code invoices} whose reference is new. */
   public void insertInvoices(List<Invoice.Terms> invoices) {
     // One order of insertion keeps two servers from deadlocking.
@@ -25,9 +31,7 @@ public record Invoices(Sql sql) {
 
   /** Returns a mutable map of the invoices that have one of {@code references}. */
   public Map<String, StoredInvoice> findInvoices(List<String> references) {
-    // A payer's reference may hold a NUL, which PostgreSQL rejects and no invoice has.
-    List<String> storable =
-        references.stream().filter(reference -> reference.indexOf(0) < 0).toList();
+    List<String> storable = references.stream().filter(Invoices::isStorable).toList();
     Map<String, StoredInvoice> invoices = new HashMap<>();
     sql.queryByKeys(
             "SELECT * FROM invoices WHERE reference IN (:keys)", Invoices::readInvoice, storable)
@@ -35,11 +39,33 @@ public record Invoices(Sql sql) {
     return invoices;
   }
 
-  public void markPaid(List<StoredInvoice> invoices) {
-    sql.updateRows(
-        "UPDATE invoices SET status = 'PAID', payment_sequence = paid.column2 FROM (VALUES :rows) AS paid WHERE reference = paid.column1",
-        invoices,
-        invoice -> new Object[] {invoice.reference(), invoice.paymentSequence()});
+  /**
+   * Pays each open invoice with the first of {@code credits} that is timely and has its amount.
+   * Returns those invoices by that credit's sequence.
+   */
+  public Map<Long, StoredInvoice> payInvoices(List<Credit> credits) {
+    Map<Long, StoredInvoice> paid = new HashMap<>();
+    // A test for 'OPEN' would let the planner scan the index of open invoices.
+    // An invoice has one amount, and a later credit is no more timely, so at most one row matches
+    // it.
+    Set<Map.Entry<String, Long>> seen = new HashSet<>();
+    sql.queryRows(
+            """
+        UPDATE invoices SET status = 'PAID', payment_sequence = credit.column4 FROM (VALUES :rows) AS credit
+        WHERE reference = credit.column1 AND amount = credit.column2 AND expires_at >= credit.column3 AND payment_sequence IS NULL AND status <> 'EXPIRED'
+        RETURNING reference, amount, description, expires_at, status, payment_sequence
+        """,
+            credits.stream()
+                .filter(
+                    credit ->
+                        isStorable(credit.reference)
+                            && seen.add(Map.entry(credit.reference, credit.amount)))
+                .toList(),
+            credit ->
+                new Object[] {credit.reference, credit.amount, credit.timeMillis, credit.sequence},
+            Invoices::readInvoice)
+        .forEach(invoice -> paid.put(Objects.requireNonNull(invoice.paymentSequence()), invoice));
+    return paid;
   }
 
   /**
@@ -56,6 +82,11 @@ public record Invoices(Sql sql) {
         Invoices::readInvoice,
         timeMillis,
         limit);
+  }
+
+  /** A payer's reference may hold a NUL, which PostgreSQL rejects and no invoice has. */
+  private static boolean isStorable(String reference) {
+    return reference.indexOf(0) < 0;
   }
 
   private static StoredInvoice readInvoice(ResultSet row) throws SQLException {

@@ -25,7 +25,7 @@ public record OutgoingPayment(
     Status status,
     @Nullable String reason,
     @Nullable String transferId) {
-  /** In order of priority. */
+  /** Each has its own queue. */
   public enum Kind {
     REFUND,
     PAYOUT

@@ -5,12 +5,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,8 @@ public record Sql(Connection connection) {
   public interface RowReader<T> {
     T readRow(ResultSet row) throws SQLException;
   }
+
+  private record Chunk(String text, List<@Nullable Object> parameters) {}
 
   /** Returns the number of changed rows. */
   public int update(String statement, @Nullable Object... parameters) {
@@ -63,14 +65,17 @@ public record Sql(Connection connection) {
   /** Like {@link #update}, with a tuple for each of {@code items} in place of {@code :rows}. */
   public <T> int updateRows(
       String statement, List<T> items, Function<T, @Nullable Object[]> toRow) {
-    int count = 0;
-    for (List<T> chunk : splitIntoChunks(items)) {
-      Object[] parameters = chunk.stream().map(toRow).flatMap(Arrays::stream).toArray();
-      String tuple = "(" + repeatWithCommas("?", parameters.length / chunk.size()) + ")";
-      count +=
-          update(statement.replace(":rows", repeatWithCommas(tuple, chunk.size())), parameters);
-    }
-    return count;
+    return expandRows(statement, items, toRow)
+        .mapToInt(chunk -> update(chunk.text, chunk.parameters.toArray()))
+        .sum();
+  }
+
+  /** Like {@link #updateRows}, for a statement that returns rows. */
+  public <T, R> List<R> queryRows(
+      String statement, List<T> items, Function<T, @Nullable Object[]> toRow, RowReader<R> reader) {
+    return expandRows(statement, items, toRow)
+        .flatMap(chunk -> query(chunk.text, reader, chunk.parameters.toArray()).stream())
+        .toList();
   }
 
   /** Like {@link #query}, with the list {@code keys} in place of {@code :keys}. */
@@ -110,6 +115,19 @@ public record Sql(Connection connection) {
     for (int i = 0; i < parameters.length; i++) {
       prepared.setObject(i + 1, parameters[i]);
     }
+  }
+
+  private static <T> Stream<Chunk> expandRows(
+      String statement, List<T> items, Function<T, @Nullable Object[]> toRow) {
+    return splitIntoChunks(items).stream()
+        .map(
+            chunk -> {
+              List<@Nullable Object> parameters = new ArrayList<>();
+              chunk.forEach(item -> Collections.addAll(parameters, toRow.apply(item)));
+              String tuple = "(" + repeatWithCommas("?", parameters.size() / chunk.size()) + ")";
+              return new Chunk(
+                  statement.replace(":rows", repeatWithCommas(tuple, chunk.size())), parameters);
+            });
   }
 
   private static <T> List<List<T>> splitIntoChunks(List<T> items) {

@@ -27,7 +27,10 @@ public record StoredInvoice(
     return Instant.parse(expiresAt);
   }
 
-  public StoredInvoice withPayment(long sequence) {
-    return new StoredInvoice(reference, amount, description, expiresAt, Status.PAID, sequence);
+  /** Returns the invoice as it was before the credit {@code sequence}. */
+  public StoredInvoice rewindTo(long sequence) {
+    return paymentSequence == null || paymentSequence < sequence
+        ? this
+        : new StoredInvoice(reference, amount, description, expiresAt, Status.OPEN, null);
   }
 }
