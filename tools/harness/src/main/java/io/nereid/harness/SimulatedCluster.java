@@ -1,5 +1,7 @@
 package io.nereid.harness;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
@@ -121,6 +123,8 @@ public final class SimulatedCluster {
   private final Genesis genesis;
   private final Topology topology;
   private final Host client;
+  private final ZoneOptions zoneOptions;
+  private final Set<NodeId> upgradedNodes = new HashSet<>();
 
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
   private final List<Map<Integer, ReplicaKey>> zoneKeys = new ArrayList<>();
@@ -135,6 +139,7 @@ public final class SimulatedCluster {
   public SimulatedCluster(
       Simulation simulation, Options options, ZoneOptions zoneOptions, StoreOptions storeOptions) {
     this.simulation = simulation;
+    this.zoneOptions = zoneOptions;
     RandomGenerator random = simulation.getRandom();
     SigningKey ledgerKey = SigningKey.generate(random);
     treasuryKey = SigningKey.generate(random);
@@ -195,9 +200,7 @@ public final class SimulatedCluster {
                   GroupNode.start(
                       env,
                       genesis,
-                      topology,
-                      zoneOptions,
-                      (zone, generation) -> zoneKeys.get(zone).get(generation),
+                      topology, getZoneOptions(node.name()), (zone, generation) -> zoneKeys.get(zone).get(generation),
                       new ServerLatency());
             }
           });
@@ -266,9 +269,20 @@ public final class SimulatedCluster {
             simulation.getRandom()));
   }
 
+  /** Gives the next process of {@code node} the newest zone rules, or a longer fallback window. */
+  public void upgradeNode(NodeId node) {
+    upgradedNodes.add(node);
+  }
+
+  public ZoneOptions getZoneOptions(NodeId replica) {
+    return upgradedNodes.contains(replica)
+        ? new ZoneOptions(zoneOptions.snapshots(), zoneOptions.entriesPerUpload(), zoneOptions.maxChannels())
+        : zoneOptions;
+  }
+
   /** Returns how many blocks a sealed zone waits for attestations. */
   public long getFallbackWindow() {
-    return 2L * genesis.challengeWindow();
+    return 2L * genesis.challengeWindow() + (upgradedNodes.contains(NodeId.LEDGER) ? 4 : 0);
   }
 
   public List<Host> listReplicas(int zone) {

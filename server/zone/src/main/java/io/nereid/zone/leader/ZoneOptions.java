@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.replication.SnapshotPolicy;
 
@@ -11,8 +12,10 @@ import io.nereid.replication.SnapshotPolicy;
  *     entries, which bounds the replay of a rebuild
  * @param maxChannels from this channel count on, a payment opens another only from a rationed
  *     reserve
+ * @param maxRules the newest rules that it offers to its peers. Older ones stand for an earlier
+ *     release in the simulation
  */
-public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels) {
+public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
   public static final ZoneOptions DEFAULT =
       new ZoneOptions(SnapshotPolicy.DEFAULT, 2_000_000, 1_000_000);
 
@@ -22,6 +25,10 @@ public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int m
   public ZoneOptions {
     Ranges.requirePositive("entries_per_upload", entriesPerUpload);
     Ranges.require("max_channels", maxChannels, 1, 100_000_000);
+  }
+
+  public ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels) {
+    this(snapshots, entriesPerUpload, maxChannels, ExecutionRules.LATEST);
   }
 
   /** Returns the smallest heap limit that is safe with {@code maxChannels}. */

@@ -126,7 +126,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   @Override
   public int getSupportedVersion() {
-    return ExecutionRules.LATEST.getVersion();
+    return group.options().maxRules().getVersion();
   }
 
   @Override

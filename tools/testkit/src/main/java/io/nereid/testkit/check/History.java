@@ -1,5 +1,7 @@
 package io.nereid.testkit.check;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.channel.CreditOpening;
@@ -42,7 +44,8 @@ final class History {
 
   final TransferTable transfers = new TransferTable();
   final Map<Address, ChannelRecord> channels = new LinkedHashMap<>();
-  final long[] releasedHeights;
+  final Set<Integer> lostZones = new HashSet<>();
+ final long[] releasedHeights;
   final TimelyResolution resolution = new TimelyResolution(this);
   final Conservation conservation = new Conservation(this);
   private final List<Invariant> invariants;

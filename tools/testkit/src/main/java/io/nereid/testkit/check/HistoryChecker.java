@@ -275,6 +275,15 @@ public final class HistoryChecker {
     history.abandonUndecided(zone);
   }
 
+  /** Records that no server holds the history of {@code zone}, all of which has been recorded. */
+  public synchronized void recordLostHistory(int zone) {
+    history.lostZones.add(zone);
+  }
+
+  public synchronized boolean isHistoryLost(int zone) {
+    return history.lostZones.contains(zone);
+  }
+
   /** Returns the recipients of the transfers from {@code zone} that are still pending. */
   public synchronized List<Address> listPendingRecipients(int zone) {
     return history.conservation.listPendingRecipients(zone);

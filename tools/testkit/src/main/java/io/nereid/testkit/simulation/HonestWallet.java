@@ -1,5 +1,9 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.client.wallet.EvidenceBackup;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Chain;
+import java.util.concurrent.CompletableFuture;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.AbandonReason;
@@ -110,6 +114,31 @@ final class HonestWallet {
       context.traceEvent(host + " exits");
       runOnLoop(this::requestExit);
     }
+  }
+
+  void repeatExit() {
+    runOnLoop(this::requestExit);
+  }
+
+  /** Stores the channel's states and all its credits. It never completes if the host stops. */
+  CompletableFuture<Void> storeEvidence(Duration timeout) {
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    runOnLoop(
+        current ->
+            Futures.observe(
+                host.getLoop(),
+                current
+                    .synchronize(timeout)
+                    .thenCompose(_ -> current.getReader().readPage(Chain.CREDITS, 1, ChannelReader.MAX_PAGE_SIZE, timeout))
+                    .thenCompose(
+                        page -> current.importEvidence(
+                                EvidenceBackup.create(current.getNetwork().getNetworkId(), getAddress(), null, page.records()), timeout)),
+                stored::complete,
+                failure -> {
+                  context.requireApiError("synchronize", failure);
+                  stored.completeExceptionally(failure);
+                }));
+    return stored;
   }
 
   private void openWallet(Host started) {

@@ -107,7 +107,11 @@ final class MaliciousWallet {
     this.loop = network.getLoop();
   }
 
-  void runAttack() {
+  ReadCredentials getOwner() {
+ return owner;
+}
+
+ void runAttack() {
     Attack attack =
         context.getRandom().nextInt(3) == 0
             ? Attack.DOUBLE_SPEND

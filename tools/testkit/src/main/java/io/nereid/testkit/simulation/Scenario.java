@@ -1,5 +1,8 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.zone.state.ExecutionRules;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.replication.SnapshotPolicy;
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
  * @param faultGapMillis the mean time between two faults of a round
  * @param minRoundCount rounds of faults; more follow while an incident lasts
  * @param incidents by zone
+ * @param hasReadFlood whether an overload of the watchtowers' reads follows the heal
  */
 public record Scenario(
     SimulatedCluster.Options cluster,
@@ -39,7 +43,7 @@ public record Scenario(
     int minRoundCount,
     List<Incident> incidents,
     boolean losesWatchtower,
-    boolean hasExits) {
+    boolean hasExits, boolean hasReadFlood) {
 
   /** What happens to one whole zone, beside the faults of single hosts and links. */
   public enum Incident {
@@ -61,7 +65,9 @@ public record Scenario(
     /** Like {@link #DESTRUCTION}, and two of its watchtowers are away until the fallback begins. */
     TWO_WATCHTOWERS_LOST,
     /** The zone and all its watchtowers stop. The watchtowers return after the fallback begins. */
-    ALL_WATCHTOWERS_LOST;
+    ALL_WATCHTOWERS_LOST,
+    /** The zone and all its watchtowers lose their disks for good, and only wallets hold evidence. */
+    ALL_DISKS_LOST;
 
     boolean destroysReplicas() {
       return this == REBUILD
@@ -72,7 +78,7 @@ public record Scenario(
 
     /** Returns whether the zone needs watchtowers that no other zone depends on. */
     boolean losesWatchtowerQuorum() {
-      return this == TWO_WATCHTOWERS_LOST || this == ALL_WATCHTOWERS_LOST;
+      return this == TWO_WATCHTOWERS_LOST || this == ALL_WATCHTOWERS_LOST || this == ALL_DISKS_LOST;
     }
   }
 
@@ -88,18 +94,29 @@ public record Scenario(
             .withBond(random.nextInt(5) == 0 ? 3 * Wallets.DEPOSIT / 10 : 100 * Wallets.DEPOSIT);
     boolean isSmall = random.nextInt(4) > 0;
     List<Fault> faults = Stream.of(Fault.values()).filter(_ -> random.nextInt(5) < 2).toList();
+    boolean losesAllDisks = cluster.zoneCount() > 1 && random.nextInt(12) == 0;
+    if (losesAllDisks) {
+      cluster = cluster.withGroupSize(1);
+    }
     List<Incident> incidents =
         Stream.generate(() -> drawIncident(random))
             .limit(cluster.zoneCount())
             .gather(Gatherers.windowFixed(cluster.groupSize()))
             .flatMap(Scenario::shareReplicaLoss)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (losesAllDisks) {
+      // Zone 0 may lose a single watchtower, and the audit needs the watchtowers of one zone.
+      incidents.set(1, Incident.ALL_DISKS_LOST);
+    }
+    boolean hasReadFlood = cluster.zoneCount() > 1 && random.nextInt(16) == 0;
+    ZoneOptions zoneOptions = isSmall ? drawZoneOptions(random) : ZoneOptions.DEFAULT;
     return new Scenario(
         incidents.stream().anyMatch(Incident::losesWatchtowerQuorum)
             ? cluster.withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount())
             : cluster,
-        isSmall ? drawZoneOptions(random) : ZoneOptions.DEFAULT,
-        isSmall ? drawStoreOptions(random) : StoreOptions.DEFAULT,
+        new ZoneOptions(zoneOptions.snapshots(), zoneOptions.entriesPerUpload(), zoneOptions.maxChannels(),
+            random.nextInt(6) == 0 ? ExecutionRules.V1 : ExecutionRules.LATEST),
+        isSmall || hasReadFlood ? drawStoreOptions(random, !hasReadFlood) : StoreOptions.DEFAULT,
         NetworkConditions.RELIABLE.withDelay(
             NetworkConditions.RELIABLE.minDelay(),
             Duration.ofMillis(Draws.drawElement(random, List.of(1, 1, 4, 15)))),
@@ -111,19 +128,23 @@ public record Scenario(
         Draws.drawElement(random, List.of(120, 300, 600)),
         faults.isEmpty() ? List.of(Fault.CRASH) : faults,
         Draws.drawElement(random, List.of(1, 1, 1, 1, 1, 2, 2, 4)),
-        incidents,
-        random.nextInt(6) == 0,
-        random.nextInt(3) == 0 || incidents.contains(Incident.LEDGER_CUTOFF));
+        List.copyOf(incidents), random.nextInt(6) == 0,
+        random.nextInt(3) == 0 || incidents.contains(Incident.LEDGER_CUTOFF), hasReadFlood);
+  }
+
+  boolean hasUpgrade() {
+    return zoneOptions.maxRules() != ExecutionRules.LATEST;
   }
 
   Duration getChallengeWindow() {
     return Duration.ofMillis((long) cluster.challengeWindow() * cluster.blockIntervalMillis());
   }
 
-  private static Incident drawIncident(RandomGenerator random) {
+  /** Draws any but the last, which at most one zone of a run has. */
+ private static Incident drawIncident(RandomGenerator random) {
     return random.nextInt(5) < 3
         ? Incident.NONE
-        : Incident.values()[random.nextInt(1, Incident.values().length)];
+        : Incident.values()[random.nextInt(1, Incident.values().length - 1)];
   }
 
   /** The zones of a group lose their replicas together. The operator may rebuild only some. */
@@ -149,12 +170,12 @@ public record Scenario(
     return new ZoneOptions(snapshots, entriesPerUpload, maxChannels);
   }
 
-  private static StoreOptions drawStoreOptions(RandomGenerator random) {
+  private static StoreOptions drawStoreOptions(RandomGenerator random, boolean hasCache) {
     int flushRecords = random.nextInt(64, 512);
     return new StoreOptions(
         flushRecords,
         random.nextInt(16 << 10, 128 << 10),
-        random.nextBoolean() ? 16 << 10 : 4 << 20,
+        hasCache ? Draws.drawElement(random, List.of(16 << 10, 4 << 20)) : 0,
         random.nextInt(16 << 10, 128 << 10),
         random.nextInt(1, 4),
         flushRecords % 3 * (128L << 10));

@@ -1,5 +1,6 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.simulator.Host;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.BatchFormat;
@@ -43,17 +44,31 @@ final class TrafficObserver {
   private final List<Submission> submissions = new ArrayList<>();
   private final List<DebitEvidence> debits = new ArrayList<>();
 
-  private int signedDebitCount;
+  private final int[] rulesVersions;
+ private final long[] lastTransferHeights;
+ private int signedDebitCount;
 
   TrafficObserver(RunContext context) {
     this.context = context;
-    this.durability = new DurabilityRules(context);
+    this.rulesVersions = new int[context.getZoneCount()];
+ this.lastTransferHeights = new long[context.getZoneCount()];
+ this.durability = new DurabilityRules(context);
     context.getSimulation().getNetwork().addMessageObserver(this::observeMessage);
     context.getSimulation().getNetwork().addResponseObserver(this::observeResponse);
   }
 
   int getSignedDebitCount() {
     return signedDebitCount;
+  }
+
+  /** Returns the newest rules that {@code zone} has signed, or 0 under the first ones. */
+  int getRulesVersion(int zone) {
+    return rulesVersions[zone];
+  }
+
+  /** Returns the highest block of {@code zone} that was signed with a debit or a credit. */
+  long getLastTransferHeight(int zone) {
+    return lastTransferHeights[zone];
   }
 
   /** Returns the last message of a random topic. */
@@ -96,11 +111,27 @@ final class TrafficObserver {
     headers.add(block.signedHeader());
     durability.checkSignedBlock(block);
     context.checker().recordSignedBlock(block);
+    int zone = block.header().zone();
     for (Entry entry : block.entries()) {
       signedDebitCount += entry instanceof Entry.Debit ? 1 : 0;
+      if (entry instanceof Entry.Debit || entry instanceof Entry.Credit) {
+        lastTransferHeights[zone] = Math.max(lastTransferHeights[zone], block.header().height());
+      } else if (entry instanceof Entry.StateDigest digest) {
+        observeRules(zone, digest.rulesVersion());
+      }
       if (entry instanceof Entry.Debit(SignedTransfer transfer, _, _)
           && transfer.terms().reference().equals(MaliciousWallet.INVALID_REFERENCE)) {
         context.reportViolation("P3", "InvalidNeverSigned", "a zone signed " + transfer);
+      }
+    }
+  }
+
+  private void observeRules(int zone, int version) {
+    rulesVersions[zone] = Math.max(rulesVersions[zone], version);
+    for (Host replica : context.cluster().listReplicas(zone)) {
+      if (context.cluster().getZoneOptions(replica.getNodeId()).maxRules().getVersion() < version) {
+        context.reportViolation(
+            "P4", "RollingUpgrade", "zone %d signed rules %d before %s had them".formatted(zone, version, replica));
       }
     }
   }

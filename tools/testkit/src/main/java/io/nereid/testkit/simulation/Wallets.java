@@ -1,5 +1,9 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.client.rpc.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.HashMap;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
@@ -28,6 +32,9 @@ final class Wallets {
   private final List<MaliciousWallet> maliciousWallets = new ArrayList<>();
   private final Map<Address, SigningKey> keys = new LinkedHashMap<>();
   private final Set<Integer> exitingZones = new HashSet<>();
+
+  /** By suspended zone, a wallet for the attacker's key, who keeps no evidence otherwise. */
+  private final Map<Integer, HonestWallet> restoredWallets = new HashMap<>();
 
   Wallets(RunContext context, TrafficObserver traffic) {
     this.context = context;
@@ -69,7 +76,7 @@ final class Wallets {
     int gapMillis = context.scenario().paymentGapMillis();
     context.repeatWhile(condition, gapMillis, this::runHonestStep);
     context.repeatWhile(
-        condition, 2 * gapMillis, () -> context.drawElement(maliciousWallets).runAttack());
+        condition, 2 * gapMillis, this::runAttack);
     if (context.scenario().hasExits()) {
       int zone = context.getRandom().nextInt(context.getZoneCount());
       scheduleExit(zone, exitPeriod, () -> fileStaleExit(zone));
@@ -82,7 +89,8 @@ final class Wallets {
 
   /** The fallback overpays an exit whose later debits nobody proves, which no rule can prevent. */
   private void scheduleExit(int zone, Duration maxDelay, Runnable exit) {
-    if (context.scenario().incidents().get(zone) != Scenario.Incident.ALL_WATCHTOWERS_LOST) {
+    Scenario.Incident incident = context.scenario().incidents().get(zone);
+ if (incident != Scenario.Incident.ALL_WATCHTOWERS_LOST && incident != Scenario.Incident.ALL_DISKS_LOST) {
       context.schedule(context.drawDuration(maxDelay), exit);
     }
   }
@@ -94,10 +102,45 @@ final class Wallets {
   /** Makes every owner in {@code zone} exit. */
   void exitZone(int zone) {
     if (exitingZones.add(zone)) {
-      honestWallets.stream()
-          .filter(wallet -> wallet.getAddress().zone() == zone)
-          .forEach(HonestWallet::startExit);
-      fileStaleExit(zone);
+      listWallets(zone).forEach(HonestWallet::startExit);
+      if (!isSuspended(zone)) {
+        fileStaleExit(zone);
+      }
+    }
+  }
+
+  /** Repeats the exits from a zone without servers after its seal, as docs/wallet.md asks. */
+  void repeatExits(int zone) {
+    listWallets(zone).forEach(HonestWallet::repeatExit);
+  }
+
+  /** Ends the payments and attacks from {@code zone}. */
+  void suspendZone(int zone) {
+    restoredWallets.put(zone, new HonestWallet(context, "restored-" + zone, maliciousWallets.get(zone).getOwner()));
+  }
+
+  /** Makes every owner in the suspended {@code zone} store all the evidence of their channel. */
+  CompletableFuture<Void> storeEvidence(int zone, Duration timeout) {
+    return Futures.joinAll(listWallets(zone).map(wallet -> wallet.storeEvidence(timeout)).toList());
+  }
+
+  /** Returns whether {@code host} has a wallet whose files may be the only copy of its evidence. */
+  boolean holdsLastEvidence(Host host) {
+    return isSuspended(honestWallets.get(listHosts().indexOf(host)).getAddress().zone());
+  }
+
+  private boolean isSuspended(int zone) {
+    return restoredWallets.containsKey(zone);
+  }
+
+  private Stream<HonestWallet> listWallets(int zone) {
+    return Stream.concat(honestWallets.stream(), restoredWallets.values().stream()).filter(wallet -> wallet.getAddress().zone() == zone);
+  }
+
+  private void runAttack() {
+    int zone = context.getRandom().nextInt(maliciousWallets.size());
+    if (!isSuspended(zone)) {
+      maliciousWallets.get(zone).runAttack();
     }
   }
 
@@ -109,7 +152,7 @@ final class Wallets {
   private void runHonestStep() {
     RandomGenerator random = context.getRandom();
     HonestWallet wallet = context.drawElement(honestWallets);
-    if (wallet.getOpenPayments().size() >= MAX_OPEN_PAYMENTS) {
+    if (wallet.getOpenPayments().size() >= MAX_OPEN_PAYMENTS || isSuspended(wallet.getAddress().zone())) {
       return;
     }
     Address sender = wallet.getAddress();

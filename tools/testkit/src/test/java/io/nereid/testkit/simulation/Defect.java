@@ -22,14 +22,26 @@ enum Defect {
   READ_FROM_DEPOSED_LEADER,
   APPROVAL_WITHOUT_TOTALS,
   RETIRED_KEY_TRUSTED,
-  NO_ACKNOWLEDGEMENT;
+  NO_ACKNOWLEDGEMENT,
+  SILENCE_PAYS,
+  NO_FALLBACK,
+  NO_LAST_BOOKS,
+  PROVEN_DEBIT_NOT_NETTED,
+  NO_DELIVERY,
+  DELIVERY_COUNTED_TWICE,
+  DELIVERY_BEFORE_LINK_CLOSE,
+  STALE_WATCHTOWER_READ,
+  RULES_CHANGE_BEFORE_LAST_UPGRADE,
+  NO_READ_PRIORITIES;
 
   private static final String REPLICATION = "io.nereid.replication.";
   private static final String LEDGER = "io.nereid.ledger.contract.";
   private static final String ZONE = "io.nereid.zone.";
   private static final String WATCHTOWER = "io.nereid.watchtower.";
 
-  List<CodePatch> listPatches() {
+  private static final ClassDesc READ_PRIORITY = ClassDesc.of("io.nereid.peer.watchtower.ReadPriority");
+
+ List<CodePatch> listPatches() {
     return switch (this) {
       case SIGNING_BEFORE_COMMIT ->
           List.of(
@@ -99,8 +111,29 @@ enum Defect {
                   "onReleased",
                   "exitCount",
                   (code, _) -> code.pop().iconst_0()));
-      case RETIRED_KEY_TRUSTED ->
-          List.of(
+      case SILENCE_PAYS ->
+          List.of(new CodePatch(LEDGER + "Exits", "advanceWindows", "isSealed", returnValue(true)), new CodePatch(LEDGER + "Exits", "isPayable", "isInFallback", returnValue(true)));
+      case NO_FALLBACK ->
+          List.of(new CodePatch(LEDGER + "ZoneState", "beginFallbackIfDue", "beginFallback", (code, _) -> code.pop2().pop()));
+      case NO_LAST_BOOKS ->
+          List.of(new CodePatch(LEDGER + "Contract", "checkLastBooks", "isSealed", returnValue(false)));
+      case PROVEN_DEBIT_NOT_NETTED ->
+          List.of(new CodePatch(LEDGER + "Deliveries", "recordPayment", "addDebt", (code, _) -> code.pop2().pop2()));
+      case NO_DELIVERY ->
+          List.of(new CodePatch(LEDGER + "Deliveries", "deliverOnLink", "signum", returnValue(true)));
+      case DELIVERY_COUNTED_TWICE ->
+          List.of(new CodePatch(LEDGER + "ExitValuation", "computeBalance", "isCoveredByBooks", (code, _) -> code.pop2().iconst_1()));
+      case DELIVERY_BEFORE_LINK_CLOSE ->
+          List.of(new CodePatch(LEDGER + "Deliveries", "deliverOnLink", "ledgerHeight", (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
+      case STALE_WATCHTOWER_READ ->
+          List.of(new CodePatch(WATCHTOWER + "store.endpoint.ReadBarrier", "lambda$advanceRounds$0", "getReleasedHeight", (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
+      case RULES_CHANGE_BEFORE_LAST_UPGRADE ->
+          List.of(new CodePatch(REPLICATION + "RaftLog", "getCommonVersion", "min", redirectTo("max")));
+      case NO_READ_PRIORITIES ->
+          // Every read joins the queue of one priority.
+          List.of(new CodePatch(WATCHTOWER + "store.read.ReadPool", "read", "get",
+                  (code, call) -> code.pop().getstatic(READ_PRIORITY, "HISTORY", READ_PRIORITY).with(call)));
+      case RETIRED_KEY_TRUSTED -> List.of(
               new CodePatch(
                   LEDGER + "ExitValuation",
                   "isTrusted",
@@ -123,12 +156,9 @@ enum Defect {
     Scenario scenario = Scenario.draw(new Simulation(seed).getRandom());
     List<Fault> faults = scenario.faults();
     return scenario.minRoundCount() == 1
-        && scenario.incidents().stream()
-            .allMatch(
-                (this == RETIRED_KEY_TRUSTED
-                        ? Scenario.Incident.KEY_ROTATION
-                        : Scenario.Incident.NONE)
-                    ::equals)
+        && scenario.incidents().contains(getIncident())
+        && List.of(getIncident(), Scenario.Incident.NONE).containsAll(scenario.incidents())
+        && scenario.hasReadFlood() == (this == NO_READ_PRIORITIES)
         && switch (this) {
           case NO_STARTUP_GUARD ->
               faults.size() <= 3
@@ -136,10 +166,26 @@ enum Defect {
                   && !scenario.hasExits();
           case READ_FROM_DEPOSED_LEADER ->
               faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
-          case APPROVAL_WITHOUT_TOTALS, RETIRED_KEY_TRUSTED, NO_ACKNOWLEDGEMENT ->
-              scenario.hasExits();
-          default -> !scenario.hasExits();
-        };
+          case APPROVAL_WITHOUT_TOTALS, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
+ case RETIRED_KEY_TRUSTED -> scenario.hasExits() && !scenario.incidents().contains(Scenario.Incident.NONE);
+          case RULES_CHANGE_BEFORE_LAST_UPGRADE -> scenario.hasUpgrade();
+          case SILENCE_PAYS, NO_FALLBACK, NO_LAST_BOOKS, PROVEN_DEBIT_NOT_NETTED, NO_DELIVERY, DELIVERY_COUNTED_TWICE, DELIVERY_BEFORE_LINK_CLOSE ->
+              scenario.incidents().contains(Scenario.Incident.NONE);
+          default -> !scenario.hasExits(); }; }
+
+  private Scenario.Incident getIncident() {
+    return switch (this) {
+      case RETIRED_KEY_TRUSTED -> Scenario.Incident.KEY_ROTATION;
+      case SILENCE_PAYS -> Scenario.Incident.LEDGER_CUTOFF;
+      case NO_LAST_BOOKS, DELIVERY_BEFORE_LINK_CLOSE -> Scenario.Incident.LONE_WATCHTOWER;
+      case NO_FALLBACK, PROVEN_DEBIT_NOT_NETTED, NO_DELIVERY, DELIVERY_COUNTED_TWICE -> Scenario.Incident.ALL_DISKS_LOST;
+      default -> Scenario.Incident.NONE;
+    };
+  }
+
+  /** Replaces a call that has no argument, and that returns a boolean or an int. */
+  private static BiConsumer<CodeBuilder, InvokeInstruction> returnValue(boolean value) {
+    return (code, _) -> code.pop().loadConstant(value ? 1 : 0);
   }
 
   /** Calls the method {@code name} of the same class and type instead. */

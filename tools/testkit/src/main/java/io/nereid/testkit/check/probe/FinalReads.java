@@ -1,5 +1,6 @@
 package io.nereid.testkit.check.probe;
 
+import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
@@ -46,6 +47,20 @@ public final class FinalReads {
     return readZones(false);
   }
 
+  /** Reads both chains of each of {@code channels}, which have one zone and fit in one page each. */
+  public CompletableFuture<Void> readWholeChains(List<Address> channels, Duration timeout) {
+    return runAll(
+        channels,
+        channel -> {
+          ChannelReader reader = context.createReader(channel, context.network().getZone(channel.zone()).getReplicas());
+          ReadStart start = checker.beginRead(channel);
+          return CompletableFuture.allOf(
+              reader.getView(timeout).thenAccept(view -> checker.recordView(start, view)),
+              reader.readPage(Chain.STATES, 1, ChannelReader.MAX_PAGE_SIZE, timeout).thenAccept(page -> checker.recordStates(channel, 1, page.records())),
+              reader.readPage(Chain.CREDITS, 1, ChannelReader.MAX_PAGE_SIZE, timeout).thenAccept(page -> checker.recordCredits(channel, 1, page.records())));
+        });
+  }
+
   private CompletableFuture<Void> readZones(boolean includesLiveZones) {
     return new LedgerProbe(context)
         .readBlocks()
@@ -75,7 +90,7 @@ public final class FinalReads {
     if (isSealed ? !completedZones.add(zone) : !includesLiveZones) {
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<?> states = readChannels(channels, getServers(zone, head), isSealed);
+    CompletableFuture<?> states = checker.isHistoryLost(zone) ? CompletableFuture.completedFuture(null) : readChannels(channels, getServers(zone, head), isSealed);
     return isSealed ? states.thenCompose(_ -> resolveTransfers(zone, head)) : states;
   }
 
@@ -83,7 +98,7 @@ public final class FinalReads {
   private CompletableFuture<Void> resolveTransfers(int zone, LedgerHead head) {
     checker.recordSealedHistory(zone);
     return runAll(
-        checker.listPendingRecipients(zone),
+        checker.listPendingRecipients(zone).stream().filter(it -> !checker.isHistoryLost(it.zone())).toList(),
         recipient -> readCredits(recipient, getServers(recipient.zone(), head), 1));
   }
 
