@@ -198,6 +198,19 @@ class DeliveryRulesTest {
   }
 
   @Test
+  void deliversAProvenDebitAlthoughNobodyProvesAnEarlierReceivedOne() {
+    zoneB.signCredit(pay(100));
+    ledger.include(zoneB.signBooks());
+    DebitEvidence pending = pay(25);
+    ledger.include(createClaim(pending), new Claim.Close(pending));
+    ledger.runBlocks(2 * WINDOW + 1);
+    ledger.include(ledger.signExit(zoneB, BOB, null, null));
+    ledger.runBlocks(WINDOW);
+
+    assertThat(ledger.getBalance(BOB)).isEqualTo(25);
+  }
+
+  @Test
   void retiredKeyDeliversNoMoreThanIsInFlightAndNetsNothing() {
     ledger.fund(zoneB, BOB, 50_000);
     ModelZone forger = zoneA.stealKey(ledger.genesis);

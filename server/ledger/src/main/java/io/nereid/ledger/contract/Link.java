@@ -166,9 +166,11 @@ final class Link {
     Iterator<Instruction.Debit> debits = undelivered.values().iterator();
     while (debits.hasNext() && deliveries.size() < limit) {
       Instruction.Debit debit = debits.next();
-      // Without this bound, a retired key could deliver money that its zone never sent.
+      // Without this bound, a retired key could deliver money that its zone never sent. If the
+      // recipient's books are ahead of the sender's, each debit here was netted by its own proof,
+      // while nobody may be left to prove the received ones.
       Int128 inFlight = nettedAmount.subtract(totals.receivedAmount()).subtract(deliveredAmount);
-      if (!Int128.of(debit.amount()).isGreaterThan(inFlight)) {
+      if (totals.sentCount() < totals.receivedCount() || !Int128.of(debit.amount()).isGreaterThan(inFlight)) {
         debits.remove();
         countDelivery(debit);
         deliveries.add(debit);
