@@ -37,6 +37,9 @@ final class Backend {
 
     static final Timing BRIEF = new Timing(Duration.ofSeconds(1), Duration.ofMillis(500));
 
+    /** For a request that any node answers from memory, and behind which others wait. */
+    static final Timing ANY_NODE = new Timing(Duration.ofMillis(100), Duration.ofMillis(500));
+
     /** For a request that may wait for a ledger block. */
     static final Timing LONG = new Timing(Duration.ofSeconds(3), Duration.ofSeconds(30));
   }

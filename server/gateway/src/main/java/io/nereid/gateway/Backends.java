@@ -28,6 +28,7 @@ final class Backends {
   private final Backend self;
   private final Backend ledger;
   private final Backend ledgerHead;
+ private final Backend ledgerFollowers;
   private final Backend watchtowers;
 
   Backends(Environment env, Topology topology) {
@@ -37,7 +38,8 @@ final class Backends {
     self = add("this gateway", List.of(env.network().getLocalNode()), Backend.Timing.LONG);
     ledger = add("the ledger", List.of(NodeId.LEDGER), Backend.Timing.LONG);
     ledgerHead = add("the ledger", List.of(NodeId.LEDGER), Backend.Timing.BRIEF);
-    watchtowers = add("the watchtowers", pool, Backend.Timing.LONG);
+    ledgerFollowers = add("the watchtowers", pool, Backend.Timing.ANY_NODE);
+ watchtowers = add("the watchtowers", pool, Backend.Timing.LONG);
     for (int zone = 0; zone < topology.zoneWatchtowers().size(); zone++) {
       Backend replicas = add("zone " + zone, NodeId.listReplicas(zone), Backend.Timing.ZONE);
       List<NodeId> own = topology.getWatchtowers(zone);
@@ -92,7 +94,11 @@ final class Backends {
     return ledgerHead;
   }
 
-  Backend getWatchtowers() {
+  Backend getLedgerFollowers() {
+ return ledgerFollowers;
+}
+
+ Backend getWatchtowers() {
     return watchtowers;
   }
 

@@ -46,7 +46,7 @@ final class LedgerHeadReads implements ResponseListener {
       startNextRequest();
     } else {
       hasLedgerFailed = true;
-      front.send(backends::getWatchtowers, REQUEST, this);
+      front.send(backends::getLedgerFollowers, REQUEST, this);
     }
   }
 

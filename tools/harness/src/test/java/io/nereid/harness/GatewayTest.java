@@ -210,6 +210,19 @@ class GatewayTest {
   }
 
   @Test
+  void servesTheHeadOfARestartedLedgerWhileWatchtowersAreSilent() {
+    startCluster(1);
+    HttpRequest head = HttpRequest.ofGet("/v1/ledger/head");
+    cluster.listWatchtowers(0).forEach(Host::crash);
+    simulation.getHost(NodeId.LEDGER).crash();
+    var _ = cluster.send(GATEWAY, head, TIMEOUT);
+    simulation.runFor(Duration.ofMillis(700));
+    simulation.getHost(NodeId.LEDGER).start();
+
+    assertThat(cluster.await(cluster.send(GATEWAY, head, Duration.ofSeconds(1))).status()).isEqualTo(200);
+  }
+
+  @Test
   void dropsAGatewaysMessagesOnOtherTopics() {
     startCluster(1);
     Topic<Long> closed = Topic.of(250, Long.class);
