@@ -222,3 +222,45 @@ if no leader serves.
 
 Two failures were the checker's own. It counted a delivered payment twice if the sealed zone had also credited it and no client had seen that receipt (seed 1417). And in seed 8010767
 a file fault had given a watchtower its peer's log, whose blocks `StoreThenRelease` did not count as synced there.
+
+## One seed in a thousand failed a check of money
+
+A sweep of 30,500 seeds had 33 failures. The first guess was one bug in the ledger, since the reports were a short supply, wrong deposit totals and exits that were paid 0.
+Printing the ledger's events beside the moment at which the run considered itself settled showed eight causes.
+
+| Seeds | Symptom | Cause | Wrong side |
+| --- | --- | --- | --- |
+| 22 | `Conservation`, `Supply`, `ExactExits` | A deposit or an exit from the fault phase reached the ledger between the final reads. In the six that were traced, it came 1 to 5 blocks after the settlement | The check |
+| 3 | `Settlement` | A delivery waited for a lost zone that nothing sealed | The ledger |
+| 2 | `NoException` | A watchtower had lost both its first segment and its marker file, and refused to start, as for an unmounted archive | The simulated operator, who now creates the file that the error names |
+| 2 | `Progress` | The simulated operator's delay before a retirement had no bound | The scenario |
+| 1 | `Progress` | A Raft leader could not read an uncommitted entry | The replica |
+| 1 | `NoAvoidableSeal` | The ledger lost power with the operator's request, which then waited 5 s | The operator's command |
+| 1 | `Settlement` | Three zones in the fallback ended with slices that were not zero, but whose sum was. Every exit was exact | The check |
+
+**Final reads.** Waiting for the clients' calls to end would not do, since a cancelled request still arrives. The reads are now repeated until the ledger's totals and the
+number of signed debits are the same before and after them. The late deposit or exit is then checked like any other.
+
+**The stranded delivery.** Zone A was sealed, and its watchtowers proved a transfer to zone B, which was destroyed. Watchtowers request a close only for transfers that are not proven,
+and every owner in B had already exited, so B was never sealed and the money stayed in its slice. A duty could have filed the request, but A's watchtowers may be lost too. So the ledger starts B's
+countdown itself, `W/2` blocks after it told B to close the link. Test: `DeliveryRulesTest.zoneThatNeverClosesTheLinkIsSealedOnlyIfADeliveryWaits`.
+
+**The unreadable entry.** A replica repairs its log with a snapshot, which covers only applied entries. This leader needed a later entry for its followers, so nothing committed, and it took a snapshot
+every few milliseconds while its heartbeats kept it in office. It now discards its state, as it does for a committed entry that it cannot apply. Test:
+`RepairTest.aLeaderThatCannotReadAnUncommittedEntryLetsItsPeersContinue`.
+
+## A zone lost with all its disks
+
+The checker could have bounded each payout by the evidence that survived, but that would repeat the ledger's formula. Instead the owners store all their evidence first, so every existing check
+of exactness applies. A first version partitioned the zone from its peers, and half the runs never lost the disks: a pending state cannot be read without the recipient's zone. Only link traffic is dropped now.
+The first 200 such runs found two bugs.
+
+- **Payees were not paid when two zones were in the fallback.** The recipient's books had received four transfers above the sender's books, and nobody was left to prove them. They counted against the link's amount in flight
+  without having been netted, so two later, proven transfers exceeded that bound for good. The bound protects debits that the sender's books cover; one above them is netted by its own proof. It no longer applies
+  while the recipient's books are ahead. Test: `DeliveryRulesTest.deliversAProvenDebitAlthoughNobodyProvesAnEarlierReceivedOne`.
+- **A gateway served no ledger head for over 10 s.** After one missed answer of the ledger it asked the watchtowers, 3 s each, and all other reads of the head waited behind that request. A rebuild timed out, and its zone was sealed.
+  Test: `GatewayTest.servesTheHeadOfARestartedLedgerWhileWatchtowersAreSilent`.
+
+## The read overload
+
+The first check required every wallet to pay during the overload. It failed, because a wallet that must first read its history has the lowest priority, as designed. The check now submits transfers directly.

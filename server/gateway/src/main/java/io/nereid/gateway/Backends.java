@@ -28,7 +28,7 @@ final class Backends {
   private final Backend self;
   private final Backend ledger;
   private final Backend ledgerHead;
- private final Backend ledgerFollowers;
+  private final Backend ledgerFollowers;
   private final Backend watchtowers;
 
   Backends(Environment env, Topology topology) {
@@ -39,7 +39,7 @@ final class Backends {
     ledger = add("the ledger", List.of(NodeId.LEDGER), Backend.Timing.LONG);
     ledgerHead = add("the ledger", List.of(NodeId.LEDGER), Backend.Timing.BRIEF);
     ledgerFollowers = add("the watchtowers", pool, Backend.Timing.ANY_NODE);
- watchtowers = add("the watchtowers", pool, Backend.Timing.LONG);
+    watchtowers = add("the watchtowers", pool, Backend.Timing.LONG);
     for (int zone = 0; zone < topology.zoneWatchtowers().size(); zone++) {
       Backend replicas = add("zone " + zone, NodeId.listReplicas(zone), Backend.Timing.ZONE);
       List<NodeId> own = topology.getWatchtowers(zone);
@@ -95,10 +95,10 @@ final class Backends {
   }
 
   Backend getLedgerFollowers() {
- return ledgerFollowers;
-}
+    return ledgerFollowers;
+  }
 
- Backend getWatchtowers() {
+  Backend getWatchtowers() {
     return watchtowers;
   }
 

@@ -1,7 +1,5 @@
 package io.nereid.harness;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
@@ -34,10 +32,12 @@ import io.nereid.zone.replica.ReplicaKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -200,7 +200,9 @@ public final class SimulatedCluster {
                   GroupNode.start(
                       env,
                       genesis,
-                      topology, getZoneOptions(node.name()), (zone, generation) -> zoneKeys.get(zone).get(generation),
+                      topology,
+                      getZoneOptions(node.name()),
+                      (zone, generation) -> zoneKeys.get(zone).get(generation),
                       new ServerLatency());
             }
           });
@@ -276,7 +278,8 @@ public final class SimulatedCluster {
 
   public ZoneOptions getZoneOptions(NodeId replica) {
     return upgradedNodes.contains(replica)
-        ? new ZoneOptions(zoneOptions.snapshots(), zoneOptions.entriesPerUpload(), zoneOptions.maxChannels())
+        ? new ZoneOptions(
+            zoneOptions.snapshots(), zoneOptions.entriesPerUpload(), zoneOptions.maxChannels())
         : zoneOptions;
   }
 

@@ -219,7 +219,8 @@ class GatewayTest {
     simulation.runFor(Duration.ofMillis(700));
     simulation.getHost(NodeId.LEDGER).start();
 
-    assertThat(cluster.await(cluster.send(GATEWAY, head, Duration.ofSeconds(1))).status()).isEqualTo(200);
+    assertThat(cluster.await(cluster.send(GATEWAY, head, Duration.ofSeconds(1))).status())
+        .isEqualTo(200);
   }
 
   @Test

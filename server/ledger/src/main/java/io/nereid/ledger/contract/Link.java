@@ -170,7 +170,8 @@ final class Link {
       // recipient's books are ahead of the sender's, each debit here was netted by its own proof,
       // while nobody may be left to prove the received ones.
       Int128 inFlight = nettedAmount.subtract(totals.receivedAmount()).subtract(deliveredAmount);
-      if (totals.sentCount() < totals.receivedCount() || !Int128.of(debit.amount()).isGreaterThan(inFlight)) {
+      if (totals.sentCount() < totals.receivedCount()
+          || !Int128.of(debit.amount()).isGreaterThan(inFlight)) {
         debits.remove();
         countDelivery(debit);
         deliveries.add(debit);

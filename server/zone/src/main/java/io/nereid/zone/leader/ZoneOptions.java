@@ -1,8 +1,8 @@
 package io.nereid.zone.leader;
 
-import io.nereid.zone.state.ExecutionRules;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.replication.SnapshotPolicy;
+import io.nereid.zone.state.ExecutionRules;
 
 /**
  * How often a replica saves its state, and how large that state may grow.
@@ -15,7 +15,8 @@ import io.nereid.replication.SnapshotPolicy;
  * @param maxRules the newest rules that it offers to its peers. Older ones stand for an earlier
  *     release in the simulation
  */
-public record ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
+public record ZoneOptions(
+    SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
   public static final ZoneOptions DEFAULT =
       new ZoneOptions(SnapshotPolicy.DEFAULT, 2_000_000, 1_000_000);
 

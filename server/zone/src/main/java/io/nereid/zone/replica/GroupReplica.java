@@ -16,7 +16,6 @@ import io.nereid.zone.leader.BatchLog;
 import io.nereid.zone.leader.GroupSequencer;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.BatchV1;
-import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;

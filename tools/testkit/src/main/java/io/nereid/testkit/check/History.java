@@ -1,7 +1,5 @@
 package io.nereid.testkit.check;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.channel.CreditOpening;
@@ -23,9 +21,11 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.testkit.check.TransferTable.Flag;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ final class History {
   final TransferTable transfers = new TransferTable();
   final Map<Address, ChannelRecord> channels = new LinkedHashMap<>();
   final Set<Integer> lostZones = new HashSet<>();
- final long[] releasedHeights;
+  final long[] releasedHeights;
   final TimelyResolution resolution = new TimelyResolution(this);
   final Conservation conservation = new Conservation(this);
   private final List<Invariant> invariants;

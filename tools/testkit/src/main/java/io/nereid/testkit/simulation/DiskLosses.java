@@ -57,7 +57,7 @@ final class DiskLosses {
 
   boolean isLossAllowed(Host host) {
     if (wallets.isWalletHost(host)) {
- return !wallets.holdsLastEvidence(host);
+      return !wallets.holdsLastEvidence(host);
     }
     recoveringHosts.removeIf(supervisor::hasRecovered);
     return !host.equals(context.getLedgerHost())

@@ -144,9 +144,9 @@ final class HealedPhase {
   /** P1 and P4: what a wallet told its owner agrees with the channel's chain. */
   void checkVerdicts(HonestWallet wallet, LedgerHead head) {
     if (context.checker().isHistoryLost(wallet.getAddress().zone())) {
- return;
-}
- Map<String, StateRecord> records = new HashMap<>();
+      return;
+    }
+    Map<String, StateRecord> records = new HashMap<>();
     for (StateRecord record : readStates(wallet.getAddress(), head)) {
       if (records.put(record.terms().reference(), record) != null) {
         context.reportViolation("P4", "PaysOnce", record.terms().reference() + " was paid twice");

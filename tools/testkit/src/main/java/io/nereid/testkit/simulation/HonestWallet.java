@@ -1,13 +1,12 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.client.wallet.EvidenceBackup;
-import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Chain;
-import java.util.concurrent.CompletableFuture;
+import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.client.wallet.PaymentResult.Status;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -129,10 +129,20 @@ final class HonestWallet {
                 host.getLoop(),
                 current
                     .synchronize(timeout)
-                    .thenCompose(_ -> current.getReader().readPage(Chain.CREDITS, 1, ChannelReader.MAX_PAGE_SIZE, timeout))
                     .thenCompose(
-                        page -> current.importEvidence(
-                                EvidenceBackup.create(current.getNetwork().getNetworkId(), getAddress(), null, page.records()), timeout)),
+                        _ ->
+                            current
+                                .getReader()
+                                .readPage(Chain.CREDITS, 1, ChannelReader.MAX_PAGE_SIZE, timeout))
+                    .thenCompose(
+                        page ->
+                            current.importEvidence(
+                                EvidenceBackup.create(
+                                    current.getNetwork().getNetworkId(),
+                                    getAddress(),
+                                    null,
+                                    page.records()),
+                                timeout)),
                 stored::complete,
                 failure -> {
                   context.requireApiError("synchronize", failure);

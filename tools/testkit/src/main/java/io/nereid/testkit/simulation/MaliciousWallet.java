@@ -108,10 +108,10 @@ final class MaliciousWallet {
   }
 
   ReadCredentials getOwner() {
- return owner;
-}
+    return owner;
+  }
 
- void runAttack() {
+  void runAttack() {
     Attack attack =
         context.getRandom().nextInt(3) == 0
             ? Attack.DOUBLE_SPEND

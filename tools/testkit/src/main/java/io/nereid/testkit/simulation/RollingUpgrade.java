@@ -1,9 +1,9 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.simulator.Host;
-import io.nereid.runtime.net.NodeId;
-import io.nereid.zone.state.ExecutionRules;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.zone.state.ExecutionRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,12 +16,14 @@ import java.util.List;
 record RollingUpgrade(RunContext context, Supervisor supervisor, TrafficObserver traffic) {
   void start(Duration roundLength) {
     List<Host> servers = new ArrayList<>(context.listServers());
-    servers.removeIf(it -> !List.of(NodeId.Role.ZONE, NodeId.Role.LEDGER).contains(it.getNodeId().role()));
+    servers.removeIf(
+        it -> !List.of(NodeId.Role.ZONE, NodeId.Role.LEDGER).contains(it.getNodeId().role()));
     Collections.shuffle(servers, context.getRandom());
     Duration step = roundLength.dividedBy(servers.size() + 1);
     for (int index = 0; index < servers.size(); index++) {
       Host server = servers.get(index);
-      context.schedule(step.multipliedBy(index + 1), () -> upgradeServer(server, context.drawDuration(step)));
+      context.schedule(
+          step.multipliedBy(index + 1), () -> upgradeServer(server, context.drawDuration(step)));
     }
   }
 
@@ -31,7 +33,8 @@ record RollingUpgrade(RunContext context, Supervisor supervisor, TrafficObserver
       if (traffic.getRulesVersion(zone) == ExecutionRules.LATEST.getVersion()) {
         context.coverage().increment("zone.rules_upgrades");
       } else if (!head.getZone(zone).isSealed()) {
-        context.reportViolation("P4", "RollingUpgrade", "zone " + zone + " still has the old rules");
+        context.reportViolation(
+            "P4", "RollingUpgrade", "zone " + zone + " still has the old rules");
       }
     }
   }

@@ -1,8 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.zone.state.ExecutionRules;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.replication.SnapshotPolicy;
@@ -11,9 +8,12 @@ import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.SimulatedDrive;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.zone.state.ExecutionRules;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -43,7 +43,8 @@ public record Scenario(
     int minRoundCount,
     List<Incident> incidents,
     boolean losesWatchtower,
-    boolean hasExits, boolean hasReadFlood) {
+    boolean hasExits,
+    boolean hasReadFlood) {
 
   /** What happens to one whole zone, beside the faults of single hosts and links. */
   public enum Incident {
@@ -66,7 +67,9 @@ public record Scenario(
     TWO_WATCHTOWERS_LOST,
     /** The zone and all its watchtowers stop. The watchtowers return after the fallback begins. */
     ALL_WATCHTOWERS_LOST,
-    /** The zone and all its watchtowers lose their disks for good, and only wallets hold evidence. */
+    /**
+     * The zone and all its watchtowers lose their disks for good, and only wallets hold evidence.
+     */
     ALL_DISKS_LOST;
 
     boolean destroysReplicas() {
@@ -114,7 +117,10 @@ public record Scenario(
         incidents.stream().anyMatch(Incident::losesWatchtowerQuorum)
             ? cluster.withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount())
             : cluster,
-        new ZoneOptions(zoneOptions.snapshots(), zoneOptions.entriesPerUpload(), zoneOptions.maxChannels(),
+        new ZoneOptions(
+            zoneOptions.snapshots(),
+            zoneOptions.entriesPerUpload(),
+            zoneOptions.maxChannels(),
             random.nextInt(6) == 0 ? ExecutionRules.V1 : ExecutionRules.LATEST),
         isSmall || hasReadFlood ? drawStoreOptions(random, !hasReadFlood) : StoreOptions.DEFAULT,
         NetworkConditions.RELIABLE.withDelay(
@@ -128,8 +134,10 @@ public record Scenario(
         Draws.drawElement(random, List.of(120, 300, 600)),
         faults.isEmpty() ? List.of(Fault.CRASH) : faults,
         Draws.drawElement(random, List.of(1, 1, 1, 1, 1, 2, 2, 4)),
-        List.copyOf(incidents), random.nextInt(6) == 0,
-        random.nextInt(3) == 0 || incidents.contains(Incident.LEDGER_CUTOFF), hasReadFlood);
+        List.copyOf(incidents),
+        random.nextInt(6) == 0,
+        random.nextInt(3) == 0 || incidents.contains(Incident.LEDGER_CUTOFF),
+        hasReadFlood);
   }
 
   boolean hasUpgrade() {
@@ -141,7 +149,7 @@ public record Scenario(
   }
 
   /** Draws any but the last, which at most one zone of a run has. */
- private static Incident drawIncident(RandomGenerator random) {
+  private static Incident drawIncident(RandomGenerator random) {
     return random.nextInt(5) < 3
         ? Incident.NONE
         : Incident.values()[random.nextInt(1, Incident.values().length - 1)];

@@ -47,8 +47,8 @@ public final class SimulationRun {
   private final TrafficObserver traffic;
   private final Wallets wallets;
   private final Partitions partitions;
- private final FaultInjector faults;
- private final RollingUpgrade upgrade;
+  private final FaultInjector faults;
+  private final RollingUpgrade upgrade;
   private final DiskLosses disks;
   private final List<ZoneIncident> incidents = new ArrayList<>();
   private final ProbeContext probes;
@@ -69,21 +69,24 @@ public final class SimulationRun {
     wallets = new Wallets(context, traffic);
     supervisor = new Supervisor(context);
     upgrade = new RollingUpgrade(context, supervisor, traffic);
- partitions = new Partitions(simulation.getNetwork());
+    partitions = new Partitions(simulation.getNetwork());
     disks = new DiskLosses(context, supervisor, wallets);
     faults =
         new FaultInjector(context, supervisor, partitions, disks, traffic, wallets.listHosts());
-    probes = new ProbeContext(context.createClient(cluster.getClientHost()), checker, wallets::getKey);
- Map<List<Integer>, GroupLoss> losses = new HashMap<>();
+    probes =
+        new ProbeContext(context.createClient(cluster.getClientHost()), checker, wallets::getKey);
+    Map<List<Integer>, GroupLoss> losses = new HashMap<>();
     for (int zone = 0; zone < context.getZoneCount(); zone++) {
       GroupLoss loss =
           losses.computeIfAbsent(
               cluster.getTopology().getGroup(zone),
               zones -> new GroupLoss(context, supervisor, disks, zones));
-      TotalLoss totalLoss = new TotalLoss(context, supervisor, partitions, wallets, traffic, probes, zone);
- incidents.add(new ZoneIncident(context, supervisor, partitions, disks, wallets, loss, totalLoss, zone));
+      TotalLoss totalLoss =
+          new TotalLoss(context, supervisor, partitions, wallets, traffic, probes, zone);
+      incidents.add(
+          new ZoneIncident(context, supervisor, partitions, disks, wallets, loss, totalLoss, zone));
     }
-    
+
     ledger = new LedgerProbe(probes);
   }
 
@@ -158,10 +161,10 @@ public final class SimulationRun {
       context.schedule(context.drawDuration(roundLength), () -> disks.loseWatchtower(watchtower));
     }
     if (context.scenario().hasUpgrade()) {
- upgrade.start(roundLength);
-}
- runRounds(roundLength);
- isHealed = true;
+      upgrade.start(roundLength);
+    }
+    runRounds(roundLength);
+    isHealed = true;
     clients.forEach(Cancellable::cancel);
     context.checker().recordHeal();
     context.traceEvent("all faults have ended");
@@ -186,7 +189,8 @@ public final class SimulationRun {
 
   private void runHealedPhase(StreamMonitor streams) {
     SimulatedCluster cluster = context.cluster();
-    HealedPhase healed = new HealedPhase(context, wallets, probes.network(), ledger, traffic, incidents);
+    HealedPhase healed =
+        new HealedPhase(context, wallets, probes.network(), ledger, traffic, incidents);
     healed.checkProgress();
     if (context.scenario().hasReadFlood() && !hasViolation()) {
       new ReadOverload(context, partitions, probes, wallets).checkProgress();
@@ -212,8 +216,6 @@ public final class SimulationRun {
     context.coverage().add("ledger.exits_paid", context.checker().countExitsPaidExactly());
   }
 
-  
-
   /**
    * The final checks add up many reads, which agree only if no money moved between them. Returns
    * false if some did: a client's request from the fault phase can arrive seconds after the heal.
@@ -233,10 +235,10 @@ public final class SimulationRun {
     }
     healed.checkSupply(supply);
     checkKeys(head);
- if (context.scenario().hasUpgrade()) {
- upgrade.checkCompletion(head);
-}
- return true;
+    if (context.scenario().hasUpgrade()) {
+      upgrade.checkCompletion(head);
+    }
+    return true;
   }
 
   /** P2: no claim that anyone can make from an honest history retires a key. */

@@ -1,21 +1,21 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.peer.watchtower.QueryTopics;
-import io.nereid.simulator.SentMessage;
-import io.nereid.zone.leader.LinkUpdate;
-import io.nereid.runtime.net.NodeId;
-import java.util.concurrent.Future;
-import io.nereid.simulator.Host;
-import io.nereid.protocol.core.Address;
-import io.nereid.testkit.check.probe.ProbeContext;
-import io.nereid.testkit.check.probe.FinalReads;
-import io.nereid.peer.ledger.LedgerTopics;
-import io.nereid.runtime.Cancellable;
 import io.nereid.client.rpc.Futures;
+import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.peer.watchtower.QueryTopics;
+import io.nereid.protocol.core.Address;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.SentMessage;
+import io.nereid.testkit.check.probe.FinalReads;
+import io.nereid.testkit.check.probe.ProbeContext;
+import io.nereid.zone.leader.LinkUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +27,7 @@ final class TotalLoss {
   private static final Duration MAX_STEP_DELAY = Duration.ofMillis(1_500);
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(15);
- private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final RunContext context;
   private final Supervisor supervisor;
@@ -41,7 +41,14 @@ final class TotalLoss {
 
   private Duration deadline = Duration.ZERO;
 
- TotalLoss(RunContext context, Supervisor supervisor, Partitions partitions, Wallets wallets, TrafficObserver traffic, ProbeContext probes, int zone) {
+  TotalLoss(
+      RunContext context,
+      Supervisor supervisor,
+      Partitions partitions,
+      Wallets wallets,
+      TrafficObserver traffic,
+      ProbeContext probes,
+      int zone) {
     this.context = context;
     this.supervisor = supervisor;
     this.partitions = partitions;
@@ -49,7 +56,11 @@ final class TotalLoss {
     this.traffic = traffic;
     this.probes = probes;
     this.zone = zone;
-    this.servers = Stream.concat(context.cluster().listReplicas(zone).stream(), context.cluster().listWatchtowers(zone).stream()).toList();
+    this.servers =
+        Stream.concat(
+                context.cluster().listReplicas(zone).stream(),
+                context.cluster().listWatchtowers(zone).stream())
+            .toList();
   }
 
   void start(Runnable onDone) {
@@ -58,19 +69,22 @@ final class TotalLoss {
         partitions.dropMessages(
             message ->
                 isServer(message.source())
-                    && message.decode(LedgerTopics.REQUESTS).orElse(null) instanceof LedgerTopics.SubmitClaims));
+                    && message.decode(LedgerTopics.REQUESTS).orElse(null)
+                        instanceof LedgerTopics.SubmitClaims));
     context.schedule(context.drawDuration(MAX_STEP_DELAY), () -> cutLinks(onDone));
   }
 
   private void cutLinks(Runnable onDone) {
     outages.add(
         partitions.dropMessages(
-            message -> (isServer(message.source()) || isServer(message.destination())) && isLinkTraffic(message)));
+            message ->
+                (isServer(message.source()) || isServer(message.destination()))
+                    && isLinkTraffic(message)));
     context.schedule(
         context.drawDuration(MAX_STEP_DELAY.dividedBy(3)),
         () -> {
           wallets.suspendZone(zone);
- deadline = context.getSimulation().getElapsedTime().plus(EVIDENCE_TIMEOUT);
+          deadline = context.getSimulation().getElapsedTime().plus(EVIDENCE_TIMEOUT);
           collectEvidence(onDone);
         });
   }
@@ -81,8 +95,14 @@ final class TotalLoss {
 
   private static boolean isLinkTraffic(SentMessage message) {
     return message.topicId() == LinkUpdate.TOPIC.id()
-        || message.decode(QueryTopics.REQUESTS).map(QueryTopics.Request::query)
-            .filter(it -> it instanceof QueryTopics.DebitSegments || it instanceof QueryTopics.CreditSegments).isPresent();
+        || message
+            .decode(QueryTopics.REQUESTS)
+            .map(QueryTopics.Request::query)
+            .filter(
+                it ->
+                    it instanceof QueryTopics.DebitSegments
+                        || it instanceof QueryTopics.CreditSegments)
+            .isPresent();
   }
 
   /** Repeats until the zone has signed no transfer that the evidence may lack. */
@@ -94,8 +114,10 @@ final class TotalLoss {
       return;
     }
     long transferHeight = traffic.getLastTransferHeight(zone);
-    List<Address> channels = wallets.listChannels().stream().filter(it -> it.zone() == zone).toList();
-    boolean isReleased = context.checker().beginRead(channels.getFirst()).blockHeight() >= transferHeight;
+    List<Address> channels =
+        wallets.listChannels().stream().filter(it -> it.zone() == zone).toList();
+    boolean isReleased =
+        context.checker().beginRead(channels.getFirst()).blockHeight() >= transferHeight;
     CompletableFuture<Void> reads =
         CompletableFuture.allOf(
             new FinalReads(probes).readWholeChains(channels, ATTEMPT_TIMEOUT),
@@ -103,7 +125,8 @@ final class TotalLoss {
     // A wallet that crashes never answers.
     Futures.observe(
         probes.network().getLoop(),
-        Futures.limitWait(probes.network().getLoop(), reads, ATTEMPT_TIMEOUT).handle((_, _) -> true),
+        Futures.limitWait(probes.network().getLoop(), reads, ATTEMPT_TIMEOUT)
+            .handle((_, _) -> true),
         _ -> {
           if (isReleased
               && reads.state() == Future.State.SUCCESS

@@ -1,6 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.simulator.Host;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.BatchFormat;
@@ -19,6 +18,7 @@ import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
 import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.SentResponse;
 import io.nereid.zone.leader.LinkUpdate;
@@ -45,14 +45,14 @@ final class TrafficObserver {
   private final List<DebitEvidence> debits = new ArrayList<>();
 
   private final int[] rulesVersions;
- private final long[] lastTransferHeights;
- private int signedDebitCount;
+  private final long[] lastTransferHeights;
+  private int signedDebitCount;
 
   TrafficObserver(RunContext context) {
     this.context = context;
     this.rulesVersions = new int[context.getZoneCount()];
- this.lastTransferHeights = new long[context.getZoneCount()];
- this.durability = new DurabilityRules(context);
+    this.lastTransferHeights = new long[context.getZoneCount()];
+    this.durability = new DurabilityRules(context);
     context.getSimulation().getNetwork().addMessageObserver(this::observeMessage);
     context.getSimulation().getNetwork().addResponseObserver(this::observeResponse);
   }
@@ -131,7 +131,9 @@ final class TrafficObserver {
     for (Host replica : context.cluster().listReplicas(zone)) {
       if (context.cluster().getZoneOptions(replica.getNodeId()).maxRules().getVersion() < version) {
         context.reportViolation(
-            "P4", "RollingUpgrade", "zone %d signed rules %d before %s had them".formatted(zone, version, replica));
+            "P4",
+            "RollingUpgrade",
+            "zone %d signed rules %d before %s had them".formatted(zone, version, replica));
       }
     }
   }

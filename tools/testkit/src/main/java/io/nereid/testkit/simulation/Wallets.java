@@ -1,9 +1,6 @@
 package io.nereid.testkit.simulation;
 
 import io.nereid.client.rpc.Futures;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.HashMap;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
@@ -11,14 +8,17 @@ import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The owners of all channels, and the random workload that they run. */
 final class Wallets {
@@ -75,8 +75,7 @@ final class Wallets {
   void startWorkload(BooleanSupplier condition, Duration exitPeriod) {
     int gapMillis = context.scenario().paymentGapMillis();
     context.repeatWhile(condition, gapMillis, this::runHonestStep);
-    context.repeatWhile(
-        condition, 2 * gapMillis, this::runAttack);
+    context.repeatWhile(condition, 2 * gapMillis, this::runAttack);
     if (context.scenario().hasExits()) {
       int zone = context.getRandom().nextInt(context.getZoneCount());
       scheduleExit(zone, exitPeriod, () -> fileStaleExit(zone));
@@ -90,7 +89,8 @@ final class Wallets {
   /** The fallback overpays an exit whose later debits nobody proves, which no rule can prevent. */
   private void scheduleExit(int zone, Duration maxDelay, Runnable exit) {
     Scenario.Incident incident = context.scenario().incidents().get(zone);
- if (incident != Scenario.Incident.ALL_WATCHTOWERS_LOST && incident != Scenario.Incident.ALL_DISKS_LOST) {
+    if (incident != Scenario.Incident.ALL_WATCHTOWERS_LOST
+        && incident != Scenario.Incident.ALL_DISKS_LOST) {
       context.schedule(context.drawDuration(maxDelay), exit);
     }
   }
@@ -116,7 +116,8 @@ final class Wallets {
 
   /** Ends the payments and attacks from {@code zone}. */
   void suspendZone(int zone) {
-    restoredWallets.put(zone, new HonestWallet(context, "restored-" + zone, maliciousWallets.get(zone).getOwner()));
+    restoredWallets.put(
+        zone, new HonestWallet(context, "restored-" + zone, maliciousWallets.get(zone).getOwner()));
   }
 
   /** Makes every owner in the suspended {@code zone} store all the evidence of their channel. */
@@ -134,7 +135,8 @@ final class Wallets {
   }
 
   private Stream<HonestWallet> listWallets(int zone) {
-    return Stream.concat(honestWallets.stream(), restoredWallets.values().stream()).filter(wallet -> wallet.getAddress().zone() == zone);
+    return Stream.concat(honestWallets.stream(), restoredWallets.values().stream())
+        .filter(wallet -> wallet.getAddress().zone() == zone);
   }
 
   private void runAttack() {
@@ -152,7 +154,8 @@ final class Wallets {
   private void runHonestStep() {
     RandomGenerator random = context.getRandom();
     HonestWallet wallet = context.drawElement(honestWallets);
-    if (wallet.getOpenPayments().size() >= MAX_OPEN_PAYMENTS || isSuspended(wallet.getAddress().zone())) {
+    if (wallet.getOpenPayments().size() >= MAX_OPEN_PAYMENTS
+        || isSuspended(wallet.getAddress().zone())) {
       return;
     }
     Address sender = wallet.getAddress();

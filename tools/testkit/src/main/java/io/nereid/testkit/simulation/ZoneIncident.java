@@ -39,7 +39,7 @@ final class ZoneIncident {
   private final DiskLosses disks;
   private final Wallets wallets;
   private final GroupLoss groupLoss;
- private final TotalLoss totalLoss;
+  private final TotalLoss totalLoss;
   private final int zone;
   private final Scenario.Incident incident;
   private final List<Host> replicas;
@@ -66,14 +66,16 @@ final class ZoneIncident {
       Partitions partitions,
       DiskLosses disks,
       Wallets wallets,
-      GroupLoss groupLoss, TotalLoss totalLoss, int zone) {
+      GroupLoss groupLoss,
+      TotalLoss totalLoss,
+      int zone) {
     this.context = context;
     this.supervisor = supervisor;
     this.partitions = partitions;
     this.disks = disks;
     this.wallets = wallets;
     this.groupLoss = groupLoss;
- this.totalLoss = totalLoss;
+    this.totalLoss = totalLoss;
     this.zone = zone;
     this.incident = context.scenario().incidents().get(zone);
     this.replicas = context.cluster().listReplicas(zone);
@@ -140,8 +142,9 @@ final class ZoneIncident {
       case LONE_WATCHTOWER -> destroyZoneWithOneCopy();
       case TWO_WATCHTOWERS_LOST -> destroyZoneUntilFallback(2);
       case ALL_WATCHTOWERS_LOST -> destroyZoneUntilFallback(3);
- case ALL_DISKS_LOST -> loseAllDisks();
- } }
+      case ALL_DISKS_LOST -> loseAllDisks();
+    }
+  }
 
   private void loseAllDisks() {
     outageCount++;

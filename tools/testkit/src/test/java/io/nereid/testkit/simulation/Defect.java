@@ -39,9 +39,10 @@ enum Defect {
   private static final String ZONE = "io.nereid.zone.";
   private static final String WATCHTOWER = "io.nereid.watchtower.";
 
-  private static final ClassDesc READ_PRIORITY = ClassDesc.of("io.nereid.peer.watchtower.ReadPriority");
+  private static final ClassDesc READ_PRIORITY =
+      ClassDesc.of("io.nereid.peer.watchtower.ReadPriority");
 
- List<CodePatch> listPatches() {
+  List<CodePatch> listPatches() {
     return switch (this) {
       case SIGNING_BEFORE_COMMIT ->
           List.of(
@@ -112,28 +113,64 @@ enum Defect {
                   "exitCount",
                   (code, _) -> code.pop().iconst_0()));
       case SILENCE_PAYS ->
-          List.of(new CodePatch(LEDGER + "Exits", "advanceWindows", "isSealed", returnValue(true)), new CodePatch(LEDGER + "Exits", "isPayable", "isInFallback", returnValue(true)));
+          List.of(
+              new CodePatch(LEDGER + "Exits", "advanceWindows", "isSealed", returnValue(true)),
+              new CodePatch(LEDGER + "Exits", "isPayable", "isInFallback", returnValue(true)));
       case NO_FALLBACK ->
-          List.of(new CodePatch(LEDGER + "ZoneState", "beginFallbackIfDue", "beginFallback", (code, _) -> code.pop2().pop()));
+          List.of(
+              new CodePatch(
+                  LEDGER + "ZoneState",
+                  "beginFallbackIfDue",
+                  "beginFallback",
+                  (code, _) -> code.pop2().pop()));
       case NO_LAST_BOOKS ->
-          List.of(new CodePatch(LEDGER + "Contract", "checkLastBooks", "isSealed", returnValue(false)));
+          List.of(
+              new CodePatch(LEDGER + "Contract", "checkLastBooks", "isSealed", returnValue(false)));
       case PROVEN_DEBIT_NOT_NETTED ->
-          List.of(new CodePatch(LEDGER + "Deliveries", "recordPayment", "addDebt", (code, _) -> code.pop2().pop2()));
+          List.of(
+              new CodePatch(
+                  LEDGER + "Deliveries",
+                  "recordPayment",
+                  "addDebt",
+                  (code, _) -> code.pop2().pop2()));
       case NO_DELIVERY ->
-          List.of(new CodePatch(LEDGER + "Deliveries", "deliverOnLink", "signum", returnValue(true)));
+          List.of(
+              new CodePatch(LEDGER + "Deliveries", "deliverOnLink", "signum", returnValue(true)));
       case DELIVERY_COUNTED_TWICE ->
-          List.of(new CodePatch(LEDGER + "ExitValuation", "computeBalance", "isCoveredByBooks", (code, _) -> code.pop2().iconst_1()));
+          List.of(
+              new CodePatch(
+                  LEDGER + "ExitValuation",
+                  "computeBalance",
+                  "isCoveredByBooks",
+                  (code, _) -> code.pop2().iconst_1()));
       case DELIVERY_BEFORE_LINK_CLOSE ->
-          List.of(new CodePatch(LEDGER + "Deliveries", "deliverOnLink", "ledgerHeight", (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
+          List.of(
+              new CodePatch(
+                  LEDGER + "Deliveries",
+                  "deliverOnLink",
+                  "ledgerHeight",
+                  (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
       case STALE_WATCHTOWER_READ ->
-          List.of(new CodePatch(WATCHTOWER + "store.endpoint.ReadBarrier", "lambda$advanceRounds$0", "getReleasedHeight", (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
+          List.of(
+              new CodePatch(
+                  WATCHTOWER + "store.endpoint.ReadBarrier",
+                  "lambda$advanceRounds$0",
+                  "getReleasedHeight",
+                  (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
       case RULES_CHANGE_BEFORE_LAST_UPGRADE ->
-          List.of(new CodePatch(REPLICATION + "RaftLog", "getCommonVersion", "min", redirectTo("max")));
+          List.of(
+              new CodePatch(REPLICATION + "RaftLog", "getCommonVersion", "min", redirectTo("max")));
       case NO_READ_PRIORITIES ->
           // Every read joins the queue of one priority.
-          List.of(new CodePatch(WATCHTOWER + "store.read.ReadPool", "read", "get",
-                  (code, call) -> code.pop().getstatic(READ_PRIORITY, "HISTORY", READ_PRIORITY).with(call)));
-      case RETIRED_KEY_TRUSTED -> List.of(
+          List.of(
+              new CodePatch(
+                  WATCHTOWER + "store.read.ReadPool",
+                  "read",
+                  "get",
+                  (code, call) ->
+                      code.pop().getstatic(READ_PRIORITY, "HISTORY", READ_PRIORITY).with(call)));
+      case RETIRED_KEY_TRUSTED ->
+          List.of(
               new CodePatch(
                   LEDGER + "ExitValuation",
                   "isTrusted",
@@ -167,18 +204,28 @@ enum Defect {
           case READ_FROM_DEPOSED_LEADER ->
               faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
           case APPROVAL_WITHOUT_TOTALS, NO_ACKNOWLEDGEMENT -> scenario.hasExits();
- case RETIRED_KEY_TRUSTED -> scenario.hasExits() && !scenario.incidents().contains(Scenario.Incident.NONE);
+          case RETIRED_KEY_TRUSTED ->
+              scenario.hasExits() && !scenario.incidents().contains(Scenario.Incident.NONE);
           case RULES_CHANGE_BEFORE_LAST_UPGRADE -> scenario.hasUpgrade();
-          case SILENCE_PAYS, NO_FALLBACK, NO_LAST_BOOKS, PROVEN_DEBIT_NOT_NETTED, NO_DELIVERY, DELIVERY_COUNTED_TWICE, DELIVERY_BEFORE_LINK_CLOSE ->
+          case SILENCE_PAYS,
+              NO_FALLBACK,
+              NO_LAST_BOOKS,
+              PROVEN_DEBIT_NOT_NETTED,
+              NO_DELIVERY,
+              DELIVERY_COUNTED_TWICE,
+              DELIVERY_BEFORE_LINK_CLOSE ->
               scenario.incidents().contains(Scenario.Incident.NONE);
-          default -> !scenario.hasExits(); }; }
+          default -> !scenario.hasExits();
+        };
+  }
 
   private Scenario.Incident getIncident() {
     return switch (this) {
       case RETIRED_KEY_TRUSTED -> Scenario.Incident.KEY_ROTATION;
       case SILENCE_PAYS -> Scenario.Incident.LEDGER_CUTOFF;
       case NO_LAST_BOOKS, DELIVERY_BEFORE_LINK_CLOSE -> Scenario.Incident.LONE_WATCHTOWER;
-      case NO_FALLBACK, PROVEN_DEBIT_NOT_NETTED, NO_DELIVERY, DELIVERY_COUNTED_TWICE -> Scenario.Incident.ALL_DISKS_LOST;
+      case NO_FALLBACK, PROVEN_DEBIT_NOT_NETTED, NO_DELIVERY, DELIVERY_COUNTED_TWICE ->
+          Scenario.Incident.ALL_DISKS_LOST;
       default -> Scenario.Incident.NONE;
     };
   }

@@ -31,7 +31,17 @@ class DefectTest {
     "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 8941",
     "APPROVAL_WITHOUT_TOTALS,              ExactExits,        58",
     "RETIRED_KEY_TRUSTED,                  ExactExits|Settlement|ValidEvidence.*overpaid, 1",
-    "NO_ACKNOWLEDGEMENT,                   NoAvoidableSeal,   58"
+    "NO_ACKNOWLEDGEMENT,                   NoAvoidableSeal,   58",
+    "SILENCE_PAYS,                         ExactExits|Settlement|ValidEvidence.*overpaid, 1",
+    "NO_FALLBACK,                          Settlement|Progress, 77",
+    "NO_LAST_BOOKS,                        Settlement,        2265",
+    "PROVEN_DEBIT_NOT_NETTED,              Settlement,        77",
+    "NO_DELIVERY,                          Settlement|Progress, 77",
+    "DELIVERY_COUNTED_TWICE,               Settlement,        77",
+    "DELIVERY_BEFORE_LINK_CLOSE,           Finality,          1452",
+    "STALE_WATCHTOWER_READ,                ReadYourWrites|LinearizableReads, 76",
+    "RULES_CHANGE_BEFORE_LAST_UPGRADE,     RollingUpgrade,    125",
+    "NO_READ_PRIORITIES,                   OverloadProgress,  158"
   })
   void catchesTheDefect(Defect defect, String violationRegex, long knownSeed) throws Exception {
     LongFunction<List<String>> listViolations = defect.loadSimulation();

@@ -1,7 +1,7 @@
 package io.nereid.testkit.check.probe;
 
-import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ServerGroup;
@@ -47,17 +47,25 @@ public final class FinalReads {
     return readZones(false);
   }
 
-  /** Reads both chains of each of {@code channels}, which have one zone and fit in one page each. */
+  /**
+   * Reads both chains of each of {@code channels}, which have one zone and fit in one page each.
+   */
   public CompletableFuture<Void> readWholeChains(List<Address> channels, Duration timeout) {
     return runAll(
         channels,
         channel -> {
-          ChannelReader reader = context.createReader(channel, context.network().getZone(channel.zone()).getReplicas());
+          ChannelReader reader =
+              context.createReader(
+                  channel, context.network().getZone(channel.zone()).getReplicas());
           ReadStart start = checker.beginRead(channel);
           return CompletableFuture.allOf(
               reader.getView(timeout).thenAccept(view -> checker.recordView(start, view)),
-              reader.readPage(Chain.STATES, 1, ChannelReader.MAX_PAGE_SIZE, timeout).thenAccept(page -> checker.recordStates(channel, 1, page.records())),
-              reader.readPage(Chain.CREDITS, 1, ChannelReader.MAX_PAGE_SIZE, timeout).thenAccept(page -> checker.recordCredits(channel, 1, page.records())));
+              reader
+                  .readPage(Chain.STATES, 1, ChannelReader.MAX_PAGE_SIZE, timeout)
+                  .thenAccept(page -> checker.recordStates(channel, 1, page.records())),
+              reader
+                  .readPage(Chain.CREDITS, 1, ChannelReader.MAX_PAGE_SIZE, timeout)
+                  .thenAccept(page -> checker.recordCredits(channel, 1, page.records())));
         });
   }
 
@@ -90,7 +98,10 @@ public final class FinalReads {
     if (isSealed ? !completedZones.add(zone) : !includesLiveZones) {
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<?> states = checker.isHistoryLost(zone) ? CompletableFuture.completedFuture(null) : readChannels(channels, getServers(zone, head), isSealed);
+    CompletableFuture<?> states =
+        checker.isHistoryLost(zone)
+            ? CompletableFuture.completedFuture(null)
+            : readChannels(channels, getServers(zone, head), isSealed);
     return isSealed ? states.thenCompose(_ -> resolveTransfers(zone, head)) : states;
   }
 
@@ -98,7 +109,9 @@ public final class FinalReads {
   private CompletableFuture<Void> resolveTransfers(int zone, LedgerHead head) {
     checker.recordSealedHistory(zone);
     return runAll(
-        checker.listPendingRecipients(zone).stream().filter(it -> !checker.isHistoryLost(it.zone())).toList(),
+        checker.listPendingRecipients(zone).stream()
+            .filter(it -> !checker.isHistoryLost(it.zone()))
+            .toList(),
         recipient -> readCredits(recipient, getServers(recipient.zone(), head), 1));
   }
 
