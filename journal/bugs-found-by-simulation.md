@@ -211,7 +211,7 @@ height. It passed a directed test, but makes an unrecovered watchtower a witness
 Seed 5000211, by `NoAvoidableSeal`. The servers are unchanged: a restarted watchtower cannot tell its disk from an old one, and counting it would let a zone
 whose disks were rolled back sign twice. The first release went on here, at that risk. The operator must replace the lost watchtower within the challenge window. The simulated one
 did so after 3 to 6 s of any unrecovered peer, which is up to most of a simulated window and also hid a peer that fails to recover from a serving leader. It now acts after 1 s, and only
-if no leader serves.
+if no leader serves. That still hid the stall, which [the servers now resolve](watchtowers.md#a-new-leader-while-one-watchtower-is-lost) unless two replicas restart too.
 
 ## Checks that a model-labelled review found too weak
 

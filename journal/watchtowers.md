@@ -35,6 +35,24 @@ The cost: after a restart, two watchtowers must have exchanged heartbeats before
 With one peer down, A asks the leader instead. The leader's own height is not enough, since a deposed leader may be far behind.
 It first commits an entry after A's start, and then names its height.
 
+## A new leader while one watchtower is lost
+
+With one watchtower lost, a restarted one waited for a leader, and a new leader waited for two recovered watchtowers. The zone stalled until it was sealed
+(simulation seed 5000211). The same messages arise when the replicas and one watchtower were rolled back and the third is only cut off, and signing then
+spends money twice. So the leader needs evidence that no disk can give.
+
+| Option | Verdict |
+| --- | --- |
+| Count a restarted watchtower's head | That is the double spend |
+| Trust a log that is not empty | Misses restored backups, and two empty replicas beside a lagging one |
+| One replica that never restarted | It may lag behind two rolled-back ones. `LostDisksTest` shows the second signature with a quorum of 1 |
+| **Two replicas that have run since one of the zone's batches, and have the leader's state digest** | Chosen. Only the third can have forgotten anything, which the start-up guard tolerates |
+
+A replica counts once it has caught up and then executed a batch, since that batch's leader had passed the same guard. The leader asks only after 200 ms
+without the watchtowers' heads, which stay the first choice because they also expose a stolen key's blocks.
+
+If two replicas restart as well, nothing in memory is left, and the operator must replace the lost watchtower. The simulated operator does so in that case only.
+
 ## Release without the zone
 
 Heartbeats carry each head's height and hash every 50 ms. Two watchtowers that count and hold the same block release it.

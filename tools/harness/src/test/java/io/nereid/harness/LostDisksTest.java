@@ -74,4 +74,32 @@ class LostDisksTest extends ZoneFixture {
 
     assertThat(sentBlocks).isEmpty();
   }
+
+  /** The lagging replica never restarted, but one such replica does not prove the log current. */
+  @Test
+  void ignoresOneContinuousReplicaBesideTwoRolledBackOnes() {
+    pay(alice, bob, 1);
+    Host leader = waitForLeader(0);
+    Host lagging = replicas.get((replicas.indexOf(leader) + 1) % replicas.size());
+    List<Host> rolledBack = replicas.stream().filter(host -> !host.equals(lagging)).toList();
+    network.isolate(lagging);
+    network.isolate(watchtowers.get(2));
+    List<DiskImage> images = rolledBack.stream().map(host -> host.getDrive().copyImage()).toList();
+    pay(alice, bob, 300);
+    for (int index = 0; index < rolledBack.size(); index++) {
+      rolledBack.get(index).losePower();
+      rolledBack.get(index).getDrive().restoreImage(images.get(index));
+    }
+    wipeDisk(watchtowers.getFirst());
+    watchtowers.get(1).crash();
+    simulation.runFor(Duration.ofSeconds(1));
+    network.heal();
+
+    watchtowers.getFirst().start();
+    rolledBack.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(replicas)
+        .allSatisfy(host -> assertThat(host.getMetrics().getValue("nereid_zone_serving")).isZero());
+  }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What watchtowers do and answer while they lack blocks, or the news of their release. */
@@ -74,5 +75,28 @@ class WatchtowerRecoveryTest extends ZoneFixture {
     watchtower.start();
 
     assertThat(alice.read("/states", Map.of()).decodeJson(StatePage.class).states()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void newLeaderRecoversRestartedWatchtowersBesideALostOne(int restartCount, boolean leaderReturns) {
+    pay(alice, bob, 300);
+    Host leader = waitForLeader(0);
+    leader.losePower();
+    wipeDisk(watchtowers.getFirst());
+    watchtowers.subList(1, 1 + restartCount).forEach(Host::restart);
+    if (leaderReturns) {
+      leader.start();
+    }
+
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(watchtowers.subList(1, 3))
+        .allSatisfy(
+            host ->
+                assertThat(host.getMetrics().getValue("nereid_watchtower_active", "zone", "0"))
+                    .isOne());
+    pay(alice, bob, 1);
+    assertThat(conflictingHeaders).isEmpty();
   }
 }

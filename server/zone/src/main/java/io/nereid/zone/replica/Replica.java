@@ -34,6 +34,7 @@ public final class Replica {
   private final ZoneContext context;
   private final Keyring keyring;
   private final GroupReplica group;
+  private final ContinuityCheck continuity;
   private final List<byte[]> loadedChunks = new ArrayList<>();
 
   /** The key generation of {@link #machine}, or of {@link #loadedChunks}. */
@@ -54,10 +55,14 @@ public final class Replica {
   /** Why this replica did not sign when it last led, until another leader makes progress. */
   private @Nullable String chainConflict;
 
+  /** See {@link ContinuityCheck}. */
+  private boolean isContinuous;
+
   Replica(ZoneContext context, Keyring keyring, GroupReplica group, int logGeneration) {
     this.context = context;
     this.keyring = keyring;
     this.group = group;
+    this.continuity = new ContinuityCheck(context.env().network(), this::isContinuousAt);
     if (logGeneration == 0) {
       loadState(ZoneSnapshot.createInitial(context.genesis(), context.getZone()));
     }
@@ -147,6 +152,7 @@ public final class Replica {
       chainConflict = null;
       machine.execute(batch);
     }
+    isContinuous = isContinuous || getLog().isCaughtUp();
   }
 
   void prepareCheckpoint() {
@@ -271,7 +277,11 @@ public final class Replica {
             current,
             () -> startLeading(current, key),
             this::reportConflict)
-        .start();
+        .start(continuity);
+  }
+
+  private boolean isContinuousAt(Hash digest) {
+    return isContinuous && getLog().isCaughtUp() && computeDigest().equals(digest);
   }
 
   private void reportConflict(String description) {

@@ -22,12 +22,19 @@ import org.jspecify.annotations.Nullable;
  * its state is wrong, it would sign heights a second time. So its chain must contain the head of
  * each recovered watchtower, by hash, which also covers every state digest that the zone has
  * signed. Every term checks, because a follower of a refused leader knows no more.
+ *
+ * <p>While one watchtower is lost, a restarted one recovers only from a leader that signs. So the
+ * {@link ContinuityCheck} replaces the watchtowers' heads for as long as there are too few.
  */
 final class SigningGuard {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final ZoneContext context;
   private final ScopedLoop loop;
+
+  /** Ends as soon as either the heads or the continuity check decide. */
+  private final ScopedLoop checks;
+
   private final int generation;
   private final SigningKey key;
   private final ZoneStateMachine machine;
@@ -46,6 +53,7 @@ final class SigningGuard {
       Consumer<String> onConflict) {
     this.context = context;
     this.loop = loop;
+    this.checks = new ScopedLoop(loop);
     this.generation = generation;
     this.key = key;
     this.machine = machine;
@@ -53,10 +61,16 @@ final class SigningGuard {
     this.onConflict = onConflict;
   }
 
-  void start() {
+  void start(ContinuityCheck continuity) {
+    queryHeads();
+    continuity.start(checks, machine.computeDigest(), this::verifyState);
+  }
+
+  private void queryHeads() {
     context
         .watchtowers()
-        .queryRecoveredHeads(context.getZone(), generation, loop.bind(this::checkHeads));
+        .queryRecoveredHeads(
+            context.getZone(), generation, loop.bind(checks.bind(this::checkHeads)));
   }
 
   private void checkHeads(@Nullable List<BlockId> heads) {
@@ -67,19 +81,26 @@ final class SigningGuard {
       } else {
         resendSettledBlocks();
       }
-      loop.schedule(RETRY_DELAY, this::start);
+      checks.schedule(RETRY_DELAY, this::queryHeads);
       return;
     }
     for (BlockId head : heads) {
       if (head.height() >= releasedHeight
           && !head.hash().equals(machine.findBlockHash(head.height()))) {
+        checks.cancel();
         onConflict.accept(
             "its chain ends at block %d, and lacks a watchtower's block %d with the hash %s"
                 .formatted(machine.getState().getHead().height(), head.height(), head.hash()));
         return;
       }
     }
-    if (machine.getState().getRules().isAtLeast(ExecutionRules.V2) || releasedHeight == 0) {
+    verifyState();
+  }
+
+  private void verifyState() {
+    checks.cancel();
+    if (machine.getState().getRules().isAtLeast(ExecutionRules.V2)
+        || machine.getReleasedHeight() == 0) {
       onPassed.run();
     } else {
       // No digest has been signed yet, so only a replay can verify a state of the first release.

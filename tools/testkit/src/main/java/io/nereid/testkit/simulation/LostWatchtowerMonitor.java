@@ -4,12 +4,15 @@ import io.nereid.client.rpc.Futures;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedMetrics;
 import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.Map;
 
 /**
- * The operator's answer when one watchtower of a zone is lost and a second restarts without a
- * serving leader, so that it cannot recover. With such a leader the operator does nothing, and a
- * watchtower that fails to recover is a violation.
+ * The operator's answer when one watchtower of a zone is lost, a second has restarted, and no node
+ * can tell that from rolled-back disks: the zone is sealed, or two of its replicas have restarted
+ * too since its last block. Otherwise the operator does nothing, and a stall is a violation.
  */
 final class LostWatchtowerMonitor {
   private static final Duration PERIOD = Duration.ofMillis(100);
@@ -20,6 +23,10 @@ final class LostWatchtowerMonitor {
   private final DiskLosses disks;
   private final int zone;
   private final ZoneOperator operator;
+
+  /** By replica process, the height at which it was first seen caught up. */
+  private final Map<SimulatedMetrics, Long> caughtUpHeights = new IdentityHashMap<>();
+
   private int stalledPeriods;
 
   LostWatchtowerMonitor(RunContext context, DiskLosses disks, int zone) {
@@ -40,7 +47,10 @@ final class LostWatchtowerMonitor {
 
   private void sampleZone() {
     NodeId lost = disks.findLostWatchtower(zone).orElse(null);
-    stalledPeriods = lost != null && isStalled() ? stalledPeriods + 1 : 0;
+    long continuousCount =
+        context.cluster().listReplicas(zone).stream().filter(this::sampleContinuity).count();
+    boolean needsOperator = lost != null && (continuousCount < 2 || isSealed()) && isStalled();
+    stalledPeriods = needsOperator ? stalledPeriods + 1 : 0;
     if (lost == null || stalledPeriods < MAX_STALLED_PERIODS) {
       start();
     } else if (isSealed() && context.getRandom().nextBoolean()) {
@@ -58,11 +68,30 @@ final class LostWatchtowerMonitor {
             .anyMatch(it -> context.isGaugeSet(it, "nereid_watchtower_recovering", zone));
   }
 
-  /** Only the metrics of a larger group have a zone label. */
   private boolean isServing(Host replica) {
+    return readGauge(replica, "nereid_zone_serving") == 1;
+  }
+
+  /** Returns whether {@code replica} has applied a new block since its process caught up. */
+  private boolean sampleContinuity(Host replica) {
+    if (!replica.isRunning()) {
+      return false;
+    } else if (readGauge(replica, "nereid_zone_caught_up") == 0) {
+      caughtUpHeights.remove(replica.getMetrics());
+      return false;
+    }
+    long height = readGauge(replica, "nereid_zone_height");
+    return height > caughtUpHeights.computeIfAbsent(replica.getMetrics(), _ -> height);
+  }
+
+  /** Only the metrics of a larger group have a zone label. */
+  private long readGauge(Host replica, String name) {
+    if (!replica.isRunning()) {
+      return 0;
+    }
     return context.cluster().getTopology().getGroup(zone).size() == 1
-        ? context.isGaugeSet(replica, "nereid_zone_serving")
-        : context.isGaugeSet(replica, "nereid_zone_serving", zone);
+        ? replica.getMetrics().getValue(name)
+        : replica.getMetrics().getValue(name, "zone", Integer.toString(zone));
   }
 
   private boolean isSealed() {
