@@ -77,6 +77,11 @@ final class MonitoredDisk implements Disk {
     return new MonitoredDisk(disk.openDirectory(name), path + "/" + name, operations);
   }
 
+  @Override
+  public String toString() {
+    return path;
+  }
+
   private void runMonitored(String name, String target, Runnable operation) {
     operations.put(Thread.currentThread(), new Operation(name, target, System.nanoTime()));
     try {
