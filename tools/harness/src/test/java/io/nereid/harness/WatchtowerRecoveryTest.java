@@ -79,7 +79,8 @@ class WatchtowerRecoveryTest extends ZoneFixture {
 
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "1, true", "2, true"})
-  void newLeaderRecoversRestartedWatchtowersBesideALostOne(int restartCount, boolean leaderReturns) {
+  void newLeaderRecoversRestartedWatchtowersBesideALostOne(
+      int restartCount, boolean leaderReturns) {
     pay(alice, bob, 300);
     Host leader = waitForLeader(0);
     leader.losePower();

@@ -21,7 +21,7 @@ public enum FileFault {
   FLIPPED,
   TRUNCATED,
   MISSING,
-  /** One sector fails its reads. Only a {@link SimulatedDrive} has this fault. */
+  /** One sector fails its reads. The content stays, so the drive must inject this fault. */
   UNREADABLE;
 
   private static final int SECTOR_BYTES = 512;
@@ -88,7 +88,7 @@ public enum FileFault {
   }
 
   /** Returns a random offset before the zero padding of {@code content}, or 0. */
-  static int drawOffset(byte[] content, RandomGenerator random) {
+  public static int drawOffset(byte[] content, RandomGenerator random) {
     int length = content.length;
     while (length > 1 && content[length - 1] == 0) {
       length--;

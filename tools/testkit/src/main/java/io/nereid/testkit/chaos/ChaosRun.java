@@ -33,6 +33,8 @@ public final class ChaosRun {
     void close();
   }
 
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+
   private final String name;
   private final ChaosOptions options;
   private final LocalCluster cluster;
@@ -214,6 +216,15 @@ public final class ChaosRun {
     for (int zone = 0; zone < options.zoneCount(); zone++) {
       waitForPayment(now, zone, zone);
       waitForPayment(now, zone, (zone + 1) % options.zoneCount());
+    }
+  }
+
+  /** Waits until {@code nereid status} would succeed. */
+  public void waitUntilChecksPass() {
+    try (StatusClient client = new StatusClient(cluster.getClientConfig(), STATUS_TIMEOUT)) {
+      if (!Waits.tryWaitUntil(Waits.RECOVERY_TIMEOUT, () -> client.assessNetwork().isHealthy())) {
+        throw new ScenarioFailure("checks still fail: " + client.assessNetwork().problems());
+      }
     }
   }
 

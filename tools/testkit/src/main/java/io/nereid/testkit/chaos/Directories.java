@@ -2,14 +2,18 @@ package io.nereid.testkit.chaos;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.simulator.DiskImage;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -40,12 +44,31 @@ public final class Directories {
         .toList();
   }
 
-  /** Reads every file below {@code root}, by its relative path. */
-  public static DiskImage readImage(Path root) {
+  /** Returns the files below {@code root}, which a running node may be changing. */
+  public static List<String> listRelativePaths(Path root) {
+    List<String> paths = new ArrayList<>();
+    for (File child : Objects.requireNonNullElse(root.toFile().listFiles(), new File[0])) {
+      if (child.isFile()) {
+        paths.add(child.getName());
+      } else {
+        listRelativePaths(child.toPath()).forEach(it -> paths.add(child.getName() + "/" + it));
+      }
+    }
+    return paths.stream().sorted().toList();
+  }
+
+  /** Reads those of {@code relativePaths} that still exist. */
+  public static DiskImage readImage(Path root, List<String> relativePaths) {
     NavigableMap<String, Bytes> files = new TreeMap<>();
     visitPaths(
-        listPaths(root).stream().filter(Files::isRegularFile).toList(),
-        path -> files.put(root.relativize(path).toString(), new Bytes(Files.readAllBytes(path))));
+        relativePaths.stream().map(root::resolve).toList(),
+        path -> {
+          try {
+            files.put(root.relativize(path).toString(), new Bytes(Files.readAllBytes(path)));
+          } catch (NoSuchFileException _) {
+            // The node has deleted it since it was listed.
+          }
+        });
     return new DiskImage(files);
   }
 

@@ -1,6 +1,7 @@
 package io.nereid.testkit.chaos;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.nereid.simulator.FileFault;
 import io.nereid.testkit.chaos.exit.ExitOptions;
 import io.nereid.testkit.chaos.exit.ExitScenarios;
 import io.nereid.testkit.chaos.fault.ColdPeak;
@@ -89,8 +90,8 @@ public final class Scenarios {
             new RepeatedFault(DiskFaults::corruptDisk, 4)),
         new Definition(
             "stale-file",
-            "Makes single files old, foreign or damaged; then a key rotation and a rebuild.",
-            new StaleFile()),
+            "Makes each kind of file old, foreign or damaged, before key rotations and rebuilds.",
+            new StaleFile(List.of(FileFault.values()))),
         new Definition(
             "disk-full",
             "Makes a node's writes fail. It logs the cause and stops; payments go on.",

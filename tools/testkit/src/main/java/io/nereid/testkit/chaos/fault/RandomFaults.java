@@ -38,7 +38,7 @@ public final class RandomFaults implements Scenario {
 
   @Override
   public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
-    return ClockFaults.installAgent(NetworkFaults.addWatchtowers(options), directory);
+    return Agents.install(ClockAgent.class, NetworkFaults.addWatchtowers(options), directory);
   }
 
   @Override

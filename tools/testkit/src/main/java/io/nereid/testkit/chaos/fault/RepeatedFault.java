@@ -41,7 +41,7 @@ public class RepeatedFault implements Scenario {
     return new RepeatedFault(ClockFaults::skewClocks, 4) {
       @Override
       public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
-        return ClockFaults.installAgent(options, directory);
+        return Agents.install(ClockAgent.class, options, directory);
       }
     };
   }

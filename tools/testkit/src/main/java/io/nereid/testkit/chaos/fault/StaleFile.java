@@ -1,10 +1,12 @@
 package io.nereid.testkit.chaos.fault;
 
+import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.node.config.StoreSettings;
 import io.nereid.node.config.ZoneSettings;
+import io.nereid.protocol.core.Address;
 import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
@@ -13,16 +15,22 @@ import io.nereid.simulator.FileFault;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Directories;
 import io.nereid.testkit.chaos.Scenario;
+import io.nereid.testkit.chaos.ScenarioFailure;
+import io.nereid.testkit.chaos.Waits;
+import io.nereid.testkit.check.probe.DirectClient;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * Gives one file of a replica or a watchtower each {@link FileFault} in turn, and then makes the
- * zone depend on that node. It ends with a key rotation and a rebuild, each from a watchtower whose
- * snapshot chunk is old.
+ * Gives each kind of file of one replica and one watchtower each {@link FileFault}, while the node
+ * runs and while it is stopped. After each, the zone depends on that node and rotates its key.
+ * After each pass over the kinds, the watchtower serves a whole history, and the zone is rebuilt.
  */
 public final class StaleFile implements Scenario {
   /**
@@ -33,31 +41,97 @@ public final class StaleFile implements Scenario {
 
   private static final StoreSettings STORE_SETTINGS =
       new StoreSettings(500, null, 64L << 10, 128 << 10, 2, 1L << 20);
-  private static final List<FileFault> FAULTS =
-      Stream.of(FileFault.values()).filter(fault -> fault != FileFault.UNREADABLE).toList();
-  private static final int MAX_ELECTIONS = 6;
+
+  /** The kinds that appear last. The scenario also covers any other that exists by then. */
+  private static final List<String> LATE_KINDS =
+      List.of(
+          "generation-N/snapshot-N-N",
+          "archive/N.log",
+          "archive/index/N.run",
+          "snapshots/zone-N/N-N-N");
+
+  private static final int MAX_ELECTIONS = 20;
+
+  private record Target(DamagedNode node, String kind) {}
+
+  private final List<FileFault> faults;
+
+  public StaleFile(List<FileFault> faults) {
+    this.faults = faults;
+  }
+
+  /** Short blocks, because each key change waits for several. */
+  @Override
+  public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
+    return Agents.install(
+        DiskAgent.class,
+        options.withBlockInterval(Duration.ofMillis(250)).withChallengeWindow(3_600),
+        directory);
+  }
 
   @Override
   public void run(ChaosRun run) {
     Round round =
         new Round(run, run.getOptions().workload().findBusiestZone(), 0, true, run.getRandom());
-    List<NodeId> watchtowers = round.listWatchtowers(round.zone());
+    List<NodeId> replicas = round.listReplicas();
+    // A zone's downloads start at this watchtower.
+    List<NodeId> watchtowers = new ArrayList<>(round.listWatchtowers(round.zone()));
+    Collections.rotate(watchtowers, -round.zone());
     run.waitUntilHealthy();
-    Stream.concat(round.listReplicas().stream(), watchtowers.stream())
-        .forEach(node -> shrinkFiles(run, node));
-    // The counts are coprime, so a long run gives each fault to both roles, stopped and running.
-    for (int index = 0; index < FAULTS.size() || !run.isDurationElapsed(); index++) {
-      List<NodeId> group = index % 2 == 0 ? watchtowers : round.listReplicas();
-      NodeId node = round.chooseNode(group);
-      injectFault(round, group, node, FAULTS.get(index % FAULTS.size()), index % 4 >= 2, _ -> true);
-      if (node.role() == NodeId.Role.ZONE) {
-        tryElectLeader(round, node);
+    Stream.concat(replicas.stream(), watchtowers.stream()).forEach(node -> shrinkFiles(run, node));
+    // Always the same two, since damage that nothing has read may remain.
+    List<DamagedNode> nodes =
+        Stream.of(replicas, watchtowers)
+            .map(group -> new DamagedNode(round, group.get(0), group.get(1)))
+            .toList();
+    Waits.waitUntil(
+        "the files " + LATE_KINDS,
+        () -> listTargets(nodes).stream().map(Target::kind).toList().containsAll(LATE_KINDS));
+    List<Target> targets = listTargets(nodes);
+    run.recordMeasurement("file_kinds", targets.size());
+
+    for (FileFault fault : faults) {
+      for (boolean isRunning : List.of(true, false)) {
+        damageEachKind(round, targets, fault, isRunning);
+        if (isRunning) {
+          // A start reads the files that the running process did not.
+          nodes.forEach(node -> restartNode(run, node.getNode()));
+        }
+        expectRepair(round, watchtowers.getFirst());
+        rebuildGroup(round);
       }
-      DiskFaults.expectQuorumMember(round, node);
-      run.waitUntilHealthy();
     }
-    replaceKey(round, watchtowers, false);
-    replaceKey(round, watchtowers, true);
+    Agents.writeSetting(DiskAgent.class, round, watchtowers.getFirst(), DiskAgent.Faults.NONE);
+  }
+
+  private static List<Target> listTargets(List<DamagedNode> nodes) {
+    return nodes.stream()
+        .flatMap(node -> node.listKinds().stream().map(kind -> new Target(node, kind)))
+        .toList();
+  }
+
+  private static void damageEachKind(
+      Round round, List<Target> targets, FileFault fault, boolean isRunning) {
+    Iterator<DiskImage> copies = targets.stream().map(it -> it.node.copyFiles(it.kind)).iterator();
+    DiskImage nextCopy = copies.next();
+    round.holdFault();
+    for (Target target : targets) {
+      // Each copy is taken one step ahead, so that it is old but recent.
+      DiskImage earlier = nextCopy;
+      nextCopy = copies.hasNext() ? copies.next() : earlier;
+      NodeId node = target.node.getNode();
+      target.node.injectFault(target.kind, fault, isRunning, earlier);
+      round.run().waitUntilHealthy();
+      DiskFaults.expectQuorumMember(round, node);
+      if (node.role() == NodeId.Role.ZONE) {
+        electLeader(round, node);
+      }
+      try (var _ = round.run().beginFault("rotate-key", "zone " + round.zone())) {
+        round.run().waitUntilHealthy();
+        round.run().replaceKeys(ZoneOperator.KeyChange.ROTATION, List.of(round.zone()));
+        round.run().waitUntilHealthy();
+      }
+    }
   }
 
   private static void shrinkFiles(ChaosRun run, NodeId node) {
@@ -75,118 +149,67 @@ public final class StaleFile implements Scenario {
             isReplica ? null : STORE_SETTINGS,
             settings.fallbackWindow(),
             null));
+    restartNode(run, node);
+  }
+
+  private static void restartNode(ChaosRun run, NodeId node) {
     try (var _ = run.beginFault("restart", node)) {
       run.getCluster().restart(node);
     }
     run.waitUntilHealthy();
   }
 
-  private static void injectFault(
-      Round round,
-      List<NodeId> group,
-      NodeId node,
-      FileFault fault,
-      boolean isRunning,
-      Predicate<String> isEligible) {
-    LocalCluster cluster = round.getCluster();
-    DiskImage earlier = copyState(round, node);
-    DiskImage otherNode =
-        copyState(round, round.chooseNode(Round.excludeNodes(group, List.of(node))));
-    round.holdFault();
-    try (var _ = round.run().beginFault("stale-file", node)) {
-      if (isRunning) {
-        cluster.pause(node);
-      } else {
-        cluster.kill(node);
-      }
-      DiskImage current = Directories.readImage(getStateDirectory(round, node));
-      Optional<String> path =
-          FileFault.drawPath(
-              current.files().keySet().stream().filter(isEligible).toList(), round.random());
-      round.run().require(path.isPresent(), "Coverage", node + " has no eligible file");
-      path.ifPresent(
-          it -> {
-            round
-                .run()
-                .printProgress(
-                    fault + " " + it + " of " + node + (isRunning ? ", running" : ", stopped"));
-            Directories.replaceContent(
-                getStateDirectory(round, node).resolve(it),
-                fault.computeContent(it, current, earlier, otherNode, round.random()));
-          });
-      if (isRunning) {
-        cluster.resume(node);
-        round.expectPayments();
-        round
-            .run()
-            .require(
-                cluster.isRunning(node),
-                "NoSpuriousStop",
-                node + " stopped after " + fault + " " + path);
-        cluster.kill(node); // A start reads the files that the running process did not.
-      }
-      cluster.start(node);
-    }
-    round.run().waitUntilHealthy();
-  }
-
-  private static DiskImage copyState(Round round, NodeId node) {
-    try (var _ = round.run().beginFault("pause-for-backup", node)) {
-      round.getCluster().pause(node);
-      DiskImage image = Directories.readImage(getStateDirectory(round, node));
-      round.getCluster().resume(node);
-      return image;
-    }
-  }
-
-  private static Path getStateDirectory(Round round, NodeId node) {
-    return round.getCluster().getDataDirectory(node).resolve("state");
-  }
-
-  private static void tryElectLeader(Round round, NodeId node) {
-    LocalCluster cluster = round.getCluster();
+  private static void electLeader(Round round, NodeId node) {
     for (int count = 0; count < MAX_ELECTIONS; count++) {
       NodeId leader = round.findLeader();
       if (leader.equals(node)) {
+        round.expectPayments();
         return;
       }
       try (var _ = round.run().beginFault("pause", leader)) {
-        cluster.pause(leader);
+        round.getCluster().pause(leader);
         round.expectPayments();
-        boolean hasLed = round.findLeader().equals(node);
-        cluster.resume(leader);
-        if (hasLed) {
-          return;
-        }
+        round.getCluster().resume(leader);
       }
       round.run().waitUntilHealthy();
     }
+    throw new ScenarioFailure(node + " won none of " + MAX_ELECTIONS + " elections");
   }
 
-  private static void replaceKey(Round round, List<NodeId> watchtowers, boolean losesReplicas) {
+  /** The hot merchant has a credit in nearly every segment and index run. */
+  private static void expectRepair(Round round, NodeId watchtower) {
+    ChaosRun run = round.run();
+    Address merchant = LoadPhases.getHotMerchant(run);
+    DirectClient client = new DirectClient(run.getClients().getProbeContext());
+    AtomicLong readCount = new AtomicLong();
+    long creditCount = run.getChecker().beginRead(merchant).creditSequence();
+    Waits.waitUntil(
+        watchtower + " serves the " + creditCount + " credits of " + merchant,
+        () -> {
+          int pageSize =
+              run.getClients()
+                  .call(
+                      _ ->
+                          client
+                              .readCredits(watchtower, merchant, readCount.get() + 1)
+                              .handle((page, _) -> page == null ? 0 : page.credits().size()));
+          return readCount.addAndGet(pageSize) >= creditCount;
+        });
+    run.waitUntilChecksPass();
+  }
+
+  private static void rebuildGroup(Round round) {
     ChaosRun run = round.run();
     LocalCluster cluster = round.getCluster();
-    String chunkPattern = "snapshots/zone-" + round.zone() + "/[0-9]+-[0-9a-f]+-[0-9]+";
-    // A zone's downloads start at this watchtower.
-    NodeId source = watchtowers.get(round.zone() % watchtowers.size());
-    injectFault(
-        round, watchtowers, source, FileFault.OLD, false, path -> path.matches(chunkPattern));
-    try (var _ = run.beginFault(losesReplicas ? "rebuild" : "rotate-key", "zone " + round.zone())) {
-      if (losesReplicas) {
-        round.listReplicas().forEach(cluster::kill);
-        round
-            .listReplicas()
-            .forEach(node -> Directories.deleteTree(cluster.getDataDirectory(node)));
-        round.listReplicas().forEach(cluster::start);
-        run.waitUntilListening(round.listReplicas());
-        run.replaceKeys(
-            ZoneOperator.KeyChange.REVOCATION,
-            cluster.getClientConfig().topology().getGroup(round.zone()));
-      } else {
-        run.replaceKeys(ZoneOperator.KeyChange.ROTATION, List.of(round.zone()));
-      }
-      round.expectPayments();
+    try (var _ = run.beginFault("rebuild", "zone " + round.zone())) {
+      round.listReplicas().forEach(cluster::kill);
+      round.listReplicas().forEach(node -> Directories.deleteTree(cluster.getDataDirectory(node)));
+      round.listReplicas().forEach(cluster::start);
+      run.waitUntilListening(round.listReplicas());
+      run.replaceKeys(
+          ZoneOperator.KeyChange.REVOCATION,
+          cluster.getClientConfig().topology().getGroup(round.zone()));
+      run.waitUntilHealthy();
     }
-    run.waitUntilHealthy();
   }
 }

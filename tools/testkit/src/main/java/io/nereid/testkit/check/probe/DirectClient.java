@@ -1,12 +1,14 @@
 package io.nereid.testkit.check.probe;
 
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.check.ReadStart;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +34,19 @@ public final class DirectClient {
     return context
         .sendOnce(node, request, TIMEOUT)
         .handle((response, _) -> response != null && response.status() == 200);
+  }
+
+  /** Reads a page of credits from {@code node}, and records it with the checker. */
+  public CompletableFuture<CreditPage> readCredits(NodeId node, Address channel, long from) {
+    ReadStart start = context.checker().beginRead(channel);
+    Map<String, String> query = Map.of("from", Long.toString(from), "limit", "1000");
+    return context
+        .fetchOnce(node, createRead(channel, "/credits", query), CreditPage.class, TIMEOUT)
+        .thenApply(
+            page -> {
+              context.checker().recordCreditPage(start, from, page);
+              return page;
+            });
   }
 
   public CompletableFuture<ChannelView> readView(NodeId leader, Address channel) {
