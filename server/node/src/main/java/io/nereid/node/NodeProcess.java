@@ -95,19 +95,13 @@ final class NodeProcess {
   /** Nothing needs flushing: a server acknowledges only what it has synced. */
   private static void stopNodes(List<HostedNode> nodes) {
     boolean isClean =
-        handOverLeaderships(nodes)
-            // A follower may have been elected while its process waited for the other nodes.
-            .thenCompose(_ -> handOverLeaderships(nodes))
+        CompletableFuture.allOf(
+                nodes.stream().map(HostedNode::stop).toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> true)
             .completeOnTimeout(false, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .join();
     LOG.info(isClean ? "Stopped" : "Stopped after the shutdown timed out");
     LogWriter.STANDARD_ERROR.flush(NodeMain.LOG_FLUSH_TIMEOUT);
-  }
-
-  private static CompletableFuture<?> handOverLeaderships(List<HostedNode> nodes) {
-    return CompletableFuture.allOf(
-        nodes.stream().map(HostedNode::stop).toArray(CompletableFuture<?>[]::new));
   }
 
   /** Skips the shutdown hooks, which would run on state that may be inconsistent. */

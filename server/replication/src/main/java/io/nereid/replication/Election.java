@@ -39,6 +39,8 @@ final class Election {
   /** In this tick a peer with a lower index may be the candidate, so that votes do not split. */
   private boolean isCandidacyDeferred;
 
+  private boolean isRetired;
+
   /** {@code sender} must not deliver a message before the store's current state is durable. */
   Election(
       EventLoop loop,
@@ -85,6 +87,16 @@ final class Election {
       leader = null;
       endCampaign();
     }
+  }
+
+  /** Starts no further candidacy, and still votes. Votes that were requested can still elect it. */
+  void retire() {
+    isRetired = true;
+    preVoteTerm = NO_TERM;
+  }
+
+  boolean isCandidate() {
+    return candidacyTerm != NO_TERM;
   }
 
   void stepDown() {
@@ -138,6 +150,9 @@ final class Election {
   }
 
   private void startPreVote() {
+    if (isRetired) {
+      return;
+    }
     leader = null;
     preVoteTerm = store.getTerm() + 1;
     requestVotes(VoteKind.PRE_VOTE, preVoteTerm, 0);

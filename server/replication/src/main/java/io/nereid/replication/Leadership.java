@@ -121,6 +121,10 @@ final class Leadership {
     advance();
   }
 
+  boolean hasSuccessors() {
+    return !successors.isEmpty();
+  }
+
   /** Returns whether {@code follower} has kept up for long enough to be trusted with leading. */
   boolean isStable(NodeId follower, int minReadiness) {
     Replicator replicator = getReplicator(follower);
@@ -166,7 +170,13 @@ final class Leadership {
       }
       case Message.Reject reject when reject.term() == term -> replicator.onReject(reject);
       case Message.ChunkRequest request -> replicator.onChunkRequest(request);
-      case Message.ReadyToLead(int readiness) -> replicator.onReadyToLead(readiness);
+      case Message.ReadyToLead(int readiness) -> {
+        replicator.onReadyToLead(readiness);
+        if (readiness == 0) {
+          successors = successors.stream().filter(it -> !it.equals(follower)).toList();
+          timeoutNowSent = false;
+        }
+      }
       default -> {} // A response from an earlier term.
     }
   }

@@ -75,6 +75,7 @@ sealed interface Message {
    * @param samples its latest state digests, newest first
    * @param agreesWithOtherPeer whether its state equals that of the third replica
    * @param serviceNanos see {@link ServiceTimes}
+   * @param slowNanos the service time for which it recently gave up the leadership, or 0
    */
   @Variant(14)
   record Status(
@@ -82,7 +83,7 @@ sealed interface Message {
       long appliedIndex,
       List<Sample> samples,
       boolean agreesWithOtherPeer,
-      long serviceNanos)
+      long serviceNanos, long slowNanos)
       implements Message {}
 
   /** The digest of the state after the entry at {@code index}. */

@@ -62,6 +62,7 @@ public final class RaftLog implements ReplicatedLog {
   private long lastTickNanos;
   private long installCount;
   private long transferDeadlineTick;
+  private boolean isShuttingDown;
   private boolean stopped;
 
   /**
@@ -223,7 +224,7 @@ public final class RaftLog implements ReplicatedLog {
         LOG.warn("{} cannot serve, and hands over to one of {}", localNode, candidates);
         transferLeadership(candidates, () -> {});
       }
-    } else if (readiness > 0 && leader != null && !leader.equals(localNode)) {
+    } else if (readiness > 0 && !isShuttingDown && leader != null && !leader.equals(localNode)) {
       sessions.send(leader, new Message.ReadyToLead(readiness));
     }
   }
@@ -233,8 +234,17 @@ public final class RaftLog implements ReplicatedLog {
     transferLeadership(peers, onDone);
   }
 
+  @Override
+  public void prepareShutdown(Runnable onDone) {
+    isShuttingDown = true;
+    if (election != null) {
+      election.retire();
+    }
+    transferLeadership(onDone);
+  }
+
   private void transferLeadership(List<NodeId> candidates, Runnable onDone) {
-    if (leadership == null) {
+    if (leadership == null && (election == null || !election.isCandidate())) {
       loop.execute(onDone);
       return;
     }
@@ -242,7 +252,9 @@ public final class RaftLog implements ReplicatedLog {
       transferDeadlineTick = tickCount + TRANSFER_TIMEOUT_TICKS;
     }
     transferCallbacks.add(onDone);
-    leadership.setSuccessors(candidates);
+    if (leadership != null) {
+      leadership.setSuccessors(candidates);
+    }
   }
 
   @Override
@@ -306,9 +318,8 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     List<NodeId> fasterFollowers =
-        peers.stream()
-            .filter(peer -> serviceTimes.shouldHandOverTo(peer) && current.isReady(peer, readiness))
-            .toList();
+        serviceTimes.selectSuccessors(
+            peers.stream().filter(peer -> current.isReady(peer, readiness)).toList());
     if (current.isDiskLagging()) {
       transferLeadership(() -> {});
     } else if (!fasterFollowers.isEmpty()) {
@@ -341,7 +352,8 @@ public final class RaftLog implements ReplicatedLog {
                 appliedIndex,
                 samples,
                 comparison.agreesWithOtherPeer(peer),
-                serviceTimes.getReportedNanos()));
+                serviceTimes.getServerNanos(),
+                serviceTimes.getSlowNanos()));
       }
     }
   }
@@ -349,7 +361,7 @@ public final class RaftLog implements ReplicatedLog {
   private void receiveStatus(NodeId peer, Message.Status status) {
     clock.recordReport(peer, status.timeMillis());
     comparison.recordReport(peer, status);
-    serviceTimes.recordReport(peer, status.serviceNanos());
+    serviceTimes.recordReport(peer, status);
     if (leadership != null && serviceTimes.isPeerSlow(peer)) {
       leadership.markSlow(peer);
     }
@@ -372,6 +384,8 @@ public final class RaftLog implements ReplicatedLog {
       case Message.RequestVote request when !guard.isElectable(request.last()) -> {}
       case Message.RequestVote request -> raft.onVoteRequest(peer, request);
       case Message.Vote vote -> raft.onVote(vote);
+      case Message.TimeoutNow _ when isShuttingDown ->
+          sessions.send(peer, new Message.ReadyToLead(0));
       case Message.TimeoutNow request -> raft.onTimeoutNow(request);
       case Message.Reject reject when reject.term() > store.getTerm() ->
           raft.observeTerm(reject.term());
@@ -442,9 +456,13 @@ public final class RaftLog implements ReplicatedLog {
       LOG.info("{} leads in term {}", localNode, store.getTerm());
       leadership = new Leadership(peers, store, raft, sessions, leaderTimeout, this::advance);
       applier.setLeadership(leadership);
+      if (!transferCallbacks.isEmpty()) {
+        leadership.setSuccessors(peers);
+      }
     }
     if (!transferCallbacks.isEmpty()
-        && (tickCount >= transferDeadlineTick || (leadership == null && getLeader() != null))) {
+        && (tickCount >= transferDeadlineTick
+            || (leadership == null ? getLeader() != null : !leadership.hasSuccessors()))) {
       finishTransfer();
     }
     if (leadership != null) {
@@ -504,6 +522,9 @@ public final class RaftLog implements ReplicatedLog {
         // A vote for itself excludes any other vote in this term.
         store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
         election = new Election(loop, localNode, peers, store, RaftLog.this::sendElectionMessage);
+        if (isShuttingDown) {
+          election.retire();
+        }
       }
     }
 

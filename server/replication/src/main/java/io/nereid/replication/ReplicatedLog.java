@@ -79,6 +79,9 @@ public interface ReplicatedLog {
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
   void transferLeadership(Runnable onDone);
 
+  /** Like {@link #transferLeadership}, and this replica never becomes a candidate again. */
+  void prepareShutdown(Runnable onDone);
+
   /**
    * From now on, this replica hands over to {@code peer} once that has kept up for a while, and has
    * reported a readiness no lower than this replica's.

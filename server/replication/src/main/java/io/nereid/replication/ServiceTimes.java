@@ -6,6 +6,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.List;
+import java.util.Collection;
+import java.util.function.ToLongFunction;
 
 /**
  * Detects that this replica's machine is slower than its peers'. The service time is the mean
@@ -28,7 +31,7 @@ final class ServiceTimes {
   private final EventLoop loop;
   private final NodeId localNode;
   private final ServerLatency server;
-  private final Map<NodeId, Long> nanosByPeer = new HashMap<>();
+  private final Map<NodeId, Message.Status> reports = new HashMap<>();
 
   private LongSummaryStatistics syncNanos = new LongSummaryStatistics();
   private LongSummaryStatistics latenessNanos = new LongSummaryStatistics();
@@ -63,23 +66,31 @@ final class ServiceTimes {
     }
   }
 
-  void recordReport(NodeId peer, long nanos) {
-    nanosByPeer.put(peer, nanos);
+  void recordReport(NodeId peer, Message.Status status) {
+    reports.put(peer, status);
+  }
+
+  long getServerNanos() {
+    return server.getMaxNanos();
+  }
+
+  long getSlowNanos() {
+    return isBackingOff() ? lastSlowServiceNanos : 0;
   }
 
   long getReportedNanos() {
-    return Math.max(server.getMaxNanos(), isBackingOff() ? lastSlowServiceNanos : 0);
+    return Math.max(getServerNanos(), getSlowNanos());
   }
 
-  /** Returns whether this replica has stayed much slower than {@code peer}. */
-  boolean shouldHandOverTo(NodeId peer) {
-    return score == SLOW_SCORE
-        && isMuchSlower(serviceNanos, nanosByPeer.getOrDefault(peer, serviceNanos));
+  /** Returns those of {@code followers} that should take over because this replica stays slow. */
+  List<NodeId> selectSuccessors(List<NodeId> followers) {
+    return score == SLOW_SCORE ? listFasterPeers(followers) : List.of();
   }
 
   boolean isPeerSlow(NodeId peer) {
-    long fastestNanos = nanosByPeer.values().stream().reduce(server.getMaxNanos(), Math::min);
-    return isMuchSlower(nanosByPeer.getOrDefault(peer, 0L), fastestNanos);
+    long fastestNanos =
+        reports.values().stream().map(ServiceTimes::getWorstNanos).reduce(getServerNanos(), Math::min);
+    return reports.containsKey(peer) && isMuchSlower(getWorstNanos(reports.get(peer)), fastestNanos);
   }
 
   /** Records a handover for slowness. The backoff grows if the last one ended within an hour. */
@@ -103,9 +114,7 @@ final class ServiceTimes {
     server.recordServiceTime(localNode, serviceNanos);
     // A loop that gets most of a core is slow from its load, which would follow the leadership.
     boolean isBusy = cpuNanos - windowStartCpuNanos > (now - windowStartNanos) / 2;
-    boolean isSlow =
-        !isBusy
-            && nanosByPeer.values().stream().anyMatch(nanos -> isMuchSlower(serviceNanos, nanos));
+    boolean isSlow = !isBusy && !listFasterPeers(reports.keySet()).isEmpty();
     score = Math.clamp(score + (isSlow ? 1L : -1L), 0, SLOW_SCORE);
     if (isSlow && !isBackingOff()) {
       lastSlowServiceNanos = serviceNanos;
@@ -114,6 +123,30 @@ final class ServiceTimes {
     latenessNanos = new LongSummaryStatistics();
     windowStartNanos = now;
     windowStartCpuNanos = cpuNanos;
+  }
+
+  /**
+   * A peer that was slow as a leader may have recovered, so it is the last resort. A replica uses
+   * that only outside its own backoff, or three starved ones would hand over in a circle.
+   */
+  private List<NodeId> listFasterPeers(Collection<NodeId> peers) {
+    List<NodeId> faster = filterFaster(peers, ServiceTimes::getWorstNanos);
+    return faster.isEmpty() && !isBackingOff()
+        ? filterFaster(peers, Message.Status::serviceNanos)
+        : faster;
+  }
+
+  private List<NodeId> filterFaster(Collection<NodeId> peers, ToLongFunction<Message.Status> time) {
+    return peers.stream()
+        .filter(
+            peer ->
+                reports.containsKey(peer)
+                    && isMuchSlower(serviceNanos, time.applyAsLong(reports.get(peer))))
+        .toList();
+  }
+
+  private static long getWorstNanos(Message.Status report) {
+    return Math.max(report.serviceNanos(), report.slowNanos());
   }
 
   private static boolean isMuchSlower(long nanos, long otherNanos) {

@@ -292,6 +292,57 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
+  void movesOffAStarvedLeaderAlthoughBothFollowersWereSlowBefore() {
+    group.readyToLead = true;
+    for (int round = 0; round < 3; round++) {
+      runMillis(3_000);
+      leader = group.waitForLeader();
+      starveLeader(4_000);
+      assertThat(group.waitForLeader()).as("round %d", round).isNotSameAs(leader);
+    }
+  }
+
+  @Test
+  void stopsHandingOverWhenEveryReplicaIsStarvedAsALeader() {
+    group.readyToLead = true;
+    long term = getMetric(leader, "term");
+    for (int second = 0; second < 50; second++) {
+      leader = group.waitForLeader();
+      starveLeader(1_000);
+    }
+    assertThat(getMetric(leader, "term")).isEqualTo(term + 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handsOverAtOncePastAFollowerThatIsShuttingDown(boolean isFirstStopping) {
+    Host stopping = isFirstStopping ? follower : otherFollower;
+    Host successor = isFirstStopping ? otherFollower : follower;
+    stopping.getLoop().execute(() -> group.getReplica(stopping).log.prepareShutdown(() -> {}));
+    successor.getDrive().setLatency(Duration.ofMillis(5));
+    runMillis(100);
+
+    List<NodeId> leaders = requestTransfer();
+    runMillis(60);
+
+    assertThat(leaders).containsExactly(successor.getNodeId());
+  }
+
+  @Test
+  void aFollowerThatIsShuttingDownVotesButIsNoCandidate() {
+    Host stopping = follower;
+    stopping.getLoop().execute(() -> group.getReplica(stopping).log.prepareShutdown(() -> {}));
+    group.stopLoad();
+    runMillis(100);
+    otherFollower.pause();
+    leader.crash();
+    runMillis(1_000);
+    otherFollower.resume();
+
+    assertThat(group.waitForLeader()).isSameAs(otherFollower);
+  }
+
+  @Test
   void keepsALeaderThatIsSlowBrieflyOrWithItsPeers() {
     preferCurrentLeader();
     long term = getMetric(leader, "term");

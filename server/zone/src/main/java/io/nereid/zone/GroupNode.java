@@ -76,7 +76,7 @@ public final class GroupNode {
 
   /** Hands the leadership to another replica if this one leads, then runs {@code onDone}. */
   public void prepareShutdown(Runnable onDone) {
-    replica.getLog().transferLeadership(onDone);
+    replica.getLog().prepareShutdown(onDone);
   }
 
   private void serveZone(ZoneContext context, ZoneKeys keys) {
