@@ -54,8 +54,8 @@ public final class Scenarios {
             ServerFaults.repeatFault(ServerFaults::killServer, 3, 0)),
         new Definition(
             "slow-server",
-            "Takes 80% of a server's time. Its leaders move once, and p99 recovers within 5 s.",
-            ServerFaults.repeatFault(ServerFaults::slowServer, 3, 0)),
+            "Starves one machine, or slows its syncs. Leaders move once, and p99 recovers in 5 s.",
+            ServerFaults.createSlowServer()),
         new Definition(
             "kill-gateway",
             "Kills each gateway. No payment fails, and streams have no gap or duplicate.",

@@ -45,7 +45,7 @@ public final class ProcessFaults {
     try (var _ = run.beginFault("kill-all", "every node")) {
       round.getCluster().killAll();
       long launchTime = System.nanoTime();
-      startShuffled(round, nodes);
+      startShuffled(round, round.getCluster().listProcesses());
       run.waitUntilListening(nodes);
       long millis = Waits.measureMillis(launchTime);
       run.recordMeasurement("longest_restart_ms", millis);

@@ -8,12 +8,14 @@ import io.nereid.testkit.chaos.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
 
 /** Faults of zone servers and gateways. Each scenario adds those that its cluster lacks. */
 public final class ServerFaults {
   private static final Duration PAUSE = Duration.ofMillis(80);
   private static final Duration RUN_TIME = Duration.ofMillis(20);
+  private static final int SYNC_MILLIS = 100;
   private static final long RECOVERY_MILLIS = 5_000;
   private static final long OBSERVATION_MILLIS = 10_000;
   private static final long MAX_P99_MILLIS = 75;
@@ -61,26 +63,52 @@ public final class ServerFaults {
     }
   }
 
-  /** Pauses a leader's server for four fifths of the time. */
-  public static void slowServer(Round round) {
+  /** The variants starve or slow the syncs of a leader's server, and then of a watchtower. */
+  public static Scenario createSlowServer() {
+    return new RepeatedFault(ServerFaults::slowDownMachine, 4) {
+      @Override
+      public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
+        return Agents.install(DiskAgent.class, addProcesses(options, 3, 0), directory);
+      }
+
+      @Override
+      public void checkResult(ChaosRun run) {
+        run.requireNoMisses();
+      }
+    };
+  }
+
+  private static void slowDownMachine(Round round) {
     ChaosRun run = round.run();
-    NodeId target = round.findLeader();
-    try (var _ =
-        run.beginFault("slow-server", round.getCluster().getNode(target).getProcessName())) {
-      throttleProcess(run, target, RECOVERY_MILLIS);
+    boolean isStarved = round.variant() % 2 == 0;
+    long normalP99 = LoadPhases.measureLatency(run, "p99_before_ms");
+    NodeId firstLeader = round.findLeader();
+    NodeId target =
+        round.variant() % 4 < 2 ? firstLeader : round.chooseNode(round.listWatchtowers(round.zone()));
+    LongConsumer holdFault =
+        isStarved
+            ? millis -> throttleProcess(run, target, millis)
+            : millis -> Waits.sleep(Duration.ofMillis(millis));
+    String process = round.getCluster().getNode(target).getProcessName();
+    try (var _ = run.beginFault(isStarved ? "slow-cpu" : "slow-sync", process)) {
+      Agents.writeSetting(
+          DiskAgent.class, round, target, new DiskAgent.Faults(isStarved ? 0 : SYNC_MILLIS, null));
+      holdFault.accept(RECOVERY_MILLIS);
       NodeId successor = round.findLeader();
       run.getPayments().takeLatencies();
-      throttleProcess(run, target, OBSERVATION_MILLIS);
+      holdFault.accept(OBSERVATION_MILLIS);
       Histogram latencies = run.getPayments().takeLatencies();
       long p99 = latencies.getValueAtPercentile(99);
       NodeId lastLeader = round.findLeader();
+      Agents.writeSetting(DiskAgent.class, round, target, DiskAgent.Faults.NONE);
+      run.printProgress("p99 went from %d to %d ms".formatted(normalP99, p99));
       run.recordMeasurement("p99_after_5_s_ms", p99);
       run.require(latencies.getTotalCount() > 0, "Progress", "no payment became final");
       run.requireTiming(
           p99 <= MAX_P99_MILLIS && !successor.equals(target) && successor.equals(lastLeader),
           "SlowServer",
-          "p99 is %d ms and the leaders were %s, expected at most %d ms and one change"
-              .formatted(p99, List.of(target, successor, lastLeader), MAX_P99_MILLIS));
+          "p99 is %d ms and the leaders were %s, expected at most %d ms and at most one change"
+              .formatted(p99, List.of(firstLeader, successor, lastLeader), MAX_P99_MILLIS));
     }
   }
 
