@@ -5,6 +5,9 @@ import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.WatchtowerSlot;
+import io.nereid.runtime.config.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ final class DeclareLostCommand implements Callable<Integer> {
   @Parameters(paramLabel = "WATCHTOWER", description = "One whose disk is gone for good.")
   String name;
 
-  @Option(names = "--force", description = "Revoke the key although the node answers.")
+  @Option(names = "--force", description = "Revoke the key although the node answers, or a peer has no key.")
   boolean force;
 
   @Option(names = "--timeout", defaultValue = "2m", description = "Default: ${DEFAULT-VALUE}.")
@@ -50,6 +53,10 @@ final class DeclareLostCommand implements Callable<Integer> {
     try (Connection connection = options.openConnection()) {
       List<ZoneOperator> operators =
           zones.stream().map(zone -> options.createOperator(connection, zone, output)).toList();
+      LedgerHead head = connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
+      if (!force) {
+        zones.forEach(zone -> requireOtherKeys(network.topology(), head, zone, node));
+      }
       if (options.isDryRun) {
         return options.printPlan(output, "revoke the key of " + node + " for the zones " + zones);
       }
@@ -64,5 +71,19 @@ final class DeclareLostCommand implements Callable<Integer> {
         Map.of("node", node, "zones", zones),
         "Revoked the key of " + node + ". 'nereid operator replace' issues its successor.");
     return 0;
+  }
+
+  /** With one key left, a sealed zone's exits would wait for the fallback. */
+  private static void requireOtherKeys(Topology topology, LedgerHead head, int zone, NodeId node) {
+    List<WatchtowerSlot> slots = head.getDisputes(zone).slots();
+    for (int slot = 0; slot < slots.size(); slot++) {
+      NodeId other = topology.getWatchtowers(zone).get(slot);
+      if (slots.get(slot).key() == null && !other.equals(node)) {
+        throw new CommandException(
+            ("%s has no key on the ledger either, so no two watchtowers could attest the exits of"
+                    + " zone %d. Replace it first, or pass --force if the key of %s is stolen.")
+                .formatted(other, zone, node));
+      }
+    }
   }
 }

@@ -48,6 +48,9 @@ final class ExportTitlesCommand implements Callable<Integer> {
       TitleList list =
           connection.await(
               () -> new AuditClient(connection.getNetwork()).fetchTitles(zone, key, timeout));
+      if (options.isDryRun) {
+        return options.printPlan(output, "save " + list.leaves().size() + " titles to " + outputFile);
+      }
       JsonFiles.write(outputFile, list);
       Result result = new Result(zone, list.getEpoch(), list.leaves().size());
       output.printResult(

@@ -5,6 +5,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.merchant.PayoutFile;
 import io.nereid.client.merchant.PayoutRow;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
@@ -88,6 +89,17 @@ final class FundCommand implements Callable<Integer> {
       }
       // The nonce of a wallet's deposit with the reference batchName.
       Hash nonce = Domain.hashEncoded(batchName.getBytes(StandardCharsets.UTF_8));
+      ProcedureRecord<Hash> record =
+          ProcedureRecord.of(options.getDeployment(), "fund-" + nonce, Hash.class);
+      // An interrupted run may have spent part of the balance already.
+      if (record.findUnfinished().isEmpty()) {
+        requireBalance(connection, key, total, amounts);
+      }
+      if (options.isDryRun) {
+        return options.printPlan(
+            output, "make %d deposits of %s in total".formatted(depositCount, amounts.format(total)));
+      }
+      record.recordStart(nonce);
       for (Path file : files) {
         executeClaims(
             connection,
@@ -100,11 +112,26 @@ final class FundCommand implements Callable<Integer> {
                 .iterator());
         output.printProgress("Every deposit of " + file + " is on the ledger.");
       }
+      record.recordCompletion();
       output.printResult(
           new Result(depositCount, total),
           "%d deposits of %s in total are on the ledger."
               .formatted(depositCount, amounts.format(total)));
       return 0;
+    }
+  }
+
+  private void requireBalance(
+      Connection connection, SigningKey key, Int128 total, Amounts amounts) {
+    long balance =
+        connection
+            .await(() -> connection.getNetwork().getLedger().getAccount(key.getPublicKey(), timeout))
+            .balance();
+    if (total.compareTo(Int128.of(balance)) > 0) {
+      throw new CommandException(
+          ("the deposits total %s, but the ledger account of %s holds %s. This run deposited"
+                  + " nothing. Omit any rows that a finished run of this --batch has funded.")
+              .formatted(amounts.format(total), keyFile, amounts.format(balance)));
     }
   }
 
