@@ -213,7 +213,7 @@ groups:
 
       - alert: NodeDown
         expr: up{job="nereid"} == 0
-        for: 1m
+        for: 15s
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."

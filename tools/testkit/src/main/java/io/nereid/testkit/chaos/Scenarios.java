@@ -8,6 +8,7 @@ import io.nereid.testkit.chaos.fault.ColdPeak;
 import io.nereid.testkit.chaos.fault.DiskFaults;
 import io.nereid.testkit.chaos.fault.Dust;
 import io.nereid.testkit.chaos.fault.HotZone;
+import io.nereid.testkit.chaos.fault.LastingFaults;
 import io.nereid.testkit.chaos.fault.NetworkFaults;
 import io.nereid.testkit.chaos.fault.Overload;
 import io.nereid.testkit.chaos.fault.Procedures;
@@ -92,6 +93,10 @@ public final class Scenarios {
             "stale-file",
             "Makes each kind of file old, foreign or damaged, before key rotations and rebuilds.",
             new StaleFile(List.of(FileFault.values()))),
+        new Definition(
+            "lasting-faults",
+            "Hung syncs, lag, overdue transfers and old audits fail status, readiness and alerts.",
+            new LastingFaults()),
         new Definition(
             "disk-full",
             "Makes a node's writes fail. It logs the cause and stops; payments go on.",

@@ -9,6 +9,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.check.ReadStart;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,12 @@ public final class DirectClient {
     return context
         .sendOnce(node, request, TIMEOUT)
         .handle((response, _) -> response != null && response.status() == 200);
+  }
+
+  public CompletableFuture<String> readMetrics(NodeId node) {
+    return context
+        .sendOnce(node, HttpRequest.ofGet("/metrics"), TIMEOUT)
+        .thenApply(response -> new String(response.body().array(), StandardCharsets.UTF_8));
   }
 
   /** Reads a page of credits from {@code node}, and records it with the checker. */
