@@ -65,3 +65,4 @@ unreachable and the books are old, nothing distinguishes the restore from three 
 A new leader took any two stored heights. An empty watchtower and a lagging one then let a zone with empty disks sign a height twice.
 Only recovered watchtowers answer now. The price is a stall when one watchtower is down and another restarts while the zone has no leader.
 Letting a replica that has run without a break vouch for itself would avoid it, but that replica may lag too.
+[Two such replicas](watchtowers.md#a-new-leader-while-one-watchtower-is-lost) suffice.

@@ -39,6 +39,12 @@ Read, not measured.
 | Requests to the ledger, every 500 ms | The ledger has no read queue: it drops a request when its few readers are busy. A late answer is used |
 | Recipient queries, every 200 ms | Answered from memory, at most 8,192, and they end when the link is down |
 | Read tokens, read barriers | Batched, and bounded by the open reads |
+| A gateway's requests | At most 16,384 for each zone. A leader gets each once a term. It may execute one after the gateway's timeout of 4 s, but admission bounds that work |
+| Subscriptions after a leader change | One update for 4,096 streams, repeated only after 2.5 s of silence |
+| Lookups of revoked delegates | Arrival order with no deadline, as in the original fault. But retries join the open lookup, and every answer is cached, so no work is wasted |
+| Revocations, snapshot chunks, equivocation checks | At most 1,024, 8 and 1,024; the rest are refused or counted as skipped |
+| Payout comparisons | One entry for each exit, and one batch in flight |
+| Messages to an unconnected peer | Bounded in bytes and in age |
 
 ## On real processes
 

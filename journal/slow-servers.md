@@ -21,6 +21,8 @@ machine, but on a saturated machine no loop gets half a core.
 
 - The threshold is three times the peer's time plus 10 ms, in windows of 500 ms. A slow window adds one to a score and any other subtracts one; the leader leaves at 5.
 - A starved server looks healthy once it only follows. So it keeps reporting its time as a leader for 1, then 8, then 60 minutes.
+- That report once kept a starved leader in place: in the third round of `slow-server`, both followers were still reporting their earlier faults, and p99 stayed at 257 ms.
+  A leader outside its own backoff now falls back on their current times. Three replicas that are all slow as leaders hand over three times, and then stop.
 - The preferred replica returns only after 30 s without a slow report.
 
 In `RaftLogTest`, on virtual time, a leader with 100 ms syncs or paused for 80 ms of every 100 is replaced within 4 s. A leader that is slow for 1.5 s,
@@ -29,4 +31,5 @@ or together with its peers, stays. On real processes, one run of `chaos --scenar
 ## Limits
 
 A process with one replica is compared with following loops, so on a saturated machine its group can hand over twice in each backoff period.
+A server that is slow a second time within its backoff keeps its leaders while both peers are in theirs.
 A slow watchtower is not covered; two of three suffice.
