@@ -6,7 +6,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedMetrics;
 import java.time.Duration;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -25,7 +25,7 @@ final class LostWatchtowerMonitor {
   private final ZoneOperator operator;
 
   /** By replica process, the height at which it was first seen caught up. */
-  private final Map<SimulatedMetrics, Long> caughtUpHeights = new IdentityHashMap<>();
+  private final Map<SimulatedMetrics, Long> caughtUpHeights = new HashMap<>();
 
   private int stalledPeriods;
 
