@@ -8,6 +8,7 @@ import java.net.HttpURLConnection;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +58,19 @@ class ProcessFaultsIT {
     while (cluster.findLeader(0).filter(leader -> !leader.equals(REPLICA)).isEmpty()) {
       Thread.sleep(200);
     }
+  }
+
+  @Test
+  void replacesATruncatedIdentityFile() throws IOException {
+    Path file = cluster.getDataDirectory(REPLICA).resolve("identity.json");
+    String content = Files.readString(file);
+    cluster.kill(REPLICA);
+    Files.writeString(file, content.substring(0, content.length() / 2));
+
+    cluster.start(REPLICA);
+
+    cluster.waitUntilReady();
+    assertThat(file).hasContent(content);
   }
 
   @Test

@@ -34,6 +34,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import io.nereid.protocol.codec.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,17 +160,26 @@ final class HostedNode {
   /** A node that started on another node's data would cast that node's votes a second time. */
   private static Disk openDisk(Path dataDirectory, Health identity) {
     Path file = dataDirectory.resolve("identity.json");
-    if (!Files.exists(file)) {
+    Health owner = findOwner(file);
+    if (owner == null) {
       JsonFiles.write(file, identity);
-    }
-    Health owner = JsonFiles.read(file, Health.class);
-    if (!owner.equals(identity)) {
+    } else if (!owner.equals(identity)) {
       throw new ClusterException(
-          "%s holds the data of %s in network %s, but this is %s in network %s"
+          "%s says that its directory holds the data of %s in network %s, but this is %s in network %s"
               .formatted(
-                  dataDirectory, owner.node, owner.networkId, identity.node, identity.networkId));
+                  file, owner.node, owner.networkId, identity.node, identity.networkId));
     }
     return new LocalDisk(dataDirectory).openDirectory("state");
+  }
+
+  /** A damaged file counts as missing, since the stored files name their network too. */
+  private static @Nullable Health findOwner(Path identityFile) {
+    try {
+      return Files.exists(identityFile) ? JsonFiles.read(identityFile, Health.class) : null;
+    } catch (MalformedException | UncheckedIOException e) {
+      LOG.warn("Replacing the damaged {}: {}", identityFile, e.getMessage());
+      return null;
+    }
   }
 
   private void reloadPeers() {
