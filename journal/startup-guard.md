@@ -15,7 +15,7 @@ libraries lost acknowledged entries this way.
 | Rejoin under a new name | Not built: it needs a membership change, and the operator must know that the disk is old. |
 | Probe both peers after every start | Chosen. 0 of 50,000 schedules fail. |
 
-The price is availability: a replica that restarts while another is down waits for it. A new cluster needs all three replicas.
+The price is availability: a replica that crashes while another is down waits for it. A new cluster needs all three replicas.
 
 ## Rules
 
@@ -67,9 +67,24 @@ Random schedules miss five of the eight, so the 50,000 seeds say little about th
 
 If a second replica loses its disk before the first has caught up, committed entries can be lost, and the guard does not detect it.
 
+## A clean restart while another replica is down
+
+This stopped up to 16 zones until the third replica returned. The probes only serve to bound what the replica has promised, and at a clean shutdown it knows
+that bound itself. It cannot keep it on its disk, so it sends its term and last position to one peer, and takes no further part. That peer keeps them in memory
+and returns them to the next incarnation, in the place of the other peer's reply. This costs one message for each shutdown, and also works with an empty disk.
+
+| Option | Verdict |
+| --- | --- |
+| A clean-shutdown marker on the disk | A backup has one too |
+| Tell both peers | One start could use the first copy and promise more, and a later start with an old disk the second |
+| **Tell one peer, which passes it to one incarnation** | Chosen. Every start that takes part has reached that peer, so the bound is never stale |
+
+`FaultSchedule` draws clean restarts, with a peer cut off and a damaged disk. Leaving the group also ended a race: a follower could be elected while its
+process waited for another group's handover, which the process had answered by handing over twice.
+
 ## A witness (not built)
 
-A replica that restarts while another is down now stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
+A replica that crashes while another is down still stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
 need three of four.
 
 Its cost was estimated from a profile of a zone server (48 zones, nine servers, 30,000 payments a second). A follower's loop takes 8.1% of the server's

@@ -39,8 +39,6 @@ final class Election {
   /** In this tick a peer with a lower index may be the candidate, so that votes do not split. */
   private boolean isCandidacyDeferred;
 
-  private boolean isRetired;
-
   /** {@code sender} must not deliver a message before the store's current state is durable. */
   Election(
       EventLoop loop,
@@ -87,12 +85,6 @@ final class Election {
       leader = null;
       endCampaign();
     }
-  }
-
-  /** Starts no further candidacy, and still votes. Votes that were requested can still elect it. */
-  void retire() {
-    isRetired = true;
-    preVoteTerm = NO_TERM;
   }
 
   boolean isCandidate() {
@@ -150,9 +142,6 @@ final class Election {
   }
 
   private void startPreVote() {
-    if (isRetired) {
-      return;
-    }
     leader = null;
     preVoteTerm = store.getTerm() + 1;
     requestVotes(VoteKind.PRE_VOTE, preVoteTerm, 0);

@@ -170,12 +170,11 @@ final class Leadership {
       }
       case Message.Reject reject when reject.term() == term -> replicator.onReject(reject);
       case Message.ChunkRequest request -> replicator.onChunkRequest(request);
-      case Message.ReadyToLead(int readiness) -> {
-        replicator.onReadyToLead(readiness);
-        if (readiness == 0) {
-          successors = successors.stream().filter(it -> !it.equals(follower)).toList();
-          timeoutNowSent = false;
-        }
+      case Message.ReadyToLead(int readiness) -> replicator.onReadyToLead(readiness);
+      case Message.Withdrawal _ -> {
+        replicator.markUnresponsive();
+        successors = successors.stream().filter(it -> !it.equals(follower)).toList();
+        timeoutNowSent = false;
       }
       default -> {} // A response from an earlier term.
     }

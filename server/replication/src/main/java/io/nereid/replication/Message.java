@@ -4,6 +4,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Hash;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a zone send each other. */
 sealed interface Message {
@@ -11,7 +12,11 @@ sealed interface Message {
   @Variant(1)
   record Probe(long incarnation) implements Message {}
 
-  /** The sender's durable state, and the {@code token} that the prober's messages must carry. */
+  /**
+   * The sender's durable state, and the {@code token} that the prober's messages must carry.
+   *
+   * @param shutdown what the prober's previous incarnation sent last, if it sent that here
+   */
   @Variant(2)
   record ProbeReply(
       long incarnation,
@@ -19,7 +24,8 @@ sealed interface Message {
       int term,
       LogPosition last,
       int supportedVersion,
-      long timeMillis)
+      long timeMillis,
+      @Nullable Shutdown shutdown)
       implements Message {}
 
   /** Answers a message with an invalid token. The receiver probes again. */
@@ -85,6 +91,19 @@ sealed interface Message {
       boolean agreesWithOtherPeer,
       long serviceNanos, long slowNanos)
       implements Message {}
+
+  /**
+   * The sender has promised nothing beyond {@code term} and {@code last}, and never will. It goes
+   * to one peer only, which the next incarnation must therefore reach, and which passes it on once.
+   *
+   * @param peerVersion the lowest version that the sender's peers supported
+   */
+  @Variant(15)
+  record Shutdown(int term, LogPosition last, int peerVersion) implements Message {}
+
+  /** The sender is shutting down, so a leader must not hand over to it. */
+  @Variant(16)
+  record Withdrawal() implements Message {}
 
   /** The digest of the state after the entry at {@code index}. */
   record Sample(long index, Hash digest) {}

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries messages between replicas, and drops those that an earlier incarnation sent.
@@ -37,6 +38,12 @@ final class PeerSessions {
     long peerIncarnation;
     long inboundToken;
     long outboundToken;
+
+    /** From {@link #peerIncarnation}. */
+    Message.@Nullable Shutdown shutdown;
+
+    /** From the incarnation before it. */
+    Message.@Nullable Shutdown priorShutdown;
   }
 
   private final Environment env;
@@ -47,6 +54,7 @@ final class PeerSessions {
   private final long incarnation;
   private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
   private final Encoder encoder = new Encoder();
+  private NodeId lastSender;
   private boolean stopped;
 
   PeerSessions(
@@ -62,6 +70,7 @@ final class PeerSessions {
     this.store = store;
     this.listener = listener;
     this.incarnation = generateNonce();
+    this.lastSender = peers.getFirst();
     for (NodeId peer : peers) {
       Session session = new Session();
       session.inboundToken = generateNonce();
@@ -78,6 +87,11 @@ final class PeerSessions {
     long token = Objects.requireNonNull(sessions.get(peer)).outboundToken;
     TOPIC.codec().write(encoder.reset(), new Packet(logHash, token, message));
     env.network().sendBytes(peer, TOPIC.id(), encoder.toByteArray());
+  }
+
+  /** Sends {@code message} to the peer that is likeliest to run. */
+  void sendToLastSender(Message message) {
+    send(lastSender, message);
   }
 
   void stop() {
@@ -98,8 +112,12 @@ final class PeerSessions {
         }
       }
       case Message.SessionExpired _ -> sendProbe(peer);
-      case Message message when packet.token() == session.inboundToken ->
-          listener.onMessage(peer, message);
+      case Message.Shutdown shutdown when packet.token() == session.inboundToken ->
+          session.shutdown = shutdown;
+      case Message message when packet.token() == session.inboundToken -> {
+        lastSender = peer;
+        listener.onMessage(peer, message);
+      }
       default -> send(peer, new Message.SessionExpired());
     }
   }
@@ -108,12 +126,15 @@ final class PeerSessions {
     if (probe.incarnation() != session.peerIncarnation) {
       session.peerIncarnation = probe.incarnation();
       session.inboundToken = generateNonce();
+      session.priorShutdown = session.shutdown;
+      session.shutdown = null;
       listener.onPeerRestarted(peer);
       sendProbe(peer); // The new incarnation has chosen a new token too.
     }
     long token = session.inboundToken;
     int term = store.getTerm();
     LogPosition last = store.getLastPosition();
+    Message.Shutdown shutdown = session.priorShutdown;
     store.flush(
         () ->
             send(
@@ -124,7 +145,8 @@ final class PeerSessions {
                     term,
                     last,
                     supportedVersion,
-                    env.loop().currentTimeMillis())));
+                    env.loop().currentTimeMillis(),
+ shutdown)));
   }
 
   private long generateNonce() {

@@ -51,7 +51,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Cancellable ticker;
   private final List<Runnable> transferCallbacks = new ArrayList<>();
 
-  /** Null until both peers have answered the start-up probe. */
+  /** Null until the start-up guard has a bound. */
   private @Nullable Election election;
 
   private @Nullable Leadership leadership;
@@ -62,7 +62,6 @@ public final class RaftLog implements ReplicatedLog {
   private long lastTickNanos;
   private long installCount;
   private long transferDeadlineTick;
-  private boolean isShuttingDown;
   private boolean stopped;
 
   /**
@@ -183,7 +182,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public int getCommonVersion() {
-    return guard.hasAllReplies() ? Math.min(supportedVersion, guard.getLowestVersion()) : 0;
+    return guard.hasBound() ? Math.min(supportedVersion, guard.getLowestVersion()) : 0;
   }
 
   @Override
@@ -224,7 +223,7 @@ public final class RaftLog implements ReplicatedLog {
         LOG.warn("{} cannot serve, and hands over to one of {}", localNode, candidates);
         transferLeadership(candidates, () -> {});
       }
-    } else if (readiness > 0 && !isShuttingDown && leader != null && !leader.equals(localNode)) {
+    } else if (readiness > 0 && leader != null && !leader.equals(localNode)) {
       sessions.send(leader, new Message.ReadyToLead(readiness));
     }
   }
@@ -236,15 +235,35 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void prepareShutdown(Runnable onDone) {
-    isShuttingDown = true;
-    if (election != null) {
-      election.retire();
+    if (isLeaderOrCandidate()) {
+      transferLeadership(() -> leaveGroup(onDone));
+    } else {
+      leaveGroup(onDone);
     }
-    transferLeadership(onDone);
+  }
+
+  /** The sync keeps this disk from being behind the bound that it announces. */
+  private void leaveGroup(Runnable onDone) {
+    if (stopped) {
+      loop.execute(onDone);
+      return;
+    }
+    peers.forEach(peer -> sessions.send(peer, new Message.Withdrawal()));
+    if (guard.isCaughtUp()) {
+      sessions.sendToLastSender(
+          new Message.Shutdown(store.getTerm(), store.getLastPosition(), guard.getLowestVersion()));
+    }
+    sessions.stop();
+    ticker.cancel();
+    store.flush(onDone);
+  }
+
+  private boolean isLeaderOrCandidate() {
+    return leadership != null || (election != null && election.isCandidate());
   }
 
   private void transferLeadership(List<NodeId> candidates, Runnable onDone) {
-    if (leadership == null && (election == null || !election.isCandidate())) {
+    if (!isLeaderOrCandidate()) {
       loop.execute(onDone);
       return;
     }
@@ -384,8 +403,6 @@ public final class RaftLog implements ReplicatedLog {
       case Message.RequestVote request when !guard.isElectable(request.last()) -> {}
       case Message.RequestVote request -> raft.onVoteRequest(peer, request);
       case Message.Vote vote -> raft.onVote(vote);
-      case Message.TimeoutNow _ when isShuttingDown ->
-          sessions.send(peer, new Message.ReadyToLead(0));
       case Message.TimeoutNow request -> raft.onTimeoutNow(request);
       case Message.Reject reject when reject.term() > store.getTerm() ->
           raft.observeTerm(reject.term());
@@ -518,13 +535,10 @@ public final class RaftLog implements ReplicatedLog {
     public void onProbeReply(NodeId peer, Message.ProbeReply reply) {
       guard.recordReply(peer, reply);
       clock.recordReport(peer, reply.timeMillis());
-      if (election == null && guard.hasAllReplies()) {
+      if (election == null && guard.hasBound()) {
         // A vote for itself excludes any other vote in this term.
         store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
         election = new Election(loop, localNode, peers, store, RaftLog.this::sendElectionMessage);
-        if (isShuttingDown) {
-          election.retire();
-        }
       }
     }
 

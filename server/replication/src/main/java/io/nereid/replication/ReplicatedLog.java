@@ -79,7 +79,10 @@ public interface ReplicatedLog {
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
   void transferLeadership(Runnable onDone);
 
-  /** Like {@link #transferLeadership}, and this replica never becomes a candidate again. */
+  /**
+   * Like {@link #transferLeadership}, but this replica then leaves the group, so that it is not
+   * elected again. Its next start waits for only one peer.
+   */
   void prepareShutdown(Runnable onDone);
 
   /**

@@ -22,6 +22,7 @@ final class Replicator {
   /** Long enough for a follower to load a large snapshot, during which it does not respond. */
   private static final int RETENTION_TIMEOUT_TICKS = 200;
 
+  private static final int UNRESPONSIVE_TICKS = LeaderTimeout.MIN_TICKS / 2;
   private static final int READY_TIMEOUT_TICKS = 60;
 
   /** A stable follower has synced each entry within this many ticks, or twice as many. */
@@ -65,7 +66,11 @@ final class Replicator {
 
   /** Returns whether the follower has responded within the last few heartbeats. */
   boolean isResponsive() {
-    return silentTickCount < LeaderTimeout.MIN_TICKS / 2;
+    return silentTickCount < UNRESPONSIVE_TICKS;
+  }
+
+  void markUnresponsive() {
+    silentTickCount = Math.max(silentTickCount, UNRESPONSIVE_TICKS);
   }
 
   int getSilentTickCount() {

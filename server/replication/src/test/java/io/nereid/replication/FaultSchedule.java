@@ -64,7 +64,7 @@ final class FaultSchedule {
     if (damagedHost != null && group.isCaughtUp(damagedHost)) {
       damagedHost = null;
     }
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(24)) {
       case 0 -> host.restart();
       case 1 -> {
         host.losePower();
@@ -108,8 +108,26 @@ final class FaultSchedule {
         network.heal();
         group.hosts.stream().filter(group::isLeading).findFirst().ifPresent(this::isolateSoon);
       }
+      case 16, 17, 18, 19 -> restartCleanly(host);
       default -> heal();
     }
+  }
+
+  /** One peer is often cut off, so that the restart relies on the announced shutdown. */
+  private void restartCleanly(Host host) {
+    if (!host.isRunning()) {
+      return;
+    }
+    host.getLoop().execute(() -> group.getReplica(host).log.prepareShutdown(() -> {}));
+    group.simulation.runFor(drawDuration(100));
+    if (random.nextBoolean()) {
+      network.isolate(group.listOthers(host).get(random.nextInt(2)));
+    }
+    host.crash();
+    if (random.nextBoolean()) {
+      damageDisk(host);
+    }
+    host.start();
   }
 
   private void isolateSoon(Host host) {

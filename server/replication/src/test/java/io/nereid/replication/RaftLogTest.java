@@ -313,33 +313,32 @@ class RaftLogTest extends RunningGroupFixture {
     assertThat(getMetric(leader, "term")).isEqualTo(term + 3);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void handsOverAtOncePastAFollowerThatIsShuttingDown(boolean isFirstStopping) {
-    Host stopping = isFirstStopping ? follower : otherFollower;
-    Host successor = isFirstStopping ? otherFollower : follower;
-    stopping.getLoop().execute(() -> group.getReplica(stopping).log.prepareShutdown(() -> {}));
-    successor.getDrive().setLatency(Duration.ofMillis(5));
+  @Test
+  void handsOverAtOncePastAFollowerThatIsShuttingDown() {
+    group.stopLoad();
     runMillis(100);
+    shutDown(follower);
+    runMillis(5);
 
     List<NodeId> leaders = requestTransfer();
-    runMillis(60);
+    runMillis(20);
 
-    assertThat(leaders).containsExactly(successor.getNodeId());
+    assertThat(leaders).containsExactly(otherFollower.getNodeId());
   }
 
   @Test
-  void aFollowerThatIsShuttingDownVotesButIsNoCandidate() {
-    Host stopping = follower;
-    stopping.getLoop().execute(() -> group.getReplica(stopping).log.prepareShutdown(() -> {}));
-    group.stopLoad();
-    runMillis(100);
-    otherFollower.pause();
-    leader.crash();
-    runMillis(1_000);
-    otherFollower.resume();
+  void aCandidateThatWinsDuringItsShutdownHandsOverAgain() {
+    List<Message.RequestVote> requests = recordMessages(Message.RequestVote.class);
+    network.partition(List.of(leader), List.of(otherFollower));
+    runMillis(250);
+    requestTransfer();
+    group.simulation.runUntil(() -> !requests.isEmpty(), Duration.ofSeconds(1));
+    shutDown(follower);
+    network.heal();
 
-    assertThat(group.waitForLeader()).isSameAs(otherFollower);
+    runMillis(150);
+
+    assertThat(group.listOthers(follower)).anyMatch(group::isLeading);
   }
 
   @Test

@@ -77,7 +77,7 @@ class RandomFaultTest {
                       0,
                       LogPosition.START,
                       1,
-                      reply.timeMillis());
+                      reply.timeMillis(), null);
               packet = new PeerSessions.Packet(packet.logHash(), packet.token(), empty);
             }
             env.network().send(destination, PeerSessions.TOPIC, packet);

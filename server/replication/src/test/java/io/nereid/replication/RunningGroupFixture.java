@@ -56,4 +56,8 @@ abstract class RunningGroupFixture {
                 .forEach(messages::add));
     return messages;
   }
+
+  void shutDown(Host host) {
+    host.getLoop().execute(() -> group.getReplica(host).log.prepareShutdown(() -> {}));
+  }
 }

@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import io.nereid.simulator.Host;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StartupGuardTest extends RunningGroupFixture {
   @BeforeEach
@@ -24,6 +27,60 @@ class StartupGuardTest extends RunningGroupFixture {
     assertThat(group.isCaughtUp(follower)).isFalse();
     otherFollower.start();
     group.waitForProgress(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void needsOnePeerAfterACleanShutdown(boolean isLeader, boolean losesDisk) {
+    Host target = isLeader ? leader : follower;
+    otherFollower.crash();
+    runMillis(100);
+    shutDown(target);
+    runMillis(100);
+
+    if (losesDisk) {
+      replaceDisk(target);
+    } else {
+      target.restart();
+    }
+
+    group.waitForCommands(10);
+    assertThat(group.isCaughtUp(target)).isTrue();
+  }
+
+  @Test
+  void doesNotElectALogBehindItsAnnouncedShutdown() {
+    network.dropMessages(sent -> sent.destination().equals(otherFollower.getNodeId()));
+    group.waitForCommands(10);
+    leader.crash();
+    network.dropMessages(sent -> ReplicaGroup.decode(sent) instanceof Message.RequestVote);
+    runMillis(1_100);
+    shutDown(follower);
+    runMillis(100);
+    List<Message.ProbeReply> replies = recordMessages(Message.ProbeReply.class);
+    replaceDisk(follower);
+    network.dropMessages(_ -> false);
+
+    runMillis(5_000);
+
+    assertThat(replies).anyMatch(reply -> reply.shutdown() != null);
+    assertThat(group.hosts).noneMatch(group::isLeading);
+    leader.start();
+    group.waitForProgress(10);
+  }
+
+  @Test
+  void usesAnAnnouncedShutdownForOneStartOnly() {
+    otherFollower.crash();
+    shutDown(follower);
+    runMillis(100);
+    follower.restart();
+    group.waitForCommands(10);
+
+    follower.restart();
+    runMillis(5_000);
+
+    assertThat(group.isCaughtUp(follower)).isFalse();
   }
 
   @Test

@@ -58,6 +58,10 @@ public final class Scenarios {
             "Starves one machine, or slows its syncs. Leaders move once, and p99 recovers in 5 s.",
             ServerFaults.createSlowServer()),
         new Definition(
+            "degraded-restart",
+            "Restarts a zone server cleanly while another is down. Its zones resume.",
+            ServerFaults.createDegradedRestart()),
+        new Definition(
             "kill-gateway",
             "Kills each gateway. No payment fails, and streams have no gap or duplicate.",
             ServerFaults.repeatFault(ServerFaults::killGateways, 0, 2)),

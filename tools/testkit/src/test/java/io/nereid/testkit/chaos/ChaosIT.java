@@ -34,6 +34,7 @@ class ChaosIT {
         "pause-leader",
         "kill-all",
         "kill-server",
+        "degraded-restart",
         "kill-gateway",
         "rolling-restart",
         "move-replica",

@@ -1,6 +1,8 @@
 package io.nereid.testkit.chaos.fault;
 
 import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Scenario;
@@ -47,6 +49,16 @@ public final class ServerFaults {
     };
   }
 
+  /** Payments fail while only one server runs, so misses are allowed. */
+  public static Scenario createDegradedRestart() {
+    return new RepeatedFault(ServerFaults::restartBesideLostServer, 1) {
+      @Override
+      public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
+        return addProcesses(options, 3, 0);
+      }
+    };
+  }
+
   public static void killServer(Round round) {
     NodeId leader = round.findLeader();
     String server = round.getCluster().getNode(leader).getProcessName();
@@ -60,6 +72,27 @@ public final class ServerFaults {
           .listHostedNodes(server)
           .forEach(node -> round.expectFailover(killTime, node.zone()));
       round.getCluster().start(leader);
+    }
+  }
+
+  /** With one server of a group down, restarts each of the other two cleanly. */
+  private static void restartBesideLostServer(Round round) {
+    LocalCluster cluster = round.getCluster();
+    NodeId lost = round.chooseNode(round.listReplicas());
+    try (var _ = round.run().beginFault("restart-beside-lost-server", lost)) {
+      cluster.kill(lost);
+      for (NodeId survivor : Round.excludeNodes(round.listReplicas(), List.of(lost))) {
+        round.expectPayments();
+        cluster.stop(survivor);
+        cluster.start(survivor);
+        Waits.waitUntil(
+            survivor + "'s server is ready",
+            () ->
+                cluster.fetchStatuses(cluster.listPeersInProcess(survivor)).stream()
+                    .allMatch(NodeStatus::isReady));
+      }
+      round.expectPayments();
+      cluster.start(lost);
     }
   }
 
