@@ -16,7 +16,7 @@ import io.nereid.testkit.check.probe.DirectClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
 import java.util.stream.Stream;
 
 /**
@@ -97,18 +97,15 @@ public final class LastingFaults implements Scenario {
         StatusClient client = new StatusClient(round.getCluster().getClientConfig(), STATUS_TIMEOUT)) {
       long startTime = System.nanoTime();
       fault.run();
-      AtomicReference<NodeId> failing = new AtomicReference<>();
+      List<NodeId> failing = new ArrayList<>();
       Waits.waitUntil(
           "one of " + nodes + " fails " + check.getLabel() + " in its metrics and its readiness",
-          () -> {
-            nodes.stream().filter(it -> isFailing(run, it, check)).forEach(failing::set);
-            return failing.get() != null;
-          });
+          () -> failing.addAll(nodes.stream().filter(it -> isFailing(run, it, check)).toList()));
       long millis = Waits.measureMillis(startTime);
       run.recordMeasurement(check.getLabel() + "_ms", millis);
       run.requireTiming(
           millis <= MAX_DETECTION_MILLIS, "Health", check + " failed after " + millis + " ms");
-      expectStatus(round, client, failing.get(), check);
+      expectStatus(round, client, failing.getFirst(), check);
       heal.run();
     }
     run.waitUntilHealthy();

@@ -7,6 +7,10 @@ import io.nereid.testkit.chaos.Scenario;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -55,10 +59,9 @@ public final class RandomFaults implements Scenario {
     if (random.nextInt(12) == 0) {
       return List.of(bindFault(run, ProcessFaults::killAll, 0, 0));
     }
-    int zoneCount = run.getOptions().zoneCount();
     List<Runnable> faults = new ArrayList<>();
     while (faults.isEmpty()) {
-      for (int zone = 0; zone < zoneCount; zone++) {
+      for (int zone : chooseZonePerTriple(run)) {
         if (random.nextBoolean()) {
           Fault fault = chooseFault(random, random.nextBoolean() ? DISK_FAULTS : REPLICA_FAULTS);
           faults.add(bindFault(run, fault, zone, 2 * random.nextInt(6)));
@@ -72,6 +75,21 @@ public final class RandomFaults implements Scenario {
       addSometimes(run, faults, 0.2, ClockFaults::skewClocks, random.nextInt(12));
     }
     return faults;
+  }
+
+  /** Zones on the same servers share their processes, so only one of them gets a fault. */
+  private static List<Integer> chooseZonePerTriple(ChaosRun run) {
+    Map<Set<String>, List<Integer>> zonesByProcesses = new LinkedHashMap<>();
+    for (int zone = 0; zone < run.getOptions().zoneCount(); zone++) {
+      Set<String> processes =
+          NodeId.listReplicas(zone).stream()
+              .map(replica -> run.getCluster().getNode(replica).getProcessName())
+              .collect(Collectors.toSet());
+      zonesByProcesses.computeIfAbsent(processes, _ -> new ArrayList<>()).add(zone);
+    }
+    return zonesByProcesses.values().stream()
+        .map(zones -> zones.size() == 1 ? zones.getFirst() : zones.get(run.getRandom().nextInt(zones.size())))
+        .toList();
   }
 
   private static void addSometimes(
