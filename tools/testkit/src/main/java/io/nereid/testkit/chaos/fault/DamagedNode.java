@@ -72,7 +72,7 @@ final class DamagedNode {
             } else {
               cluster.start(node);
             }
-            round.run().waitUntilReady(List.of(node));
+            round.run().waitUntilListening(List.of(node));
             return !current.files().isEmpty();
           });
     }
