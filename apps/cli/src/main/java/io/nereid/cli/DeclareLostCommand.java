@@ -3,11 +3,11 @@ package io.nereid.cli;
 import io.nereid.client.Connection;
 import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.operator.ZoneOperator;
-import io.nereid.runtime.config.ClientConfig;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.WatchtowerSlot;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,9 @@ final class DeclareLostCommand implements Callable<Integer> {
   @Parameters(paramLabel = "WATCHTOWER", description = "One whose disk is gone for good.")
   String name;
 
-  @Option(names = "--force", description = "Revoke the key although the node answers, or a peer has no key.")
+  @Option(
+      names = "--force",
+      description = "Revoke the key although the node answers, or a peer has no key.")
   boolean force;
 
   @Option(names = "--timeout", defaultValue = "2m", description = "Default: ${DEFAULT-VALUE}.")
@@ -53,7 +55,8 @@ final class DeclareLostCommand implements Callable<Integer> {
     try (Connection connection = options.openConnection()) {
       List<ZoneOperator> operators =
           zones.stream().map(zone -> options.createOperator(connection, zone, output)).toList();
-      LedgerHead head = connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
+      LedgerHead head =
+          connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
       if (!force) {
         zones.forEach(zone -> requireOtherKeys(network.topology(), head, zone, node));
       }

@@ -49,7 +49,8 @@ final class ExportTitlesCommand implements Callable<Integer> {
           connection.await(
               () -> new AuditClient(connection.getNetwork()).fetchTitles(zone, key, timeout));
       if (options.isDryRun) {
-        return options.printPlan(output, "save " + list.leaves().size() + " titles to " + outputFile);
+        return options.printPlan(
+            output, "save " + list.leaves().size() + " titles to " + outputFile);
       }
       JsonFiles.write(outputFile, list);
       Result result = new Result(zone, list.getEpoch(), list.leaves().size());

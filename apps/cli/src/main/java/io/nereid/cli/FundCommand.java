@@ -97,7 +97,8 @@ final class FundCommand implements Callable<Integer> {
       }
       if (options.isDryRun) {
         return options.printPlan(
-            output, "make %d deposits of %s in total".formatted(depositCount, amounts.format(total)));
+            output,
+            "make %d deposits of %s in total".formatted(depositCount, amounts.format(total)));
       }
       record.recordStart(nonce);
       for (Path file : files) {
@@ -125,7 +126,8 @@ final class FundCommand implements Callable<Integer> {
       Connection connection, SigningKey key, Int128 total, Amounts amounts) {
     long balance =
         connection
-            .await(() -> connection.getNetwork().getLedger().getAccount(key.getPublicKey(), timeout))
+            .await(
+                () -> connection.getNetwork().getLedger().getAccount(key.getPublicKey(), timeout))
             .balance();
     if (total.compareTo(Int128.of(balance)) > 0) {
       throw new CommandException(

@@ -101,7 +101,8 @@ class DryRunIT {
     }
   }
 
-  private JsonNode runOperator(int exitCode, String command, List<String> arguments, String... flags) {
+  private JsonNode runOperator(
+      int exitCode, String command, List<String> arguments, String... flags) {
     return runCommand(
         exitCode,
         Stream.of(List.of("operator", command), arguments, List.of(flags)).flatMap(List::stream));

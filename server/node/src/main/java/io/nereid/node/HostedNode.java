@@ -2,6 +2,7 @@ package io.nereid.node;
 
 import io.nereid.node.config.Hosts;
 import io.nereid.node.config.NodeDirectory;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Hash;
 import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
@@ -35,7 +36,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.codec.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,8 +166,7 @@ final class HostedNode {
     } else if (!owner.equals(identity)) {
       throw new ClusterException(
           "%s says that its directory holds the data of %s in network %s, but this is %s in network %s"
-              .formatted(
-                  file, owner.node, owner.networkId, identity.node, identity.networkId));
+              .formatted(file, owner.node, owner.networkId, identity.node, identity.networkId));
     }
     return new LocalDisk(dataDirectory).openDirectory("state");
   }

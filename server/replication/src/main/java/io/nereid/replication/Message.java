@@ -89,7 +89,8 @@ sealed interface Message {
       long appliedIndex,
       List<Sample> samples,
       boolean agreesWithOtherPeer,
-      long serviceNanos, long slowNanos)
+      long serviceNanos,
+      long slowNanos)
       implements Message {}
 
   /**

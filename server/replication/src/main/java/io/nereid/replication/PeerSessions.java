@@ -146,7 +146,7 @@ final class PeerSessions {
                     last,
                     supportedVersion,
                     env.loop().currentTimeMillis(),
- shutdown)));
+                    shutdown)));
   }
 
   private long generateNonce() {

@@ -3,11 +3,11 @@ package io.nereid.replication;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.List;
-import java.util.Collection;
 import java.util.function.ToLongFunction;
 
 /**
@@ -89,8 +89,11 @@ final class ServiceTimes {
 
   boolean isPeerSlow(NodeId peer) {
     long fastestNanos =
-        reports.values().stream().map(ServiceTimes::getWorstNanos).reduce(getServerNanos(), Math::min);
-    return reports.containsKey(peer) && isMuchSlower(getWorstNanos(reports.get(peer)), fastestNanos);
+        reports.values().stream()
+            .map(ServiceTimes::getWorstNanos)
+            .reduce(getServerNanos(), Math::min);
+    return reports.containsKey(peer)
+        && isMuchSlower(getWorstNanos(reports.get(peer)), fastestNanos);
   }
 
   /** Records a handover for slowness. The backoff grows if the last one ended within an hour. */

@@ -77,7 +77,8 @@ class RandomFaultTest {
                       0,
                       LogPosition.START,
                       1,
-                      reply.timeMillis(), null);
+                      reply.timeMillis(),
+                      null);
               packet = new PeerSessions.Packet(packet.logHash(), packet.token(), empty);
             }
             env.network().send(destination, PeerSessions.TOPIC, packet);

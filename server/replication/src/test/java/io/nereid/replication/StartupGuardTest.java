@@ -3,13 +3,13 @@ package io.nereid.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.runtime.net.Network;
+import io.nereid.simulator.Host;
 import io.nereid.simulator.SentMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.nereid.simulator.Host;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -15,8 +15,8 @@ import io.nereid.testkit.chaos.Waits;
 import io.nereid.testkit.check.probe.DirectClient;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -94,7 +94,8 @@ public final class LastingFaults implements Scenario {
       Round round, HealthCheck check, List<NodeId> nodes, Runnable fault, Runnable heal) {
     ChaosRun run = round.run();
     try (var _ = run.beginFault(check.getLabel(), nodes);
-        StatusClient client = new StatusClient(round.getCluster().getClientConfig(), STATUS_TIMEOUT)) {
+        StatusClient client =
+            new StatusClient(round.getCluster().getClientConfig(), STATUS_TIMEOUT)) {
       long startTime = System.nanoTime();
       fault.run();
       List<NodeId> failing = new ArrayList<>();
@@ -123,7 +124,8 @@ public final class LastingFaults implements Scenario {
             .anyMatch(line -> line.startsWith(series) && line.endsWith(" 1"));
   }
 
-  private static void expectStatus(Round round, StatusClient client, NodeId node, HealthCheck check) {
+  private static void expectStatus(
+      Round round, StatusClient client, NodeId node, HealthCheck check) {
     var health = client.assessNetwork();
     List<Problem> problems = health.problems();
     round
@@ -136,7 +138,9 @@ public final class LastingFaults implements Scenario {
     if (check.isDisqualifying()) {
       Topology topology = round.getCluster().getClientConfig().topology();
       List<NodeId> quorum =
-          node.role() == NodeId.Role.ZONE ? round.listReplicas() : round.listWatchtowers(round.zone());
+          node.role() == NodeId.Role.ZONE
+              ? round.listReplicas()
+              : round.listWatchtowers(round.zone());
       for (NodeId peer : Round.excludeNodes(quorum, List.of(node))) {
         String process = topology.getNode(peer).getProcessName();
         round

@@ -6,17 +6,17 @@ import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Scenario;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Overlapping faults. Each round takes at most one for a zone's replicas, one for the watchtowers,
@@ -88,7 +88,11 @@ public final class RandomFaults implements Scenario {
       zonesByProcesses.computeIfAbsent(processes, _ -> new ArrayList<>()).add(zone);
     }
     return zonesByProcesses.values().stream()
-        .map(zones -> zones.size() == 1 ? zones.getFirst() : zones.get(run.getRandom().nextInt(zones.size())))
+        .map(
+            zones ->
+                zones.size() == 1
+                    ? zones.getFirst()
+                    : zones.get(run.getRandom().nextInt(zones.size())))
         .toList();
   }
 

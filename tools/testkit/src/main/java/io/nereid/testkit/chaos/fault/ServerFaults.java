@@ -117,7 +117,9 @@ public final class ServerFaults {
     long normalP99 = LoadPhases.measureLatency(run, "p99_before_ms");
     NodeId firstLeader = round.findLeader();
     NodeId target =
-        round.variant() % 4 < 2 ? firstLeader : round.chooseNode(round.listWatchtowers(round.zone()));
+        round.variant() % 4 < 2
+            ? firstLeader
+            : round.chooseNode(round.listWatchtowers(round.zone()));
     LongConsumer holdFault =
         isStarved
             ? millis -> throttleProcess(run, target, millis)

@@ -60,12 +60,15 @@ public final class StaleFile implements Scenario {
     this.faults = faults;
   }
 
-  /** Short blocks, because each key change waits for several. */
+  /** Each key change waits for several blocks, and no process lives long enough to gain from C2. */
   @Override
   public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
     return Agents.install(
         DiskAgent.class,
-        options.withBlockInterval(Duration.ofMillis(250)).withChallengeWindow(3_600),
+        options
+            .withBlockInterval(Duration.ofMillis(250))
+            .withChallengeWindow(3_600)
+            .withJvmOptions(_ -> List.of("-XX:TieredStopAtLevel=1")),
         directory);
   }
 
@@ -79,6 +82,11 @@ public final class StaleFile implements Scenario {
     Collections.rotate(watchtowers, -round.zone());
     run.waitUntilHealthy();
     Stream.concat(replicas.stream(), watchtowers.stream()).forEach(node -> shrinkFiles(run, node));
+    try (var _ = run.beginFault("restart", "every node")) {
+      run.getCluster().killAll();
+      run.getCluster().listProcesses().forEach(run.getCluster()::start);
+      run.waitUntilHealthy();
+    }
     // Always the same two, since damage that nothing has read may remain.
     List<DamagedNode> nodes =
         Stream.of(replicas, watchtowers)
@@ -149,7 +157,6 @@ public final class StaleFile implements Scenario {
             isReplica ? null : STORE_SETTINGS,
             settings.fallbackWindow(),
             null));
-    restartNode(run, node);
   }
 
   private static void restartNode(ChaosRun run, NodeId node) {
