@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import type { Fetch } from '../src/client/http.js';
 import { NodeGroup } from '../src/client/node-group.js';
 
@@ -54,4 +55,17 @@ test('a timeout during a retry names the failure that caused the retry', async (
     },
   });
   await assert.rejects(group.fetchValue(keepBytes, { ...request, signal: controller.signal }), /HTTP 502/);
+});
+
+test('calls with short timeouts leave a silent node', async () => {
+  const controller = new AbortController();
+  const fetch: Fetch = async (url) => {
+    if (url === 'working') return new Response(Uint8Array.of(7));
+    await sleep(1100);
+    controller.abort();
+    throw new Error('aborted');
+  };
+  const group = new NodeGroup(['silent', 'working'], fetch);
+  await assert.rejects(group.fetchValue(keepBytes, { path: '', signal: controller.signal }));
+  assert.deepEqual(await group.streamChunks(request).next(), { done: false, value: new Uint8Array() });
 });

@@ -1,5 +1,5 @@
-import type { Address } from '../encoding/address.js';
-import { requireEqual } from '../errors.js';
+import { type Address, parseAddress } from '../encoding/address.js';
+import { requireEqual, ZoneSealedError } from '../errors.js';
 import { ChannelView } from '../protocol/api-types.js';
 import { ChannelEvidence, TitleProof, type Totals } from '../protocol/channel-types.js';
 import type { Verifier } from '../protocol/verifier.js';
@@ -104,6 +104,9 @@ export class Channel {
 
   /** Returns the zone's unsigned summary of the channel, with `exiting` and the zone's clock. */
   async getView(options: CallOptions = {}): Promise<ChannelView> {
+    // A gateway would hold the request for seconds, as it does during an election.
+    const { zone } = parseAddress(this.address);
+    if (this.network.isKnownSealed(zone)) throw new ZoneSealedError(zone);
     const view = await this.network.runCall(options, (signal) =>
       this.#endpoint.read(ChannelView, '', signal),
     );

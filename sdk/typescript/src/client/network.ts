@@ -151,17 +151,17 @@ export class Network {
 
   /** Asks the ledger unless the seal is known, since a seal is permanent. */
   async isSealed(zone: number, options?: CallOptions): Promise<boolean> {
-    if (!this.#isKnownSealed(zone)) await this.fetchHead(options);
-    return this.#isKnownSealed(zone);
+    if (!this.isKnownSealed(zone)) await this.fetchHead(options);
+    return this.isKnownSealed(zone);
   }
 
-  #isKnownSealed(zone: number): boolean {
+  isKnownSealed(zone: number): boolean {
     return (this.#head?.summary.zones[zone]?.sealedAt ?? 0n) > 0n;
   }
 
   /** Ends the retries of a silent zone if it is sealed. A silent ledger delays them only briefly. */
   async #checkSeal(zone: number, signal: AbortSignal | undefined): Promise<void> {
-    if (!this.#isKnownSealed(zone) && performance.now() >= this.#nextSealCheckAt) {
+    if (!this.isKnownSealed(zone) && performance.now() >= this.#nextSealCheckAt) {
       await this.runCall({ signal }, (waitSignal) =>
         Promise.race([
           this.#refreshSeals(signal),
@@ -169,7 +169,7 @@ export class Network {
         ]),
       );
     }
-    if (this.#isKnownSealed(zone)) throw new ZoneSealedError(zone);
+    if (this.isKnownSealed(zone)) throw new ZoneSealedError(zone);
   }
 
   async #refreshSeals(signal: AbortSignal | undefined): Promise<void> {

@@ -91,6 +91,7 @@ export class NodeGroup {
       (request.idleTimeoutMillis ?? this.options.idleTimeoutMillis ?? IDLE_TIMEOUT_MILLIS) + slowLinkMillis;
     const idleDeadline = new Deadline(idleMillis, request.signal);
     const startTime = performance.now();
+    let isUnanswered = true;
     let isComplete = false;
     try {
       const response = await this.fetch(url, {
@@ -100,6 +101,7 @@ export class NodeGroup {
         signal: idleDeadline.signal,
         redirect: 'error',
       });
+      isUnanswered = false;
       this.canStream = response.body !== undefined;
       // The empty chunk says that a node has accepted the request.
       if (response.status === 200) yield new Uint8Array();
@@ -119,6 +121,9 @@ export class NodeGroup {
           this.#failingSince,
           Math.max(startTime, performance.now() - idleMillis),
         );
+      } else if (isUnanswered && index === this.#index && performance.now() - startTime >= OUTAGE_MILLIS) {
+        // Otherwise calls with short timeouts would never leave a silent node.
+        this.#index = (index + 1) % this.urls.length;
       }
       throw error;
     } finally {

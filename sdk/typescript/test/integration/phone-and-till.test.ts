@@ -54,6 +54,15 @@ async function measureColdStart(sdk: Sdk, key: SigningKey, invoice: Invoice, spe
     await mkdir(directory, { recursive: true });
     const client_file = join(directory, 'client.json');
     await writeFile(client_file, JSON.stringify(link.clientJson));
+    // Loading classes must not look like a silent zone, about which the wallet would ask the ledger.
+    await driver.call('open', {
+      client_file: cluster.clientFile,
+      directory: join(directory, 'warm-up'),
+      seed: key.exportSeed(),
+      zone: 0,
+      clock_offset_millis: 0,
+    });
+    await driver.call('get_balance', { offline: false, timeout_millis: 120_000 });
     await driver.call('open', {
       client_file,
       directory,
@@ -77,18 +86,13 @@ for (const paymentCount of [5, HISTORY_LENGTH]) {
     const { key, shop } = await createHistory(paymentCount);
     for (const sdk of ['typescript', 'java'] as const) {
       for (const speed of [MOBILE_LINK, SLOW_LINK]) {
-        // A new store also searches the other zones, on one more connection.
-        for (const [start, maxByteCount] of [
-          ['the key alone', 35_000],
-          ['its store', 25_000],
-        ] as const) {
+        for (const start of ['the key alone', 'its store']) {
           const reference = `${sdk} at ${speed[0]} ms, from ${start}`;
           const invoice = await shop.createInvoice({ amount: 450n, reference });
           const cost = await measureColdStart(sdk, key, invoice, speed, String(speed[0]));
           const summary = `${reference}: ${JSON.stringify(cost)}`;
           context.diagnostic(summary);
-          if (speed === MOBILE_LINK)
-            assert.ok(cost.roundTripCount <= 5 && cost.byteCount <= maxByteCount, summary);
+          if (speed === MOBILE_LINK) assert.ok(cost.roundTripCount <= 5 && cost.byteCount <= 25_000, summary);
         }
       }
     }
@@ -215,4 +219,5 @@ test('a till exits from its store alone, after its zone and the watchtowers are 
   assert.equal(reopened.getStoredBalance(), 0n);
   await assert.rejects(reopened.getBalance(), ZoneSealedError);
   assert.ok(!(await nereid.ledger.listOpenZones()).includes(1));
+  await assert.rejects(reopened.getView({ timeoutMillis: 1 }), ZoneSealedError);
 });

@@ -121,6 +121,26 @@ test('the shop finds a payment by its reference, downloads the receipt and refun
   assert.match(await runWallet('balance'), /50\.00/);
 });
 
+test('an expired invoice cannot be paid, and shows no outcome of an earlier one', async () => {
+  // An invoice lasts an hour from the network's time.
+  const json = { time_micros: String(1000 * (Date.now() - 3_601_000)) };
+  await page.route(
+    '**/v1/time',
+    (route) => route.fulfill({ json, headers: { 'access-control-allow-origin': '*' } }),
+    { times: 1 },
+  );
+  await clickButton('Create invoice');
+  await waitForText('Expired', 'Invoice');
+  assert.equal(await getButton('Pay with your wallet').getAttribute('aria-disabled'), 'true');
+  assert.equal(
+    await page
+      .getByRole('region', { name: 'Invoice', exact: true })
+      .getByText(/Paid|Received/)
+      .count(),
+    0,
+  );
+});
+
 test("the wallet survives a reload, and explains each refusal in the shopper's terms", async () => {
   await openPage('Wallet');
   await page.reload();
@@ -241,6 +261,7 @@ test("at a phone's width no page scrolls sideways, and no amount breaks or is hi
     await page.setViewportSize({ width, height: 800 });
     for (const [name, region] of [
       ['Overview', 'Pool'],
+      ['Exits', 'Paid to exits'],
       ['Solvency', 'The pool equation'],
       ['Netting', 'Gross flow'],
       ['Checkout', 'Payments to the shop'],

@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
@@ -109,7 +110,18 @@ final class Sockets {
           tunnel.setConnectTimeoutMillis(timeout.toMillis());
           ChannelFuture connecting =
               open(loop, InetSocketAddress.createUnresolved(host, port), timeout, tunnel);
-          Runnable onOpen = () -> onConnect.accept(connecting.channel());
+          // A refusal is reported through the future, so Netty need not log it too.
+          ChannelHandler exceptionSink =
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
+              };
+          connecting.channel().pipeline().addLast(exceptionSink);
+          Runnable onOpen =
+              () -> {
+                connecting.channel().pipeline().remove(exceptionSink);
+                onConnect.accept(connecting.channel());
+              };
           reportConnection(
               loop,
               connecting,
@@ -186,7 +198,11 @@ final class Sockets {
 
   private static IOException describeFailure(
       String action, String host, int port, Throwable cause) {
-    String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    // Netty's messages name the system call or the proxy's protocol, and repeat the address.
+    String reason =
+        Objects.requireNonNullElse(cause.getMessage(), cause.toString())
+            .replaceAll(
+                "^\\w+\\(\\.\\.\\) failed[^:]*: |^http, .*, (?=status)|: \\S*/\\S+:\\d+$", "");
     return new IOException("cannot " + action + " " + host + ":" + port + ": " + reason, cause);
   }
 }

@@ -68,7 +68,7 @@ class ForeignServerTest {
         writeText(tunnel, "HTTP/1.1 407 Denied\r\ncontent-length: 0\r\n\r\n");
         assertThat(NettyFixture.takeNext(results))
             .asString()
-            .contains("proxy 127.0.0.1", "407 Denied");
+            .endsWith("proxy 127.0.0.1 to shop.invalid:443: status: 407 Denied");
       }
     }
   }

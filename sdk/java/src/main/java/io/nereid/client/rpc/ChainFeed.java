@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.Cancellable;
@@ -153,11 +154,19 @@ public final class ChainFeed<R> implements AutoCloseable {
         ? prefetchedPages.removeFirst()
         : reader
             .readPage(chain, from, PAGE_SIZE, READ_TIMEOUT)
+            .thenCompose(this::confirmConnection)
             .thenApply(
                 page -> {
                   headSequence = page.headSequence();
                   return page.records();
                 });
+  }
+
+  /** During an outage a gateway serves pages from the watchtowers, but never the view. */
+  private CompletableFuture<Page<R>> confirmConnection(Page<R> page) {
+    return page.records().isEmpty() && reader.usesGateways()
+        ? reader.getView(READ_TIMEOUT).thenApply(unused -> page)
+        : CompletableFuture.completedFuture(page);
   }
 
   private void observeRead(CompletableFuture<List<R>> read) {

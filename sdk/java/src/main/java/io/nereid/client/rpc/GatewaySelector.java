@@ -35,4 +35,10 @@ final class GatewaySelector extends ServerSelector {
   /** A slow answer is the node's or the link's, so only a failure selects another server. */
   @Override
   public void reportSlow(String url) {}
+
+  /** Otherwise calls with short timeouts would never leave a silent gateway. */
+  @Override
+  void reportTimeout(String url) {
+    reportFailure(url);
+  }
 }

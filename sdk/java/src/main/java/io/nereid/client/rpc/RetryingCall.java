@@ -30,6 +30,7 @@ final class RetryingCall<T> {
   private static final Duration MAX_RESPONSE_PAUSE = Duration.ofSeconds(2);
 
   private static final Duration INITIAL_SILENCE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MIN_REPORTED_SILENCE = Duration.ofSeconds(1);
   private static final Duration MAX_EXCHANGE_DURATION = Duration.ofHours(1);
 
   /** Each costs a handshake, so trying every gateway at once would multiply an overload. */
@@ -85,6 +86,9 @@ final class RetryingCall<T> {
       deadlineTimer = loop.schedule(CHECK_INTERVAL, () -> failWithTimeout(timeout));
       return;
     }
+    attemptsByUrl.values().stream()
+        .filter(attempt -> attempt.isSilentFor(MIN_REPORTED_SILENCE))
+        .forEach(attempt -> servers.reportTimeout(attempt.url));
     result.completeExceptionally(
         new ApiException(
             ErrorCode.UNAVAILABLE,

@@ -76,6 +76,9 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
     reportFailure(url);
   }
 
+  /** Reports that a call's timeout ended its unanswered request to {@code url}. */
+  void reportTimeout(String url) {}
+
   @Override
   public final String toString() {
     return name;

@@ -84,8 +84,9 @@ final class ChannelRefresher {
    */
   CompletableFuture<EvidenceSource> refreshFromAnySource(Deadline deadline) {
     Duration share = deadline.getRemaining().dividedBy(2);
+    // A gateway also serves evidence from the watchtowers, but only the zone serves the view.
     return storeEvidence(zoneReader.getEvidence(share))
-        .thenApply(unused -> EvidenceSource.ZONE)
+        .thenCombine(zoneReader.getView(share), (unused, view) -> EvidenceSource.ZONE)
         .exceptionallyCompose(unused -> refreshFromWatchtowers(deadline.clamp(share)));
   }
 

@@ -2,11 +2,13 @@ package io.nereid.client.wallet;
 
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.TestWallet;
 import io.nereid.client.rpc.Chain;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.CreditRecord;
@@ -81,6 +83,35 @@ class GatewayWalletTest {
       gateway.start();
     }
     assertThat(responses).allMatch(response -> response.request().path().endsWith("/stream"));
+  }
+
+  @Test
+  void noticesLostZoneAlthoughTheGatewayServesItsEvidence() {
+    alice.pay(shop, 30, "order");
+    ChannelViewer.Subscription<CreditRecord> credits =
+        alice.getViewer().subscribe(Chain.CREDITS, 2);
+    assertThat(credits.poll(Duration.ofSeconds(5))).isEmpty();
+    cluster.listReplicas(0).forEach(Host::crash);
+
+    for (int waitSeconds : List.of(65, 1, 30, 1)) {
+      assertThatThrownBy(() -> credits.poll(Duration.ofSeconds(waitSeconds)))
+          .isInstanceOf(ApiException.class);
+    }
+    assertThat(alice.join(alice.getCore().exit(TIMEOUT)).evidenceSource())
+        .isEqualTo(EvidenceSource.WATCHTOWERS);
+    assertThat(alice.waitForExitPhase(ExitView.Phase.PAID).paidTotal()).isEqualTo(Int128.of(70));
+  }
+
+  @Test
+  void callsWithShortTimeoutsLeaveSilentGateway() {
+    for (Host gateway : gateways) {
+      gateway.pause();
+      alice.join(alice.getCore().getBalance(Duration.ofSeconds(2)).exceptionally(_ -> null));
+      assertThat(alice.join(alice.getCore().getBalance(Duration.ofSeconds(2))).balance())
+          .isEqualTo(100);
+      gateway.resume();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
   }
 
   @Test
