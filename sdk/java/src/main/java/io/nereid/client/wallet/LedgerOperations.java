@@ -126,7 +126,7 @@ final class LedgerOperations {
                           .map(CreditRecord::toReceipt)
                           .filter(Objects::nonNull)
                           .toList()));
-              List<Claim> afterExit = new ArrayList<>(zone.isSealed() ? List.of() : proofs);
+              List<Claim> afterExit = new ArrayList<>(proofs);
               if (credits.size() > 1) {
                 afterExit.add(
                     new Claim.Challenge(owner.channel(), null, credits.get(0).credit(), null));
@@ -137,13 +137,25 @@ final class LedgerOperations {
                   .thenCompose(unused -> fileExit(deadline))
                   .thenCompose(
                       exit ->
-                          Futures.emptyOn(
-                                  ErrorCode.UNAVAILABLE, ledger.fileClaims(afterExit, deadline))
-                              .thenApply(unused -> exit));
+                          exit.phase() == ExitView.Phase.QUEUED
+                              ? CompletableFuture.completedFuture(exit)
+                              : requireFiled(afterExit, deadline).thenApply(unused -> exit));
             });
   }
 
-  private CompletableFuture<?> fileUntilDone(List<Claim> claims, Deadline deadline) {
+  /** The payout is too low without {@code proofs}, and the ledger's queue is not durable. */
+  private CompletableFuture<?> requireFiled(List<Claim> proofs, Deadline deadline) {
+    return fileUntilDone(proofs, deadline)
+        .thenApply(
+            done ->
+                done.orElseThrow(
+                    () ->
+                        new ApiException(
+                            ErrorCode.UNAVAILABLE,
+                            "the ledger has the exit, but did not confirm the proofs of its last payments; file it again")));
+  }
+
+  private CompletableFuture<Optional<Boolean>> fileUntilDone(List<Claim> claims, Deadline deadline) {
     return ledger.pollUntilFound(
         unused ->
             ledger

@@ -1,5 +1,9 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.ledger.Claim;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +54,19 @@ class LostCreditsTest {
     exitShop();
     runUntilAfterDeliveries();
     assertBalances(1_000 - 300 - 40, 1_000 - 5 - 77, 422, 0);
+  }
+
+  @Test
+  void exitReturnsOnlyOnceTheLedgerHasStoredItsProofs() {
+    payAndLoseCountersignatures(shop::getBalance);
+    exitShop();
+    simulation.getHost(NodeId.LEDGER).restart();
+
+    List<Receipt> receipts =
+        shop.getCore().exportEvidence().listAllCredits().stream().map(CreditRecord::toReceipt).toList();
+    assertThat(receipts).hasSize(2);
+    assertThat(shop.join(shop.getNetwork().getLedger().submit(new Claim.Payments(List.of(), receipts), TIMEOUT)))
+        .isEqualTo(ClaimResult.DONE);
   }
 
   @Test
