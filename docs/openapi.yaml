@@ -298,6 +298,7 @@ paths:
       tags: [zone, watchtower, ledger]
       description: >-
         Read the newest ledger header that the node has seen, with the zones' keys.
+        With consistency=current, a gateway answers only from the ledger.
       responses:
         '200':
           description: Success

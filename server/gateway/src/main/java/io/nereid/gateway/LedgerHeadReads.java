@@ -17,11 +17,14 @@ final class LedgerHeadReads implements ResponseListener {
 
   private final Front front;
   private final Backends backends;
-  private List<Relay> served = List.of();
+  private final boolean acceptsStale;
+ private List<Relay> served = List.of();
   private List<Relay> waiting = new ArrayList<>();
   private boolean hasLedgerFailed;
 
-  LedgerHeadReads(Front front, Backends backends) {
+  /** If {@code acceptsStale}, a watchtower answers for a silent ledger. */
+ LedgerHeadReads(Front front, Backends backends, boolean acceptsStale) {
+ this.acceptsStale = acceptsStale;
     this.front = front;
     this.backends = backends;
   }
@@ -41,7 +44,7 @@ final class LedgerHeadReads implements ResponseListener {
 
   @Override
   public void onFailure(ApiError error) {
-    if (hasLedgerFailed) {
+    if (hasLedgerFailed || !acceptsStale) {
       served.forEach(relay -> relay.onFailure(error));
       startNextRequest();
     } else {

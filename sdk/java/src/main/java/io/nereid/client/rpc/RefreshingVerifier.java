@@ -146,9 +146,11 @@ public final class RefreshingVerifier {
     List<CompletableFuture<Void>> requests = new ArrayList<>();
     for (ServerGroup source : headSourcesOfZone.apply(zone)) {
       boolean isLedger = requests.isEmpty();
+      // A gateway would otherwise answer with a watchtower's head, which may lack the newest key.
+      Map<String, String> query = isLedger ? Map.of("consistency", "current") : Map.of();
       requests.add(
           source
-              .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, REFRESH_TIMEOUT)
+              .getJson("/v1/ledger/head", query, LedgerHead.class, REFRESH_TIMEOUT)
               .thenAccept(
                   head -> {
                     acceptHead(head);

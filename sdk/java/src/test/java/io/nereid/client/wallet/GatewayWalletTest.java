@@ -1,5 +1,10 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.rpc.Deadline;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.core.VerificationException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CompletableFuture;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,6 +38,20 @@ class GatewayWalletTest {
           .filter(node -> node.role() == NodeId.Role.GATEWAY)
           .map(simulation::getHost)
           .toList();
+
+  @Test
+  void watchtowersOldHeadDoesNotMakeEvidenceForged() {
+    simulation.getHost(NodeId.LEDGER).crash();
+
+    CompletableFuture<String> result =
+        alice.getNetwork().getVerifier().verify(0, "evidence",
+                (_, _) -> {
+                  throw new VerificationException("zone 0 has no registered key of generation 1");
+                },
+                Deadline.after(alice.getNetwork().getLoop(), Duration.ofSeconds(3)));
+
+    assertThatThrownBy(() -> alice.join(result)).isInstanceOf(ApiException.class);
+  }
 
   @Test
   void paysAndListensThroughAnyGatewayAndIsSilentWhileIdle() {
