@@ -61,7 +61,7 @@ final class GatewayApi {
   private final Front front;
   private final Backends backends;
   private final LedgerHeadReads anyLedgerHead;
- private final LedgerHeadReads currentLedgerHead;
+  private final LedgerHeadReads currentLedgerHead;
   private final RateLimiter<Address> readLimiter;
   private final Hash networkId;
   private final ChainStream.Context streams;
@@ -77,7 +77,7 @@ final class GatewayApi {
     this.readLimiter = readLimiter;
     this.backends = backends;
     this.anyLedgerHead = new LedgerHeadReads(front, backends, true);
- this.currentLedgerHead = new LedgerHeadReads(front, backends, false);
+    this.currentLedgerHead = new LedgerHeadReads(front, backends, false);
     this.networkId = networkId;
     this.streams = new ChainStream.Context(new InlineLoop(loop), KEEP_ALIVE_INTERVAL);
   }
@@ -101,7 +101,14 @@ final class GatewayApi {
           "/v1/channels/{address}/" + suffix,
           (exchange, path) -> read(exchange, path, path.get(1)));
     }
-    router.addRoute("GET", "/v1/ledger/head", (exchange, _) -> ("current".equals(exchange.getRequest().query().get("consistency")) ? currentLedgerHead : anyLedgerHead).serve(exchange));
+    router.addRoute(
+        "GET",
+        "/v1/ledger/head",
+        (exchange, _) ->
+            ("current".equals(exchange.getRequest().query().get("consistency"))
+                    ? currentLedgerHead
+                    : anyLedgerHead)
+                .serve(exchange));
     router.addRoute(
         "GET", "/v1/audit", (exchange, _) -> forward(exchange, backends::getWatchtowers));
     router.addRoute(

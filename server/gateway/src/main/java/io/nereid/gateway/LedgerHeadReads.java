@@ -18,13 +18,13 @@ final class LedgerHeadReads implements ResponseListener {
   private final Front front;
   private final Backends backends;
   private final boolean acceptsStale;
- private List<Relay> served = List.of();
+  private List<Relay> served = List.of();
   private List<Relay> waiting = new ArrayList<>();
   private boolean hasLedgerFailed;
 
   /** If {@code acceptsStale}, a watchtower answers for a silent ledger. */
- LedgerHeadReads(Front front, Backends backends, boolean acceptsStale) {
- this.acceptsStale = acceptsStale;
+  LedgerHeadReads(Front front, Backends backends, boolean acceptsStale) {
+    this.acceptsStale = acceptsStale;
     this.front = front;
     this.backends = backends;
   }

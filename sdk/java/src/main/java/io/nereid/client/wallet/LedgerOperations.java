@@ -155,7 +155,8 @@ final class LedgerOperations {
                             "the ledger has the exit, but did not confirm the proofs of its last payments; file it again")));
   }
 
-  private CompletableFuture<Optional<Boolean>> fileUntilDone(List<Claim> claims, Deadline deadline) {
+  private CompletableFuture<Optional<Boolean>> fileUntilDone(
+      List<Claim> claims, Deadline deadline) {
     return ledger.pollUntilFound(
         unused ->
             ledger

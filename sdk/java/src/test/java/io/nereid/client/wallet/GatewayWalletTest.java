@@ -1,10 +1,5 @@
 package io.nereid.client.wallet;
 
-import io.nereid.client.rpc.Deadline;
-import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.core.VerificationException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CompletableFuture;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.TestWallet;
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.Deadline;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -24,6 +21,7 @@ import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class GatewayWalletTest {
@@ -44,7 +42,12 @@ class GatewayWalletTest {
     simulation.getHost(NodeId.LEDGER).crash();
 
     CompletableFuture<String> result =
-        alice.getNetwork().getVerifier().verify(0, "evidence",
+        alice
+            .getNetwork()
+            .getVerifier()
+            .verify(
+                0,
+                "evidence",
                 (_, _) -> {
                   throw new VerificationException("zone 0 has no registered key of generation 1");
                 },

@@ -1,9 +1,5 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.protocol.evidence.Receipt;
-import io.nereid.protocol.api.ClaimResult;
-import io.nereid.protocol.ledger.Claim;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +8,12 @@ import io.nereid.client.store.StoredCredits;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -63,9 +63,15 @@ class LostCreditsTest {
     simulation.getHost(NodeId.LEDGER).restart();
 
     List<Receipt> receipts =
-        shop.getCore().exportEvidence().listAllCredits().stream().map(CreditRecord::toReceipt).toList();
+        shop.getCore().exportEvidence().listAllCredits().stream()
+            .map(CreditRecord::toReceipt)
+            .toList();
     assertThat(receipts).hasSize(2);
-    assertThat(shop.join(shop.getNetwork().getLedger().submit(new Claim.Payments(List.of(), receipts), TIMEOUT)))
+    assertThat(
+            shop.join(
+                shop.getNetwork()
+                    .getLedger()
+                    .submit(new Claim.Payments(List.of(), receipts), TIMEOUT)))
         .isEqualTo(ClaimResult.DONE);
   }
 

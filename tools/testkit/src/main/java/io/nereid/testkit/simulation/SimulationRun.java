@@ -157,7 +157,11 @@ public final class SimulationRun {
       new LostWatchtowerMonitor(context, disks, zone).start();
     }
     if (context.scenario().losesWatchtower()) {
-      Host watchtower = context.drawElement(context.cluster().listWatchtowers(0));
+      List<Host> candidates = context.cluster().listWatchtowers(0);
+      // That incident needs the challenges of the last one, without which the fallback overpays.
+      boolean keepsLast =
+          context.scenario().incidents().getFirst() == Scenario.Incident.TWO_WATCHTOWERS_LOST;
+      Host watchtower = context.drawElement(keepsLast ? candidates.subList(0, 2) : candidates);
       context.schedule(context.drawDuration(roundLength), () -> disks.loseWatchtower(watchtower));
     }
     if (context.scenario().hasUpgrade()) {
