@@ -15,6 +15,7 @@ import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Events;
+import io.nereid.merchant.store.Invoices;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
@@ -60,6 +61,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -155,8 +157,9 @@ class MerchantServerIT {
         .isEqualTo("507");
   }
 
-  @Test
-  void classifiesTheCreditsOfOneBatchInOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void classifiesTheCreditsOfOneBatchInOrder(boolean isMatched) {
     MerchantServer server = shop.startServer(shop.wallet, shop.database);
     createInvoice("order", 500);
     server.close();
@@ -164,6 +167,11 @@ class MerchantServerIT {
     shop.pay(shop.createPayer("bob"), 500, "order");
     shop.pay(shop.createPayer("carol"), 500, "order");
     shop.pay(shop.createPayer("dave"), 501, "order");
+    // As if a leader had stopped between the invoice's commit and the events'.
+    if (isMatched) {
+      shop.database.call(
+          sql -> new Invoices(sql).payInvoices(List.of(new Invoices.Credit("order", 500, 0, 2))));
+    }
 
     shop.startServer(shop.wallet, shop.database);
 
@@ -401,6 +409,7 @@ class MerchantServerIT {
     assertThat(
             Stream.of(
                     "",
+                    "merchant-invoice-matcher",
                     "merchant-credit-recorder",
                     "merchant-refund-scheduler",
                     "merchant-payout-scheduler")
@@ -444,7 +453,7 @@ class MerchantServerIT {
           boolean isCommitted = callCounts.merge(worker, 1, Integer::sum) % 2 == 0;
           boolean isPaused =
               switch (worker) {
-                case "merchant-credit-recorder" -> true;
+                case "merchant-invoice-matcher" -> true;
                 case "merchant-refund-scheduler" ->
                     shop.database
                         .call(sql -> new OutgoingPayments(sql).findRefund("r"))
@@ -550,6 +559,8 @@ class MerchantServerIT {
     }
 
     assertThatThrownBy(() -> former.runFenced(sql -> new Events(sql).saveCreditCursor(7)))
+        .isInstanceOf(Lease.LostException.class);
+    assertThatThrownBy(() -> former.callFencedOnInvoices(_ -> true))
         .isInstanceOf(Lease.LostException.class);
     former.release();
     assertThat(Lease.readState(shop.database).isFree()).isFalse();

@@ -31,8 +31,10 @@ record Term(MerchantConfig config, Lease lease) {
     Signal eventSignal = new Signal();
 
     CreditFeed feed = new CreditFeed(config, workers, cursors.creditCursor());
+    InvoiceMatcher matcher = new InvoiceMatcher(lease, feed);
+    workers.startWorker("invoice-matcher", matcher::matchCredits);
     workers.startWorker(
-        "credit-recorder", new CreditRecorder(config, lease, feed, eventSignal)::recordCredits);
+        "credit-recorder", new CreditRecorder(config, lease, matcher, eventSignal)::recordCredits);
     ZoneMonitor zone = new ZoneMonitor(feed.getViewer());
     workers.startWorker("zone-monitor", zone::sampleView);
     workers.startWorker("expiry", new InvoiceExpiry(lease, zone, eventSignal)::expireInvoices);

@@ -44,7 +44,7 @@ public final class Database implements AutoCloseable {
       config.addDataSourceProperty("socketTimeout", "30");
       // A plan that was cached while a table was small would keep scanning all of it.
       config.setConnectionInitSql(
-          "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off; SET plan_cache_mode = force_generic_plan; SET application_name = '"
+          "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off; SET application_name = '"
               + clientName
               + "'");
     } else {
@@ -121,7 +121,7 @@ public final class Database implements AutoCloseable {
               sql.query(
                   """
           SELECT pg_terminate_backend(pid) FROM pg_locks
-          WHERE relation = 'leader'::regclass AND mode = 'RowExclusiveLock'
+          WHERE relation IN ('leader'::regclass, 'invoice_fence'::regclass) AND mode = 'RowExclusiveLock'
             AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
           """,
                   _ -> true));

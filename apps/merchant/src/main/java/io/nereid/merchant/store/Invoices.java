@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** The table of invoices, by canonical reference. Only the leader changes a status. */
@@ -41,10 +40,10 @@ public record Invoices(Sql sql) {
 
   /**
    * Pays each open invoice with the first of {@code credits} that is timely and has its amount.
-   * Returns those invoices by that credit's sequence.
+   * Returns a mutable map of those invoices.
    */
-  public Map<Long, StoredInvoice> payInvoices(List<Credit> credits) {
-    Map<Long, StoredInvoice> paid = new HashMap<>();
+  public Map<String, StoredInvoice> payInvoices(List<Credit> credits) {
+    Map<String, StoredInvoice> paid = new HashMap<>();
     // A test for 'OPEN' would let the planner scan the index of open invoices.
     // An invoice has one amount, and a later credit is no more timely, so at most one row matches
     // it.
@@ -64,7 +63,7 @@ public record Invoices(Sql sql) {
             credit ->
                 new Object[] {credit.reference, credit.amount, credit.timeMillis, credit.sequence},
             Invoices::readInvoice)
-        .forEach(invoice -> paid.put(Objects.requireNonNull(invoice.paymentSequence()), invoice));
+        .forEach(invoice -> paid.put(invoice.reference(), invoice));
     return paid;
   }
 
@@ -75,7 +74,7 @@ public record Invoices(Sql sql) {
   public List<StoredInvoice> expireInvoices(long timeMillis, int limit) {
     return sql.query(
         """
-        UPDATE invoices SET status = 'EXPIRED' WHERE reference IN (
+        UPDATE invoices SET status = 'EXPIRED' WHERE payment_sequence IS NULL AND reference IN (
           SELECT reference FROM invoices WHERE status = 'OPEN' AND expires_at < ? ORDER BY expires_at LIMIT ?)
         RETURNING *
         """,

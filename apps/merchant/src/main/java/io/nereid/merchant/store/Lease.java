@@ -40,15 +40,19 @@ public record Lease(Database database, long epoch) {
     if (!observed.isFree()) {
       database.abortLeaderTransactions();
     }
-    int count =
-        database.call(
-            sql ->
-                sql.update(
-                    "UPDATE leader SET epoch = epoch + 1, heartbeat = 1, holder = ? WHERE epoch = ? AND heartbeat = ?",
-                    database.getClientName(),
-                    observed.epoch,
-                    observed.heartbeat));
-    return count == 0 ? Optional.empty() : Optional.of(new Lease(database, observed.epoch + 1));
+    return database.callInTransaction(
+        sql -> {
+          if (sql.update(
+                  "UPDATE leader SET epoch = epoch + 1, heartbeat = 1, holder = ? WHERE epoch = ? AND heartbeat = ?",
+                  database.getClientName(),
+                  observed.epoch,
+                  observed.heartbeat)
+              == 0) {
+            return Optional.empty();
+          }
+          sql.update("UPDATE invoice_fence SET epoch = ?", observed.epoch + 1);
+          return Optional.of(new Lease(database, observed.epoch + 1));
+        });
   }
 
   /**
@@ -56,10 +60,18 @@ public record Lease(Database database, long epoch) {
    * transactions are serial.
    */
   public <T> T callFenced(Function<Sql, T> work) {
+    return callAfterFence("UPDATE leader SET heartbeat = heartbeat + 1 WHERE epoch = ?", work);
+  }
+
+  /** Like {@link #callFenced}, but concurrent with it. {@code work} may change only invoices. */
+  public <T> T callFencedOnInvoices(Function<Sql, T> work) {
+    return callAfterFence("UPDATE invoice_fence SET epoch = epoch WHERE epoch = ?", work);
+  }
+
+  private <T> T callAfterFence(String fence, Function<Sql, T> work) {
     return database.callInTransaction(
         sql -> {
-          if (sql.update("UPDATE leader SET heartbeat = heartbeat + 1 WHERE epoch = ?", epoch)
-              == 0) {
+          if (sql.update(fence, epoch) == 0) {
             throw new LostException(epoch);
           }
           return work.apply(sql);

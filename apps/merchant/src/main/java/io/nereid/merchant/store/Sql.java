@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Sql(Connection connection) {
   /** Keeps a statement below both databases' limits on parameters. */
-  private static final int MAX_ROWS_PER_STATEMENT = 256;
+  private static final int MAX_ROWS_PER_STATEMENT = 1_000;
 
   /** Converts the current row of a result. */
   public interface RowReader<T> {

@@ -27,9 +27,9 @@ public record StoredInvoice(
     return Instant.parse(expiresAt);
   }
 
-  /** Returns the invoice as it was before the credit {@code sequence}. */
+  /** Returns the invoice as it was after the credit {@code sequence}. */
   public StoredInvoice rewindTo(long sequence) {
-    return paymentSequence == null || paymentSequence < sequence
+    return paymentSequence == null || paymentSequence <= sequence
         ? this
         : new StoredInvoice(reference, amount, description, expiresAt, Status.OPEN, null);
   }

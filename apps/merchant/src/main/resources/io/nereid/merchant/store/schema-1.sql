@@ -14,6 +14,11 @@ CREATE TABLE leader (
 );
 INSERT INTO leader VALUES (0, 0, '', 0, 0, 0);
 
+-- One row. It fences the transactions that pay invoices, so that they can run beside the leader's others.
+CREATE TABLE invoice_fence (epoch BIGINT NOT NULL);
+
+INSERT INTO invoice_fence VALUES (0);
+
 CREATE TABLE api_keys (
   name TEXT PRIMARY KEY,
   secret_hash TEXT NOT NULL UNIQUE,

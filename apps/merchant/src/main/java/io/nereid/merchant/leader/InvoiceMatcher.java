@@ -1,0 +1,123 @@
+package io.nereid.merchant.leader;
+
+import io.nereid.client.Amounts;
+import io.nereid.client.HistoryEntry;
+import io.nereid.client.References;
+import io.nereid.client.rpc.Chain;
+import io.nereid.merchant.store.Event;
+import io.nereid.merchant.store.Invoices;
+import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.StoredInvoice;
+import io.nereid.protocol.evidence.CreditRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pays invoices with credits, ahead of the {@link CreditRecorder}. An invoice names the credit that
+ * paid it, so the next leader gets the same matches for the credits that have no event yet.
+ */
+final class InvoiceMatcher {
+  /** The recorder's transaction delays refunds and the heartbeat. */
+  private static final int MAX_CREDITS_PER_COMMIT = 2_000;
+
+  /** A credit, with its invoice as of that credit. */
+  record Match(
+      CreditRecord credit,
+      HistoryEntry payment,
+      Event.Type type,
+      @Nullable StoredInvoice invoice) {}
+
+  private final Lease lease;
+  private final CreditFeed feed;
+  private final Amounts amounts;
+  private final BlockingQueue<List<Match>> batches = new ArrayBlockingQueue<>(8);
+
+  InvoiceMatcher(Lease lease, CreditFeed feed) {
+    this.lease = lease;
+    this.feed = feed;
+    this.amounts = feed.getViewer().getAmounts();
+  }
+
+  void matchCredits() throws InterruptedException {
+    List<CreditRecord> credits = feed.takeCredits(MAX_CREDITS_PER_COMMIT);
+    batches.put(lease.callFencedOnInvoices(sql -> applyCredits(new Invoices(sql), credits)));
+  }
+
+  /** Returns the next matches, which are committed. For one thread. */
+  List<Match> takeMatches() throws InterruptedException {
+    List<Match> matches = new ArrayList<>(batches.take());
+    for (List<Match> next;
+        (next = batches.peek()) != null
+            && matches.size() + next.size() <= MAX_CREDITS_PER_COMMIT; ) {
+      matches.addAll(batches.remove());
+    }
+    return matches;
+  }
+
+  private List<Match> applyCredits(Invoices invoices, List<CreditRecord> credits) {
+    Map<String, StoredInvoice> byReference =
+        invoices.payInvoices(
+            credits.stream()
+                .filter(credit -> credit.source() == CreditRecord.Source.PAYMENT)
+                .map(InvoiceMatcher::toInvoiceCredit)
+                .toList());
+    byReference.putAll(
+        invoices.findInvoices(
+            credits.stream()
+                .map(InvoiceMatcher::getReference)
+                .filter(reference -> !byReference.containsKey(reference))
+                .toList()));
+    return credits.stream()
+        .map(credit -> createMatch(credit, byReference.get(getReference(credit))))
+        .toList();
+  }
+
+  private Match createMatch(CreditRecord credit, @Nullable StoredInvoice stored) {
+    StoredInvoice invoice = stored == null ? null : stored.rewindTo(credit.getCreditSequence());
+    Event.Type type = classifyCredit(credit, invoice);
+    return new Match(
+        credit,
+        HistoryEntry.fromCredit(credit, amounts),
+        type,
+        type == Event.Type.PAYMENT_UNMATCHED ? null : invoice);
+  }
+
+  private static Event.Type classifyCredit(CreditRecord credit, @Nullable StoredInvoice invoice) {
+    if (credit.source() != CreditRecord.Source.PAYMENT) {
+      return Event.Type.DEPOSIT;
+    }
+    if (invoice == null) {
+      return Event.Type.PAYMENT_UNMATCHED;
+    }
+    if (invoice.status() == StoredInvoice.Status.PAID) {
+      return Objects.equals(invoice.paymentSequence(), credit.getCreditSequence())
+          ? Event.Type.INVOICE_PAID
+          : Event.Type.PAYMENT_DUPLICATE;
+    }
+    if (invoice.status() == StoredInvoice.Status.EXPIRED
+        || Chain.CREDITS.getTime(credit) > invoice.parseExpiry().toEpochMilli()) {
+      return Event.Type.PAYMENT_LATE;
+    }
+    // An invoice that the credit could have paid was created after the credit's update.
+    return credit.credit().state().amount() == invoice.amount()
+        ? Event.Type.PAYMENT_UNMATCHED
+        : Event.Type.PAYMENT_WRONG_AMOUNT;
+  }
+
+  private static Invoices.Credit toInvoiceCredit(CreditRecord credit) {
+    return new Invoices.Credit(
+        getReference(credit),
+        credit.credit().state().amount(),
+        Chain.CREDITS.getTime(credit),
+        credit.getCreditSequence());
+  }
+
+  private static String getReference(CreditRecord credit) {
+    return References.canonicalize(Chain.CREDITS.getReference(credit));
+  }
+}
