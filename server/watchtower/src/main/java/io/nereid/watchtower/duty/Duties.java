@@ -108,7 +108,7 @@ public final class Duties {
       loop.schedule(TOTALS_CHECK_PERIOD, () -> flushTotals(loop));
     } else {
       due.get(loop.getRandom().nextInt(due.size()))
-          .flush(_ -> loop.schedule(TOTALS_FLUSH_INTERVAL, () -> flushTotals(loop)));
+          .flush(() -> loop.schedule(TOTALS_FLUSH_INTERVAL, () -> flushTotals(loop)));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.nereid.watchtower.duty;
 
+import java.util.function.Consumer;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
@@ -19,8 +22,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares each exit payout of a zone with the channel's true title, for the audit. */
 final class PayoutComparison {
-  private static final int BATCH_SIZE = 256;
+  private static final int MAX_HISTORY_BATCH = 256;
+
+  /** A read of the table scans all its rows, which costs more than a few lookups in the history. */
+  private static final int MIN_TABLE_BATCH = 16;
+
+  private static final int MAX_TABLE_BATCH = 65_536;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** Every channel's totals at the actionable head. */
+  interface TotalsSource {
+    boolean isComplete();
+
+    /** Passes the totals of {@code owners}, or null if the source is incomplete. */
+    void readTotals(List<PublicKey> owners, Consumer<@Nullable List<ExitTotals>> callback);
+  }
 
   /** The ledger's totals of a channel, and the result of their last comparison. */
   private static final class Payout {
@@ -44,6 +60,7 @@ final class PayoutComparison {
 
   private final EventLoop loop;
   private final ZoneArchive archive;
+  private final TotalsSource table;
   private final Map<Address, Payout> payouts = new HashMap<>();
   private final Deque<Task> queue = new ArrayDeque<>();
   private List<Comparison> batch = List.of();
@@ -51,7 +68,8 @@ final class PayoutComparison {
   private Int128 comparedTotal = Int128.ZERO;
   private Int128 overpaidTotal = Int128.ZERO;
 
-  PayoutComparison(EventLoop loop, ZoneArchive archive) {
+  PayoutComparison(EventLoop loop, ZoneArchive archive, TotalsSource table) {
+    this.table = table;
     this.loop = loop;
     this.archive = archive;
   }
@@ -90,7 +108,8 @@ final class PayoutComparison {
       return;
     }
     batch = new ArrayList<>();
-    while (batch.size() < BATCH_SIZE && !queue.isEmpty()) {
+    int maxSize = table.isComplete() ? MAX_TABLE_BATCH : MAX_HISTORY_BATCH;
+    while (batch.size() < maxSize && !queue.isEmpty()) {
       Task task = queue.removeFirst();
       task.payout.queued = false;
       batch.add(new Comparison(task, task.payout.paidTotal, task.payout.depositTotal));
@@ -106,13 +125,18 @@ final class PayoutComparison {
    * and so are those up to {@code booksHeight}, which may have been on one other watchtower only.
    */
   private void readBatch(long syncedHeight, long booksHeight) {
+    while (!table.isComplete() && batch.size() > MAX_HISTORY_BATCH) {
+      Task task = batch.removeLast().task;
+      task.payout.queued = true;
+      queue.addFirst(task);
+    }
     List<Address> channels = batch.stream().map(comparison -> comparison.task.channel).toList();
     ArchiveStatus status = archive.getStatus();
     boolean omitsBlocks =
         status.actionableHeight()
             < Math.max(booksHeight, Math.min(syncedHeight, status.stored().height()));
-    archive.<List<Totals>>read(
-        history -> channels.stream().map(history::readTotals).toList(),
+    readTotals(
+        channels,
         totals -> {
           if (totals == null || (omitsBlocks && hasOverpayment(totals))) {
             loop.schedule(RETRY_DELAY, () -> readBatch(syncedHeight, booksHeight));
@@ -122,8 +146,27 @@ final class PayoutComparison {
             recordResult(batch.get(i), totals.get(i));
           }
           batch = List.of();
-          startBatch();
+          // Otherwise the next ledger block starts it, so a stream of credits costs one scan a block.
+          if (!table.isComplete() || totals.size() < MIN_TABLE_BATCH) {
+            startBatch();
+          }
         });
+  }
+
+  private void readTotals(List<Address> channels, Consumer<@Nullable List<Totals>> callback) {
+    if (channels.size() < MIN_TABLE_BATCH || !table.isComplete()) {
+      archive.read(history -> channels.stream().map(history::readTotals).toList(), callback);
+      return;
+    }
+    table.readTotals(
+        channels.stream().map(Address::key).toList(),
+        rows ->
+            callback.accept(
+                rows == null
+                    ? null
+                    : rows.stream()
+                        .map(row -> new Totals(row.debitTotal(), row.creditTotal(), Int128.ZERO))
+                        .toList()));
   }
 
   private boolean hasOverpayment(List<Totals> totals) {

@@ -64,7 +64,7 @@ final class TotalsRows {
       ExitTotals row = CODEC.read(in);
       selected.replace(row.owner(), row);
     }
-    return List.copyOf(selected.values());
+    return owners.stream().map(selected::get).toList();
   }
 
   /** The fields are big-endian and never negative, so their bytes compare as their values do. */

@@ -1,5 +1,7 @@
 package io.nereid.watchtower.duty;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * history index nor the archive. The file is derived: a missing, old or damaged one is completed
  * from the blocks. Totals only rise, so rows merge in any order. Owned by the event loop.
  */
-final class TotalsTable {
+final class TotalsTable implements PayoutComparison.TotalsSource {
   private static final Logger LOG = LoggerFactory.getLogger(TotalsTable.class);
 
   private static final int MIN_FLUSH_BYTES = 1 << 20;
@@ -65,6 +67,7 @@ final class TotalsTable {
 
   private long lastFollowedHeight;
   private boolean busy = true;
+  private final Deque<Runnable> waitingReads = new ArrayDeque<>();
 
   TotalsTable(DutyContext context) {
     this.loop = context.env().loop();
@@ -82,15 +85,15 @@ final class TotalsTable {
     loop.runBlocking(
         () -> stored.add(readFile()),
         () -> {
-          busy = false;
           fileHeight = stored.getFirst().height;
           fileBytes = stored.getFirst().rows.array().length;
           coverBlocks(fileHeight);
+          finishOperation();
         });
   }
 
   boolean canReadMissingBlocks() {
-    return !busy && coveredHeight < lastFollowedHeight;
+    return !busy && !isComplete();
   }
 
   /** Adds the next blocks that this process has not followed. */
@@ -101,31 +104,59 @@ final class TotalsTable {
     archive.<List<ProvenBlock>>read(
         history -> history.readBlocks(fromHeight, toHeight),
         blocks -> {
-          busy = false;
           if (blocks != null) {
             blocks.forEach(this::addRows);
             coverBlocks(fromHeight + blocks.size() - 1);
           }
+          finishOperation();
           onFinished.accept(blocks != null);
         });
   }
 
-  /**
-   * Passes the totals of {@code owners} at the head, or null if the table is incomplete or busy.
-   */
-  void readTotals(List<PublicKey> owners, Consumer<@Nullable List<ExitTotals>> callback) {
-    if (busy || coveredHeight < lastFollowedHeight) {
+  @Override
+  public boolean isComplete() {
+    return coveredHeight >= lastFollowedHeight;
+  }
+
+  @Override
+  public void readTotals(List<PublicKey> owners, Consumer<@Nullable List<ExitTotals>> callback) {
+    if (busy) {
+      waitingReads.add(() -> readTotals(owners, callback));
+      return;
+    }
+    if (!isComplete()) {
       callback.accept(null);
       return;
     }
-    flush(
-        rows -> {
-          if (rows == null) {
-            callback.accept(null);
+    busy = true;
+    byte[] added = Arrays.copyOf(newRows.getBuffer(), newRows.size());
+    long expectedHeight = fileHeight;
+    long seed = loop.getRandom().nextLong();
+    List<List<ExitTotals>> selected = new ArrayList<>();
+    loop.runBlocking(
+        () -> {
+          Content stored = readFile();
+          if (stored.height == expectedHeight) {
+            byte[] rows = TotalsRows.mergeRows(stored.rows.array(), added, seed);
+            selected.add(TotalsRows.selectRows(rows, owners));
+          }
+        },
+        () -> {
+          if (selected.isEmpty()) {
+            // The flush finds the same damage, and starts the repair.
+            flush(() -> callback.accept(null));
           } else {
-            loop.compute(() -> TotalsRows.selectRows(rows.array(), owners), callback);
+            finishOperation();
+            callback.accept(selected.getFirst());
           }
         });
+  }
+
+  private void finishOperation() {
+    busy = false;
+    while (!busy && !waitingReads.isEmpty()) {
+      waitingReads.removeFirst().run();
+    }
   }
 
   private void followBlock(ProvenBlock block) {
@@ -165,14 +196,8 @@ final class TotalsTable {
             || loop.nanoTime() - flushedNanos >= FLUSH_PERIOD.toNanos());
   }
 
-  /**
-   * Merges the new rows into the file, and passes all rows to {@code callback}, or null if it was
-   * damaged.
-   */
-  void flush(Consumer<@Nullable Bytes> callback) {
-    if (busy) {
-      return;
-    }
+  /** Merges the new rows into the file. No other operation may be in progress. */
+  void flush(Runnable onFinished) {
     busy = true;
     flushedNanos = loop.nanoTime();
     byte[] added = Arrays.copyOf(newRows.getBuffer(), newRows.size());
@@ -194,14 +219,14 @@ final class TotalsTable {
           }
         },
         () -> {
-          busy = false;
           fileHeight = merged.getFirst().height;
           fileBytes = merged.getFirst().rows.array().length;
           if (fileHeight < height) {
             coveredHeight = fileHeight;
             firstFollowedHeight = lastFollowedHeight + 1;
           }
-          callback.accept(fileHeight < height ? null : merged.getFirst().rows);
+          finishOperation();
+ onFinished.run();
         });
   }
 

@@ -28,12 +28,12 @@ final class ZoneDuties {
   ZoneDuties(DutyContext context, WatchtowerCredentials credentials) {
     this.context = context;
     this.exits = new ExitDuty(context);
-    this.payouts = new PayoutComparison(context.env().loop(), context.archive());
+    this.totals = new TotalsTable(context);
+    this.payouts = new PayoutComparison(context.env().loop(), context.archive(), totals);
     this.books = new BooksDuty(context);
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);
     this.lateBlocks = new LateBlockDuty(context, exits);
-    this.totals = new TotalsTable(context);
     this.attestations = new AttestationDuty(context, credentials, totals);
     this.closeRequests = new CloseDuty(context);
     EquivocationDuty equivocations = new EquivocationDuty(context);

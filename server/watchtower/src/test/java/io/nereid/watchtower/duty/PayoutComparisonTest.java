@@ -1,5 +1,10 @@
 package io.nereid.watchtower.duty;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.core.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.watchtower.BlockId;
@@ -36,7 +41,9 @@ class PayoutComparisonTest {
   private final EventLoop loop = simulation.addClient("watchtower", _ -> {}).getLoop();
   private final Address channel =
       new Address(0, SigningKey.generate(simulation.getRandom()).getPublicKey());
-  private final PayoutComparison comparison = new PayoutComparison(loop, new CreditArchive());
+  private final PayoutComparison comparison = new PayoutComparison(loop, new CreditArchive(), new CreditTable());
+  private boolean isTableComplete = true;
+  private int historyReadCount;
   private long syncedHeight = 2;
   private long actionableHeight = 1;
   private long booksHeight;
@@ -94,6 +101,21 @@ class PayoutComparisonTest {
     assertThat(comparison.findAttestation(PAYOUT_EPOCH + 1)).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 4"})
+  void readsTheHistoryForManyPayoutsOnlyIfTheTableFails(boolean staysComplete, int readCount) {
+    syncedHeight = 1;
+    for (int index = 0; index < 1_000; index++) {
+      Address owner = new Address(0, new PublicKey(new Hash(0, 0, 0, index)));
+      comparison.addPayout(owner, Int128.of(101), Int128.ZERO);
+    }
+    comparison.finishLedgerBlock(PAYOUT_EPOCH);
+    isTableComplete = staysComplete;
+
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(101_000, 1_000));
+    assertThat(historyReadCount).isEqualTo(readCount);
+  }
+
   private void addPayout(long paidTotal, long ledgerHeight) {
     comparison.addPayout(channel, Int128.of(paidTotal), Int128.ZERO);
     comparison.finishLedgerBlock(ledgerHeight);
@@ -108,6 +130,21 @@ class PayoutComparisonTest {
     return new ExitAttestation(Int128.of(comparedTotal), Int128.of(overpaidTotal));
   }
 
+  private final class CreditTable implements PayoutComparison.TotalsSource {
+    @Override
+    public boolean isComplete() {
+      return isTableComplete;
+    }
+
+    @Override
+    public void readTotals(List<PublicKey> owners, Consumer<@Nullable List<ExitTotals>> callback) {
+      Int128 creditTotal = Int128.of(actionableHeight * CREDIT_PER_BLOCK);
+      List<ExitTotals> rows =
+          owners.stream().map(owner -> new ExitTotals(owner, 0, Int128.ZERO, creditTotal)).toList();
+      loop.execute(() -> callback.accept(isTableComplete ? rows : null));
+    }
+  }
+
   /** An archive in which each block credits the channel with {@code CREDIT_PER_BLOCK}. */
   private final class CreditArchive implements ZoneArchive {
     @Override
@@ -119,6 +156,7 @@ class PayoutComparisonTest {
 
     @Override
     public <T> void read(Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+      historyReadCount++;
       Totals totals =
           new Totals(Int128.ZERO, Int128.of(actionableHeight * CREDIT_PER_BLOCK), Int128.ZERO);
       ZoneHistory history =

@@ -18,6 +18,14 @@ public final class ExitScenarios {
             "Destroys a zone. All its channels exit, and each is paid its true balance.",
             new MassExit(options)),
         new Definition(
+            "exit-slow-history",
+            "mass-exit while each read of the watchtowers' history takes 120 ms.",
+            new ImpairedMassExit.SlowHistory(options)),
+        new Definition(
+            "exit-lost-watchtower",
+            "mass-exit with one watchtower lost and another restarted.",
+            new ImpairedMassExit.LostWatchtower(options)),
+        new Definition(
             "wallet-exit",
             "Destroys a zone and its watchtowers. Wallets exit from their own files.",
             new WalletExit(options)),

@@ -1,5 +1,7 @@
 package io.nereid.testkit.chaos.exit;
 
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.ledger.contract.Contract;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
@@ -19,7 +21,7 @@ import java.util.Set;
  * Destroys a zone under load. Its owners fetch their evidence from the watchtowers and all exit at
  * once, some with their first state and first credit.
  */
-final class MassExit extends CrowdScenario {
+class MassExit extends CrowdScenario {
   private static final int DEFAULT_EXITS = 250_000;
   private static final int DEFAULT_INTERVAL_MILLIS = 25;
 
@@ -27,6 +29,9 @@ final class MassExit extends CrowdScenario {
   private static final int TARGET_CLAIMS = 275_000;
 
   private static final int TARGET_BLOCKS = 1_550;
+
+  /** Last books restart the windows a few blocks after the seal. */
+  private static final int PAYOUT_SLACK_BLOCKS = 100;
 
   private final ExitOptions options;
 
@@ -71,6 +76,7 @@ final class MassExit extends CrowdScenario {
     claims.addAll(
         owners.prepareLatestExits(channels.subList(staleChannels.size(), channels.size())));
     Collections.shuffle(claims, run.getRandom());
+    impairWatchtowers(run);
     LedgerTally ledger = new LedgerTally(run);
     fileExits(run, ledger, claims, Set.copyOf(staleChannels));
     claims.clear();
@@ -81,6 +87,7 @@ final class MassExit extends CrowdScenario {
 
     run.printProgress("Waiting for the seal and the window");
     ledger.waitForPayouts();
+    requirePunctualPayouts(run, ledger);
     ledger.waitForDeliveries(ZONE);
     Zones.waitForOtherZones(run, ledger, ZONE);
     ledger.waitForWholeBonds();
@@ -93,7 +100,32 @@ final class MassExit extends CrowdScenario {
     requireExactPayouts(run, getCrowd().channelCount());
   }
 
-  private static void fileExits(
+  /** Runs once the owners have their evidence, before the first exit. */
+  void impairWatchtowers(ChaosRun run) {}
+
+  /** Returns false if only the attestations can correct the stale exits in time. */
+  boolean challengesBeforeSeal() {
+    return true;
+  }
+
+  /** No approval may delay a payout, and none may come from the fallback. */
+  private static void requirePunctualPayouts(ChaosRun run, LedgerTally ledger) {
+    LedgerHead head = ledger.update();
+    long dueAt = head.getZone(ZONE).sealedAt() + ledger.getWindow();
+    long paidAt =
+        ledger.getExits().values().stream().mapToLong(it -> it.paidAt).max().orElseThrow();
+    long payoutBlocks = Math.ceilDiv(ledger.getExits().size(), Contract.MAX_PAYOUTS_PER_BLOCK);
+    run.recordMeasurement("payout_blocks", paidAt - dueAt + 1);
+    run.require(
+        head.getDisputes(ZONE).fallbackAt() == 0, "Attestation", "the fallback has begun");
+    run.requireTiming(
+        paidAt <= dueAt + payoutBlocks + PAYOUT_SLACK_BLOCKS,
+        "InsideWindow",
+        "the windows ended in block %d, and the last payout was in block %d"
+            .formatted(dueAt, paidAt));
+  }
+
+  private void fileExits(
       ChaosRun run, LedgerTally ledger, List<Claim> claims, Set<Address> staleChannels) {
     run.printProgress(
         "Filing " + claims.size() + " exits, " + staleChannels.size() + " of them stale");
@@ -102,7 +134,7 @@ final class MassExit extends CrowdScenario {
     run.recordMeasurement("intake_ms", Waits.measureMillis(start));
     ledger.waitUntil(
         "every exit and challenge on the ledger",
-        ledger.getWindow(),
+        ledger.getWindow() * (challengesBeforeSeal() ? 1L : 2L),
         _ ->
             ledger.getExits().size() == claims.size()
                 && ledger.getChallengeCount() >= staleChannels.size()
@@ -112,7 +144,7 @@ final class MassExit extends CrowdScenario {
     long first = exits.iterator().next().includedAt;
     long last =
         exits.stream()
-            .mapToLong(it -> Math.max(it.includedAt, it.challengedAt))
+            .mapToLong(it -> Math.max(it.includedAt, challengesBeforeSeal() ? it.challengedAt : 0))
             .max()
             .orElseThrow();
     long blocksUsed = last - first + 1;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A Java agent that delays a node's syncs, or fails its reads of one sector. */
 public final class DiskAgent {
-  private static final String FILE_CLASS = "io.nereid.runtime.disk.LocalDisk$LocalFile";
+  static final String FILE_CLASS = "io.nereid.runtime.disk.LocalDisk$LocalFile";
   private static final Duration SYNC_POLL_PERIOD = Duration.ofMillis(1);
 
   /** The agent's setting. */
@@ -51,10 +51,10 @@ public final class DiskAgent {
         instrumentation,
         FILE_CLASS,
         Map.of(
-            "java/nio/channels/FileChannel.read", code -> callWithPath(code, "read"),
-            "java/nio/channels/FileChannel.write", code -> callWithPath(code, "write"),
+            "java/nio/channels/FileChannel.read", code -> callWithPath(code, DiskAgent.class, "read"),
+            "java/nio/channels/FileChannel.write", code -> callWithPath(code, DiskAgent.class, "write"),
             "java/nio/channels/FileChannel.force",
-                code -> callAgent(code, "force", "(Ljava/nio/channels/FileChannel;Z)V")));
+                code -> callAgent(code, DiskAgent.class, "force", "(Ljava/nio/channels/FileChannel;Z)V")));
     Agents.followSetting(faultsFile, Faults.class, setting -> faults = setting);
   }
 
@@ -87,17 +87,18 @@ public final class DiskAgent {
     channel.force(includesMetadata);
   }
 
-  private static void callWithPath(CodeBuilder code, String method) {
+  static void callWithPath(CodeBuilder code, Class<?> agent, String method) {
     code.aload(0).getfield(ClassDesc.of(FILE_CLASS), "path", ClassDesc.of(Path.class.getName()));
     callAgent(
         code,
+        agent,
         method,
         "(Ljava/nio/channels/FileChannel;Ljava/nio/ByteBuffer;JLjava/nio/file/Path;)I");
   }
 
-  private static void callAgent(CodeBuilder code, String method, String descriptor) {
+  private static void callAgent(CodeBuilder code, Class<?> agent, String method, String descriptor) {
     code.invokestatic(
-        ClassDesc.of(DiskAgent.class.getName()), method, MethodTypeDesc.ofDescriptor(descriptor));
+        ClassDesc.of(agent.getName()), method, MethodTypeDesc.ofDescriptor(descriptor));
   }
 
   /** Returns 0 for a deleted file. */
