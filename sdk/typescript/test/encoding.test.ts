@@ -15,6 +15,7 @@ import {
   Transfer,
 } from '../src/index.js';
 import { Submission } from '../src/protocol/channel-types.js';
+import { Claim } from '../src/protocol/claims.js';
 import { computeNetworkId, computeTransferId, hashBooks, hashInitialState } from '../src/protocol/hashes.js';
 import { DepositClaim } from '../src/protocol/ledger-types.js';
 import { encodeMessage, Tag } from '../src/protocol/messages.js';
@@ -23,8 +24,8 @@ import {
   computeDepositId,
   ReadRequest,
   Revocation,
+  signDatedOrder,
   signDelegation,
-  signDeposit,
   signReadRequest,
   signRevocation,
   signTransfer,
@@ -65,9 +66,13 @@ test('signed messages match the vectors', async () => {
   const revocation = Revocation.fromJson(vectors.revocation);
   assert.deepEqual(await signRevocation(senderKey, revocation.terms), revocation);
 
-  const claim = DepositClaim.fromJson(vectors.deposit_claim);
-  assert.deepEqual(await signDeposit(senderKey, claim.order), claim);
-  assert.equal(computeDepositId(claim.order), vectors.deposit_id);
+  const { order } = DepositClaim.fromJson(vectors.deposit_claim);
+  assert.equal(computeDepositId(order), vectors.deposit_id);
+  const signature = await signDatedOrder(senderKey, computeDepositId(order), 7n);
+  assert.deepEqual(
+    Claim.toJson({ type: 'expiring', signedAt: 7n, claim: { type: 'deposit', order, signature } }),
+    vectors.expiring_deposit_claim,
+  );
 });
 
 test('a receipt converts between JSON and binary', () => {

@@ -4,10 +4,12 @@ import { hash, type Hex, publicKey } from '../encoding/primitives.js';
 import { InputError } from '../errors.js';
 import { AccountView, ClaimResult, DepositView, WithdrawalView } from '../protocol/api-types.js';
 import type { DebitEvidence } from '../protocol/channel-types.js';
-import { Claim, ExitView } from '../protocol/claims.js';
+import { Claim, ExitView, type OrderClaim } from '../protocol/claims.js';
+import type { SigningKey } from '../protocol/ed25519.js';
 import type { LedgerHead } from '../protocol/ledger-types.js';
+import { signDatedOrder } from '../protocol/signing.js';
 import { type CallOptions, sleep } from './deadline.js';
-import { ApiError, hasErrorCode } from './http.js';
+import { hasErrorCode } from './http.js';
 import type { Network } from './network.js';
 
 /** Reads the ledger and submits claims. Only its heads are signed. */
@@ -57,17 +59,42 @@ export class Ledger {
 
   /** Submits `claim` until a block includes it, since the ledger's queue is not durable. */
   async submitClaim(claim: Claim, options: CallOptions = {}): Promise<void> {
-    const request = {
+    await pollLedger(
+      this.network,
+      options,
+      `the ${claim.type} is not in a ledger block yet`,
+      async ({ signal }) => (await this.#postClaim(claim, signal)) === 'done',
+    );
+  }
+
+  /** Like `submitClaim`, with a signature of `key` that nobody can replay after a rejection. */
+  async submitOrder(
+    key: SigningKey,
+    orderId: Hex,
+    buildClaim: (signature: Hex) => OrderClaim,
+    options: CallOptions = {},
+  ): Promise<void> {
+    let claim: Claim | undefined;
+    await pollLedger(this.network, options, 'the order is not in a ledger block yet', async (pollOptions) => {
+      if (!claim) {
+        const signedAt = (await this.getHead(pollOptions)).signedHeader.header.height;
+        claim = { type: 'expiring', signedAt, claim: buildClaim(await signDatedOrder(key, orderId, signedAt)) };
+      }
+      const status = await this.#postClaim(claim, pollOptions.signal);
+      if (status === 'expired') claim = undefined;
+      return status === 'done';
+    });
+  }
+
+  /** The ledger answers a rejection with an error, which this throws. */
+  async #postClaim(claim: Claim, signal: AbortSignal | undefined) {
+    const { status } = await this.network.ledger.fetchJson(ClaimResult, {
       path: '/v1/claims',
       headers: { 'content-type': 'application/json' },
       body: JSON.stringify(Claim.toJson(claim)),
-    };
-    const cause = `the ${claim.type} is not in a ledger block yet`;
-    await pollLedger(this.network, options, cause, async ({ signal }) => {
-      const { status, message } = await this.network.ledger.fetchJson(ClaimResult, { ...request, signal });
-      if (status !== 'rejected') return status === 'done';
-      throw new ApiError({ code: 'claim_rejected', message, outcomeKnown: true, retryAfterMillis: 0 });
+      signal,
     });
+    return status;
   }
 
   async #findView<T>(codec: Codec<T>, path: string, options: CallOptions): Promise<T | undefined> {

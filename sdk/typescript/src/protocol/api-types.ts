@@ -67,7 +67,7 @@ export const StatePage = struct({ records: list(StateRecord), headSequence: u64 
 export const CreditPage = struct({ records: list(CreditRecord), headSequence: u64 });
 
 export const ClaimResult = struct({
-  status: enumeration(['queued', 'done', 'rejected', 'queue_full']),
+  status: enumeration(['queued', 'done', 'rejected', 'queue_full', 'expired']),
   message: text,
 });
 export const AccountView = struct({ balance: int128 });

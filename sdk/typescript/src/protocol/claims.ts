@@ -7,7 +7,7 @@ import { DepositClaim } from './ledger-types.js';
 
 export const ExitOrder = struct({ networkId: hash, channel: address });
 
-export const Claim = union('type', {
+const OrderClaim = union('type', {
   deposit: DepositClaim,
   exit: struct({
     order: ExitOrder,
@@ -15,6 +15,11 @@ export const Claim = union('type', {
     state: optional(StateEvidence),
     credit: optional(CreditEvidence),
   }),
+});
+export type OrderClaim = ValueOf<typeof OrderClaim>;
+
+export const Claim = union('type', {
+  expiring: struct({ signedAt: u64, claim: OrderClaim }),
   challenge: struct({ channel: address, credit: CreditEvidence }),
   payments: struct({ debits: list(DebitEvidence), receipts: list(Receipt) }),
 });

@@ -7,7 +7,7 @@ import { hash, type Hex, publicKey, signature, u64 } from '../encoding/primitive
 import { type Submission, type Totals, Transfer } from './channel-types.js';
 import type { SigningKey } from './ed25519.js';
 import { hashState } from './hashes.js';
-import { type DepositClaim, DepositOrder } from './ledger-types.js';
+import { DepositOrder } from './ledger-types.js';
 import { encodeMessage, hashMessage, Tag } from './messages.js';
 
 export const ReadRequest = struct({ networkId: hash, channel: address, expiresAt: u64 });
@@ -55,9 +55,11 @@ export async function signTransfer(
 export const computeDepositId = (order: DepositOrder): Hex =>
   hashMessage(Tag.DEPOSIT_ORDER, DepositOrder, order);
 
-export async function signDeposit(key: SigningKey, order: DepositOrder): Promise<DepositClaim> {
-  return { order, signature: await key.sign(encodeMessage(Tag.DEPOSIT_ORDER, DepositOrder, order)) };
-}
+const DatedOrder = struct({ orderId: hash, signedAt: u64 });
+
+/** Signs an order so that the ledger admits it only shortly after block `signedAt`, and never after a rejection. */
+export const signDatedOrder = (key: SigningKey, orderId: Hex, signedAt: bigint): Promise<Hex> =>
+  key.sign(encodeMessage(Tag.DATED_ORDER, DatedOrder, { orderId, signedAt }));
 
 export async function signDelegation(key: SigningKey, terms: Delegation['terms']): Promise<Delegation> {
   return { terms, signature: await key.sign(encodeMessage(Tag.DELEGATION, DelegationTerms, terms)) };

@@ -11,7 +11,7 @@ import { NereidError, ZoneSealedError } from '../errors.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import type { DepositOrder } from '../protocol/ledger-types.js';
 import { hashBytes } from '../protocol/messages.js';
-import { computeDepositId, signDeposit } from '../protocol/signing.js';
+import { computeDepositId } from '../protocol/signing.js';
 import type { KeyChannels } from './key-channels.js';
 import { checkReference, listSpellings } from './references.js';
 
@@ -53,7 +53,7 @@ export async function depositOnce(
   if (!earlierOrder) {
     if (isSealed) throw new ZoneSealedError(zone);
     if (exit) throw new NereidError(`${channel.address} has an exit. Deposit to a wallet in another zone`);
-    await ledger.submitClaim({ type: 'deposit', ...(await signDeposit(from, newOrder)) }, options);
+    await ledger.submitOrder(from, computeDepositId(newOrder), (signature) => ({ type: 'deposit', order: newOrder, signature }), options);
   }
 
   const order = earlierOrder ?? newOrder;

@@ -8,7 +8,7 @@ import { parseAddress } from '../encoding/address.js';
 import { NereidError } from '../errors.js';
 import { type Claim, ExitOrder, type ExitView } from '../protocol/claims.js';
 import type { SigningKey } from '../protocol/ed25519.js';
-import { encodeMessage, Tag } from '../protocol/messages.js';
+import { hashMessage, Tag } from '../protocol/messages.js';
 import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import { splitAtBooks } from './recent-credits.js';
 import type { WalletState } from './wallet-state.js';
@@ -50,20 +50,19 @@ export class ChannelExit {
     const { network, state, key } = this.parts;
     await this.refreshEvidence(options);
     const order = { networkId: state.networkId, channel: state.address };
-    const signature = await key.sign(encodeMessage(Tag.EXIT_ORDER, ExitOrder, order));
     const { evidence } = state;
-    const claim = {
-      type: 'exit',
-      order,
-      signature,
-      state: evidence.state?.state,
-      credit: evidence.credit?.credit,
-    } as const;
-    await this.#ledger.submitClaim(claim, options).catch(async (error: unknown) => {
+    const submitExit = () =>
+      this.#ledger.submitOrder(
+        key,
+        hashMessage(Tag.EXIT_ORDER, ExitOrder, order),
+        (signature) => ({ type: 'exit', order, signature, state: evidence.state?.state, credit: evidence.credit?.credit }),
+        options,
+      );
+    await submitExit().catch(async (error: unknown) => {
       if (!hasErrorCode(error, 'claim_rejected')) throw error;
       // An exit needs a balance, which the ledger may know only from these claims.
       await this.#fileSupportingClaims(options);
-      await this.#ledger.submitClaim(claim, options);
+      await submitExit();
     });
     await this.#fileSupportingClaims(options);
     return pollLedger(network, options, 'the exit is not in a ledger block yet', async (pollOptions) => {

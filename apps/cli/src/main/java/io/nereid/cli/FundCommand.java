@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
 import io.nereid.client.merchant.PayoutFile;
@@ -106,10 +107,8 @@ final class FundCommand implements Callable<Integer> {
             connection,
             readItems(file, amounts, head).stream()
                 .gather(Gatherers.windowFixed(DepositBatch.MAX_ITEMS))
-                .map(
-                    items ->
-                        new DepositBatch(network.getNetworkId(), key.getPublicKey(), items, nonce)
-                            .sign(key))
+                .map(items -> new DepositBatch(network.getNetworkId(), key.getPublicKey(), items, nonce))
+                .map(batch -> new ExpiringOrder(network.getLedger(), height -> batch.signExpiring(key, height)))
                 .iterator());
         output.printProgress("Every deposit of " + file + " is on the ledger.");
       }
@@ -164,10 +163,10 @@ final class FundCommand implements Callable<Integer> {
   }
 
   /** Submits each claim until it is done, because a restart of the ledger empties its queue. */
-  private void executeClaims(Connection connection, Iterator<Claim.Deposits> claims)
+  private void executeClaims(Connection connection, Iterator<ExpiringOrder> claims)
       throws InterruptedException {
     NetworkClient network = connection.getNetwork();
-    List<Claim> open = new ArrayList<>();
+    List<ExpiringOrder> open = new ArrayList<>();
     long progressNanos = System.nanoTime();
     while (claims.hasNext() || !open.isEmpty()) {
       while (claims.hasNext() && open.size() < MAX_OPEN_BATCHES) {
@@ -176,7 +175,7 @@ final class FundCommand implements Callable<Integer> {
       if (open.removeIf(
           claim ->
               connection
-                  .await(() -> network.getLedger().submit(claim, timeout))
+                  .await(() -> claim.submit(timeout))
                   .equals(ClaimResult.DONE))) {
         progressNanos = System.nanoTime();
       } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {

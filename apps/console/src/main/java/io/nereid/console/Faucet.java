@@ -1,5 +1,6 @@
 package io.nereid.console;
 
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
@@ -44,7 +45,7 @@ final class Faucet {
     LedgerHttpClient ledger = network.getLedger();
     return ledger
         .submitUntilFound(
-            deposit.sign(key),
+            new ExpiringOrder(ledger, height -> deposit.signExpiring(key, height))::submit,
             timeout -> ledger.findDeposit(id, timeout),
             Deadline.after(network.getLoop(), TIMEOUT))
         .thenApply(

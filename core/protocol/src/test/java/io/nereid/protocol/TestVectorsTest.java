@@ -71,6 +71,7 @@ class TestVectorsTest {
                 scenario.networkId, scenario.aliceAddress, scenario.bob.getPublicKey()),
             scenario.alice));
     vectors.put("deposit_claim", deposit.sign(scenario.alice));
+    vectors.put("expiring_deposit_claim", deposit.signExpiring(scenario.alice, 7));
     vectors.put("deposit_id", deposit.computeId());
     PinnedFiles.assertMatches("test-vectors/protocol.json", Json.toPrettyString(vectors) + "\n");
   }

@@ -1,5 +1,6 @@
 package io.nereid.ledger;
 
+import io.nereid.ledger.queue.ExpiringOrders;
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
@@ -54,6 +55,7 @@ final class Chain {
   private final RollbackGuard rollbackGuard;
   private final Contract contract;
   private final ClaimQueue queue;
+  private final ExpiringOrders expiringOrders;
   private final LongConsumer blockTimer;
   private final List<Consumer<LedgerHead>> listeners = new ArrayList<>();
 
@@ -106,6 +108,7 @@ final class Chain {
     this.rollbackGuard =
         new RollbackGuard(environment.disk(), identity, genesis, store, this::getHeight);
     this.queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
+    this.expiringOrders = new ExpiringOrders(contract, genesis);
   }
 
   /**
@@ -135,6 +138,10 @@ final class Chain {
 
   ClaimQueue getQueue() {
     return queue;
+  }
+
+  ExpiringOrders getExpiringOrders() {
+    return expiringOrders;
   }
 
   ContractReader createReader() {

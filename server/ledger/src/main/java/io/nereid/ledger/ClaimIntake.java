@@ -1,5 +1,6 @@
 package io.nereid.ledger;
 
+import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.ledger.contract.ClaimVerifier;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
@@ -89,8 +90,8 @@ final class ClaimIntake {
         offers -> {
           claimsInFlight -= weight;
           List<ClaimResult> results = new ArrayList<>();
-          for (Function<ClaimQueue, ClaimResult> offer : offers) {
-            results.add(offer.apply(chain.getQueue()));
+          for (Function<Chain, ClaimResult> offer : offers) {
+            results.add(offer.apply(chain));
             resultCounts.merge(results.getLast().status(), 1L, Long::sum);
           }
           chain.runWhenDurable(() -> callback.accept(results));
@@ -99,17 +100,45 @@ final class ClaimIntake {
 
   /** Validating a recipient's key costs about a quarter of verifying a signature. */
   private static int getWeight(Claim claim) {
-    return claim instanceof Claim.Deposits deposits ? 1 + deposits.batch().items().size() / 4 : 1;
+    Object content = claim instanceof Claim.Expiring expiring ? expiring.claim() : claim;
+    return content instanceof Claim.Deposits deposits ? 1 + deposits.batch().items().size() / 4 : 1;
   }
 
   /** Runs on a worker, and returns the step that remains for the event loop. */
-  private static Function<ClaimQueue, ClaimResult> verify(ClaimVerifier verifier, Claim claim) {
+  private static Function<Chain, ClaimResult> verify(ClaimVerifier verifier, Claim claim) {
     try {
       Instruction instruction = verifier.verify(claim);
-      return queue -> queue.offer(instruction);
+      if (claim instanceof Claim.Expiring expiring) {
+        return admitOrder(
+            expiring, queue -> queue.offer(instruction), queue -> queue.lookUp(instruction));
+      }
+      return chain -> chain.getQueue().offer(instruction);
     } catch (VerificationException | MalformedException e) {
-      return _ -> ClaimResult.ofRejection(e);
+      ClaimResult rejection = ClaimResult.ofRejection(e);
+      if (claim instanceof Claim.Expiring expiring && verifier.hasValidSignature(expiring)) {
+        // With other evidence, or after a registration, the same signature would be accepted.
+        Function<ClaimQueue, ClaimResult> reject =
+            queue ->
+                expiring.claim() instanceof Claim.Exit exit
+                        && queue.findQueuedExit(exit.order().channel()) != null
+                    ? ClaimResult.QUEUED
+                    : rejection;
+        return admitOrder(expiring, reject, reject);
+      }
+      return _ -> rejection;
     }
+  }
+
+  private static Function<Chain, ClaimResult> admitOrder(
+      Claim.Expiring claim,
+      Function<ClaimQueue, ClaimResult> offer,
+      Function<ClaimQueue, ClaimResult> lookup) {
+    DatedOrder order = new DatedOrder(claim.claim().computeOrderId(), claim.signedAt());
+    return chain ->
+        chain
+            .getExpiringOrders()
+            .admit(
+                order, () -> offer.apply(chain.getQueue()), () -> lookup.apply(chain.getQueue()));
   }
 
   private void updateKeys(LedgerHead head) {

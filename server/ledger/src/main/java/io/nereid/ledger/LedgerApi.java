@@ -101,14 +101,14 @@ final class LedgerApi {
           "the body has " + body.length + " bytes, expected at most " + MAX_CLAIM_BYTES);
     }
     Claim claim = Json.decode(body, Claim.class);
-    intake.submit(List.of(claim), results -> sendResult(exchange, results.getFirst()));
+    intake.submit(List.of(claim), results -> sendResult(exchange, claim, results.getFirst()));
   }
 
-  private void sendResult(HttpExchange exchange, ClaimResult result) {
+  private void sendResult(HttpExchange exchange, Claim claim, ClaimResult result) {
     switch (result.status()) {
-      case QUEUED, DONE -> Responses.sendJson(exchange, result);
+      case QUEUED, DONE, EXPIRED -> Responses.sendJson(exchange, result);
       case REJECTED ->
-          Responses.sendError(exchange, ApiError.of(ErrorCode.CLAIM_REJECTED, result.message()));
+          Responses.sendError(exchange, claim instanceof Claim.Expiring ? ApiError.ofFinalRejection(result.message()) : ApiError.of(ErrorCode.CLAIM_REJECTED, result.message()));
       case QUEUE_FULL ->
           Responses.sendError(
               exchange,

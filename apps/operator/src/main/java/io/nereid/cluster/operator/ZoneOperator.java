@@ -1,5 +1,7 @@
 package io.nereid.cluster.operator;
 
+import java.util.function.LongFunction;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
@@ -82,7 +84,7 @@ public final class ZoneOperator {
     Address account = Address.ofLedgerAccount(operatorKey.getPublicKey());
     DepositOrder order =
         new DepositOrder(network.getNetworkId(), sourceKey.getPublicKey(), account, amount, nonce);
-    return executeClaim(order.sign(sourceKey), Deadline.after(network.getLoop(), timeout));
+    return executeClaim(height -> order.signExpiring(sourceKey, height), Deadline.after(network.getLoop(), timeout));
   }
 
   /** Adds {@code amount} to the bond, once per {@code nonce}, from the operator's account. */
@@ -283,19 +285,20 @@ public final class ZoneOperator {
 
   private CompletableFuture<ZoneAccount> executeOrder(
       OperatorOrder.Action action, Deadline deadline) {
-    return executeClaim(
-        new OperatorOrder(network.getNetworkId(), zone, action).sign(operatorKey), deadline);
+    OperatorOrder order = new OperatorOrder(network.getNetworkId(), zone, action);
+    return executeClaim(height -> order.signExpiring(operatorKey, height), deadline);
   }
 
   /**
-   * Submits {@code claim} until the ledger reflects it, since the ledger's queue is not durable.
+   * Submits an order until the ledger reflects it, since the ledger's queue is not durable.
    */
-  private CompletableFuture<ZoneAccount> executeClaim(Claim claim, Deadline deadline) {
+  private CompletableFuture<ZoneAccount> executeClaim(LongFunction<Claim.Expiring> signer, Deadline deadline) {
+    ExpiringOrder order = new ExpiringOrder(ledger, signer);
     return ledger
         .pollUntilFound(
             _ ->
                 callLedger(
-                        timeout -> ledger.submit(claim, timeout), INITIAL_ATTEMPT_TIMEOUT, deadline)
+                        order::submit, INITIAL_ATTEMPT_TIMEOUT, deadline)
                     .thenApply(result -> Optional.of(result).filter(ClaimResult.DONE::equals)),
             deadline)
         .thenCompose(

@@ -21,6 +21,11 @@ public record ApiError(
     return ofRetryable(code, message, 0);
   }
 
+  /** The final rejection of an expiring order, or of one that was never signed. */
+  public static ApiError ofFinalRejection(String message) {
+    return new ApiError(ErrorCode.CLAIM_REJECTED, message, true, 0, null, null);
+  }
+
   public static ApiError ofRetryable(ErrorCode code, String message, int retryAfterMillis) {
     return new ApiError(code, message, code.isOutcomeKnown(), retryAfterMillis, null, null);
   }

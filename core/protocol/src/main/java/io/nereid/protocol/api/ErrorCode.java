@@ -17,7 +17,8 @@ public enum ErrorCode {
   OVERLOADED(429, false),
   UNAVAILABLE(503, false),
   TRANSFER_REFUSED(409, true),
-  CLAIM_REJECTED(422, true);
+  /** An error with this code has a known outcome only for an expiring order. */
+  CLAIM_REJECTED(422, false);
 
   private final int httpStatus;
   private final boolean outcomeKnown;

@@ -1,5 +1,7 @@
 package io.nereid.protocol.ledger;
 
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.block.Books;
@@ -18,15 +20,45 @@ import org.jspecify.annotations.Nullable;
 /** A request to the ledger contract. Each carries its own authority, so anyone may submit it. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 public sealed interface Claim {
+  /** A claim whose authority is one key's signature of an order. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  sealed interface Order {
+    Hash computeOrderId();
+
+    Signature signature();
+  }
+
+  /**
+   * An order whose rejection is final. Its signature covers a {@link DatedOrder}, and the ledger
+   * admits it only for about a minute after block {@code signedAt}, and never after a rejection.
+   */
+  @Variant(21)
+  @JsonTypeName("expiring")
+  record Expiring(long signedAt, Order claim) implements Claim {
+    public Expiring {
+      Ranges.requireNonNegative("signedAt", signedAt);
+    }
+  }
+
   /** Moves money from a ledger account to a channel or to another ledger account, once. */
   @Variant(1)
   @JsonTypeName("deposit")
-  record Deposit(DepositOrder order, Signature signature) implements Claim {}
+  record Deposit(DepositOrder order, Signature signature) implements Claim, Order {
+    @Override
+    public Hash computeOrderId() {
+      return order.computeId();
+    }
+  }
 
   /** Executes every deposit of a batch that has not executed yet, or none of them. */
   @Variant(20)
   @JsonTypeName("deposits")
-  record Deposits(DepositBatch batch, Signature signature) implements Claim {}
+  record Deposits(DepositBatch batch, Signature signature) implements Claim, Order {
+    @Override
+    public Hash computeOrderId() {
+      return Domain.DEPOSIT_BATCH.hash(batch);
+    }
+  }
 
   /** Raises the zone's link cursors and acknowledges the ledger blocks that it has consumed. */
   @Variant(2)
@@ -46,7 +78,12 @@ public sealed interface Claim {
       Signature signature,
       @Nullable StateEvidence state,
       @Nullable CreditEvidence credit)
-      implements Claim {}
+      implements Claim, Order {
+    @Override
+    public Hash computeOrderId() {
+      return Domain.EXIT_ORDER.hash(order);
+    }
+  }
 
   /**
    * Later evidence about an exiting channel.
@@ -81,7 +118,12 @@ public sealed interface Claim {
   /** An order signed with the operator's key. */
   @Variant(10)
   @JsonTypeName("operator")
-  record Operator(OperatorOrder order, Signature signature) implements Claim {}
+  record Operator(OperatorOrder order, Signature signature) implements Claim, Order {
+    @Override
+    public Hash computeOrderId() {
+      return Domain.OPERATOR_ORDER.hash(order);
+    }
+  }
 
   /**
    * The books of a sealed zone's block whose release is unknown. They count in full or not at all:

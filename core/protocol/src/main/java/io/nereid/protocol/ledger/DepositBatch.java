@@ -1,5 +1,6 @@
 package io.nereid.protocol.ledger;
 
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
@@ -47,5 +48,10 @@ public record DepositBatch(Hash networkId, PublicKey account, List<Item> items, 
 
   public Claim.Deposits sign(SigningKey key) {
     return new Claim.Deposits(this, key.sign(Domain.DEPOSIT_BATCH, this));
+  }
+
+  public Claim.Expiring signExpiring(SigningKey key, long signedAt) {
+    Signature signature = new DatedOrder(Domain.DEPOSIT_BATCH.hash(this), signedAt).sign(key);
+    return new Claim.Expiring(signedAt, new Claim.Deposits(this, signature));
   }
 }

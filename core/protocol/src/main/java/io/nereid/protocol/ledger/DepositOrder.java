@@ -1,5 +1,6 @@
 package io.nereid.protocol.ledger;
 
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
@@ -20,5 +21,10 @@ public record DepositOrder(
 
   public Claim.Deposit sign(SigningKey key) {
     return new Claim.Deposit(this, key.sign(Domain.DEPOSIT_ORDER, this));
+  }
+
+  public Claim.Expiring signExpiring(SigningKey key, long signedAt) {
+    Signature signature = new DatedOrder(computeId(), signedAt).sign(key);
+    return new Claim.Expiring(signedAt, new Claim.Deposit(this, signature));
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.protocol.ledger;
 
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
@@ -13,5 +14,11 @@ public record ExitOrder(Hash networkId, Address channel) {
   public Claim.Exit sign(
       SigningKey key, @Nullable StateEvidence state, @Nullable CreditEvidence credit) {
     return new Claim.Exit(this, key.sign(Domain.EXIT_ORDER, this), state, credit);
+  }
+
+  public Claim.Expiring signExpiring(
+      SigningKey key, long signedAt, @Nullable StateEvidence state, @Nullable CreditEvidence credit) {
+    Signature signature = new DatedOrder(Domain.EXIT_ORDER.hash(this), signedAt).sign(key);
+    return new Claim.Expiring(signedAt, new Claim.Exit(this, signature, state, credit));
   }
 }

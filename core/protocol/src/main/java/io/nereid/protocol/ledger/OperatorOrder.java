@@ -1,5 +1,6 @@
 package io.nereid.protocol.ledger;
 
+import io.nereid.protocol.core.Signature;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.codec.Variant;
@@ -58,5 +59,10 @@ public record OperatorOrder(Hash networkId, int zone, Action action) {
 
   public Claim.Operator sign(SigningKey key) {
     return new Claim.Operator(this, key.sign(Domain.OPERATOR_ORDER, this));
+  }
+
+  public Claim.Expiring signExpiring(SigningKey key, long signedAt) {
+    Signature signature = new DatedOrder(Domain.OPERATOR_ORDER.hash(this), signedAt).sign(key);
+    return new Claim.Expiring(signedAt, new Claim.Operator(this, signature));
   }
 }

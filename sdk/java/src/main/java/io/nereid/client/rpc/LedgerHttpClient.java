@@ -117,6 +117,14 @@ public final class LedgerHttpClient {
    */
   public <T> CompletableFuture<Optional<T>> submitUntilFound(
       Claim claim, Function<Duration, CompletableFuture<Optional<T>>> lookup, Deadline deadline) {
+    return submitUntilFound(timeout -> submit(claim, timeout), lookup, deadline);
+  }
+
+  /** The same for a {@code submission} such as {@link ExpiringOrder#submit}. */
+  public <T> CompletableFuture<Optional<T>> submitUntilFound(
+      Function<Duration, CompletableFuture<ClaimResult>> submission,
+      Function<Duration, CompletableFuture<Optional<T>>> lookup,
+      Deadline deadline) {
     return pollUntilFound(
         timeout ->
             lookup
@@ -125,7 +133,7 @@ public final class LedgerHttpClient {
                     found ->
                         found.isPresent()
                             ? CompletableFuture.completedFuture(found)
-                            : submit(claim, deadline.getRemaining()).thenApply(unused -> found)),
+                            : submission.apply(deadline.getRemaining()).thenApply(unused -> found)),
         deadline);
   }
 

@@ -1,5 +1,7 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.api.ApiError;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.References;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.ChannelReader;
@@ -69,7 +71,7 @@ record Deposits(WalletContext wallet) {
             unused ->
                 getLedger()
                     .submitUntilFound(
-                        order.sign(accountKey),
+                        new ExpiringOrder(getLedger(), height -> order.signExpiring(accountKey, height))::submit,
                         timeout -> getLedger().findDeposit(order.computeId(), timeout),
                         deadline))
         .thenCompose(
@@ -92,8 +94,8 @@ record Deposits(WalletContext wallet) {
               }
               if (exit.isPresent()) {
                 throw new ApiException(
-                    ErrorCode.CLAIM_REJECTED,
-                    "channel " + channel + " has exited; deposit to a new wallet instead");
+ApiError.ofFinalRejection(
+                    "channel " + channel + " has exited; deposit to a new wallet instead"));
               }
             });
   }

@@ -1,5 +1,7 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.api.ClaimResult;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
@@ -167,12 +169,16 @@ final class LedgerOperations {
 
   private CompletableFuture<ExitView> fileExit(Deadline deadline) {
     ChannelEvidence evidence = store.getEvidence();
-    Claim.Exit claim =
-        new ExitOrder(network.getNetworkId(), owner.channel())
-            .sign(
-                owner.key(),
-                evidence.state() == null ? null : evidence.state().state(),
-                evidence.credit() == null ? null : evidence.credit().credit());
+    ExpiringOrder order =
+        new ExpiringOrder(
+            ledger,
+            height ->
+                new ExitOrder(network.getNetworkId(), owner.channel())
+                    .signExpiring(
+                        owner.key(),
+                        height,
+                        evidence.state() == null ? null : evidence.state().state(),
+                        evidence.credit() == null ? null : evidence.credit().credit()));
     List<ExitView> lastView = new ArrayList<>(1);
     Function<Duration, CompletableFuture<Optional<ExitView>>> findIncluded =
         timeout ->
@@ -184,8 +190,15 @@ final class LedgerOperations {
                       return view.filter(exit -> exit.phase() != ExitView.Phase.QUEUED);
                     });
     // The first submission also raises an earlier exit that had older evidence.
-    return Futures.emptyOn(ErrorCode.CLAIM_REJECTED, ledger.submit(claim, deadline.getRemaining()))
-        .thenCompose(unused -> ledger.submitUntilFound(claim, findIncluded, deadline))
+    CompletableFuture<?> firstSubmission =
+        ledger.pollUntilFound(
+            timeout ->
+                order
+                    .submit(timeout)
+                    .thenApply(it -> Optional.of(it).filter(unused -> it.status() != ClaimResult.Status.EXPIRED)),
+            deadline);
+    return Futures.emptyOn(ErrorCode.CLAIM_REJECTED, firstSubmission)
+        .thenCompose(unused -> ledger.submitUntilFound(order::submit, findIncluded, deadline))
         .thenApply(
             unused ->
                 lastView.stream()

@@ -1,5 +1,7 @@
 package io.nereid.ledger.contract;
 
+import org.jspecify.annotations.Nullable;
+import io.nereid.protocol.ledger.DatedOrder;
 import static io.nereid.protocol.core.VerificationException.require;
 
 import io.nereid.ledger.contract.Instruction.Debit;
@@ -59,8 +61,8 @@ public final class ClaimVerifier {
    */
   public Instruction verify(Claim claim) {
     return switch (claim) {
-      case Claim.Deposit deposit -> verifyDeposit(deposit);
-      case Claim.Deposits deposits -> verifyDeposits(deposits);
+      case Claim.Order order -> verifyOrder(order, null);
+      case Claim.Expiring(long signedAt, Claim.Order order) -> verifyOrder(order, signedAt);
       case Claim.Settlement settlement -> verifySettlement(settlement);
       case Claim.LastBooks(SignedHeader block, Books books) ->
           new Instruction.LastBooks(verifySettlement(new Claim.Settlement(block, books)));
@@ -68,28 +70,56 @@ public final class ClaimVerifier {
 
       case Claim.Close(DebitEvidence debit) -> new Instruction.Close(verifyCrossZone(debit));
       case Claim.Received(Receipt receipt) -> verifyPayments(List.of(), List.of(receipt));
-      case Claim.Exit exit -> verifyExit(exit);
       case Claim.Challenge challenge -> verifyChallenge(challenge);
       case Claim.HeaderEquivocation proof -> verifyHeaderEquivocation(proof);
       case Claim.StateEquivocation proof -> verifyStateEquivocation(proof);
-      case Claim.Operator operator -> verifyOperatorOrder(operator);
       case Claim.Closing closing -> verifyClosing(closing);
       case Claim.Attested attested -> verifyAttestation(attested);
       case Claim.Payments payments -> verifyPayments(payments.debits(), payments.receipts());
     };
   }
 
-  private Instruction verifyDeposit(Claim.Deposit claim) {
-    Instruction deposit = toDeposit(claim.order());
-    requireSignature(
-        claim.order().account(), Domain.DEPOSIT_ORDER, claim.order(), claim.signature());
-    return deposit;
+  public boolean hasValidSignature(Claim.Expiring claim) {
+    try {
+      requireOrderSignature(claim.claim(), claim.signedAt());
+      return true;
+    } catch (VerificationException _) {
+      return false;
+    }
   }
 
-  private Instruction verifyDeposits(Claim.Deposits claim) {
-    DepositBatch batch = claim.batch();
-    requireSignature(batch.account(), Domain.DEPOSIT_BATCH, batch, claim.signature());
-    return new Instruction.Deposits(batch.toOrders().stream().map(this::toDeposit).toList());
+  /** {@code signedAt} is null for an order that does not expire. */
+  private Instruction verifyOrder(Claim.Order claim, @Nullable Long signedAt) {
+    requireOrderSignature(claim, signedAt);
+    return switch (claim) {
+      case Claim.Deposit deposit -> toDeposit(deposit.order());
+      case Claim.Deposits deposits ->
+          new Instruction.Deposits(
+              deposits.batch().toOrders().stream().map(this::toDeposit).toList());
+      case Claim.Exit exit -> verifyExit(exit);
+      case Claim.Operator operator -> verifyOperatorOrder(operator);
+    };
+  }
+
+  private void requireOrderSignature(Claim.Order claim, @Nullable Long signedAt) {
+    record Message(PublicKey key, Domain domain, Record order) {}
+    Message message =
+        switch (claim) {
+          case Claim.Deposit(DepositOrder order, _) ->
+              new Message(order.account(), Domain.DEPOSIT_ORDER, order);
+          case Claim.Deposits(DepositBatch batch, _) ->
+              new Message(batch.account(), Domain.DEPOSIT_BATCH, batch);
+          case Claim.Exit exit ->
+              new Message(exit.order().channel().key(), Domain.EXIT_ORDER, exit.order());
+          case Claim.Operator(OperatorOrder order, _) ->
+              new Message(operatorKey, Domain.OPERATOR_ORDER, order);
+        };
+    if (signedAt == null) {
+      requireSignature(message.key, message.domain, message.order, claim.signature());
+    } else {
+      DatedOrder dated = new DatedOrder(claim.computeOrderId(), signedAt);
+      requireSignature(message.key, Domain.DATED_ORDER, dated, claim.signature());
+    }
   }
 
   private Instruction.Deposit toDeposit(DepositOrder order) {
@@ -192,7 +222,6 @@ public final class ClaimVerifier {
   private Instruction verifyExit(Claim.Exit exit) {
     Address channel = exit.order().channel();
     registry.requireNetwork(exit.order().networkId());
-    requireSignature(channel.key(), Domain.EXIT_ORDER, exit.order(), exit.signature());
     return verifyDispute(new Claim.Challenge(channel, exit.state(), exit.credit(), null), true);
   }
 
@@ -273,7 +302,6 @@ public final class ClaimVerifier {
     OperatorOrder order = claim.order();
     registry.requireNetwork(order.networkId());
     requireZone(order.zone());
-    requireSignature(operatorKey, Domain.OPERATOR_ORDER, order, claim.signature());
     return switch (order.action()) {
       case OperatorOrder.RetireKey(int generation) ->
           new Instruction.RetireKey(order.zone(), generation);

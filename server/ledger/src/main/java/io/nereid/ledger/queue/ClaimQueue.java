@@ -119,6 +119,18 @@ public final class ClaimQueue {
     }
   }
 
+  /** Like {@link #offer} for an order whose signature is void, which queues nothing. */
+  public ClaimResult lookUp(Instruction instruction) {
+    if (isQueued(instruction)) {
+      return ClaimResult.QUEUED;
+    }
+    try {
+      return contract.check(instruction) ? ClaimResult.EXPIRED : ClaimResult.DONE;
+    } catch (ClaimRejectedException e) {
+      return ClaimResult.ofRejection(e);
+    }
+  }
+
   /** Applies the next block's instructions to the contract. The caller finishes the block. */
   public Selection fillBlock() {
     List<Instruction> block = new ArrayList<>(openBlock);
@@ -148,13 +160,17 @@ public final class ClaimQueue {
   }
 
   private boolean isQueued(Instruction instruction) {
+    if (instruction instanceof Dispute exit && exit.signedByOwner()) {
+      // The queued exit may have other evidence, but it closes the same channel.
+      return exits.find(exit.channel()) != null;
+    }
     return instruction.equals(
         switch (instruction) {
           case Instruction.Deposit deposit -> deposits.find(deposit);
           case Instruction.Deposits batch -> depositBatches.find(batch);
           case Instruction.TopUpBond topUp -> bonds.find(topUp);
           case Instruction.Withdrawal _ -> withdrawals.find(instruction);
-          case Dispute dispute -> exits.find(dispute.channel());
+          case Instruction.SetSlot _ -> approvals.find(instruction);
           default -> books.find(instruction);
         });
   }
