@@ -91,7 +91,7 @@ const validCuts: [string, Change, Partial<AuditResult>][] = [
       second.payExit(50n);
       second.consumeExit(20n);
     },
-    { titles: 1_009_850n, provedExitPayouts: 20n, attestedExitPayouts: 30n },
+    { titles: 1_009_850n, provedExitPayouts: 20n, unverifiedExitPayouts: 30n },
   ],
   [
     'exits of a zone without a checkpoint',
@@ -100,7 +100,7 @@ const validCuts: [string, Change, Partial<AuditResult>][] = [
       second.consumeExit(20n);
       second.dropCheckpoint();
     },
-    { provedExitPayouts: 0n, attestedExitPayouts: 50n },
+    { provedExitPayouts: 0n, unverifiedExitPayouts: 50n },
   ],
   [
     'an exit that includes an uncredited deposit',

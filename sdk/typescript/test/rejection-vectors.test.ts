@@ -26,7 +26,7 @@ const verifyByType = {
 
 const audits = readJson('test-vectors/audits.json') as {
   genesis: Json;
-  cases: { name: string; liabilities?: Record<string, string>; proof: Json }[];
+  cases: { name: string; liabilities?: Record<string, string>; exit_payouts?: string[]; proof: Json }[];
 };
 
 for (const vector of evidence.cases) {
@@ -38,7 +38,7 @@ for (const vector of evidence.cases) {
   });
 }
 
-for (const { name, liabilities, proof } of audits.cases) {
+for (const { name, liabilities, exit_payouts, proof } of audits.cases) {
   test(`the audit ${liabilities ? 'accepts' : 'rejects'}: ${name}`, async () => {
     const verification = new Verifier(Genesis.fromJson(audits.genesis)).verifyAudit(
       AuditProof.fromJson(proof),
@@ -52,6 +52,8 @@ for (const { name, liabilities, proof } of audits.cases) {
       unpaid_withdrawals: String(result.unpaidWithdrawals),
       unverified_remainder: String(result.unverifiedRemainder),
     });
+    const payouts = [result.provedExitPayouts, result.attestedExitPayouts, result.unverifiedExitPayouts];
+    assert.deepEqual(payouts.map(String), exit_payouts);
   });
 }
 

@@ -25,8 +25,10 @@ export interface Liabilities {
 interface ExitPayouts {
   /** Consumed before a checkpoint, whose sum tree would reveal an overpayment. */
   readonly provedExitPayouts: bigint;
-  /** The ledger signed their sum, but nothing proves that each was within its channel's title. */
+  /** Other payouts, each of which a watchtower signed to be within its channel's title. */
   readonly attestedExitPayouts: bigint;
+  /** The remaining payouts, of which only the sum is signed. */
+  readonly unverifiedExitPayouts: bigint;
 }
 
 export interface ZoneAudit extends Liabilities, ExitPayouts {
@@ -103,6 +105,7 @@ export function checkAuditTerms(proof: AuditProof): AuditResult {
     ...liabilities,
     provedExitPayouts: sumTerm('provedExitPayouts'),
     attestedExitPayouts: sumTerm('attestedExitPayouts'),
+    unverifiedExitPayouts: sumTerm('unverifiedExitPayouts'),
     zones,
     unverifiedZones: zones.flatMap(({ hasCheckpoint }, index) => (hasCheckpoint ? [] : [index])),
   };
@@ -185,22 +188,29 @@ function checkBooks(zone: number, books: Books): void {
 
 function auditZone(zone: ZoneInCut, cut: readonly ZoneInCut[]): ZoneAudit {
   const { account, books, statement } = zone;
-  // The comparison is unsigned, so it can fail an audit but proves nothing.
+  const { signer, comparedTotal } = statement.exits;
+  requireEvidence(
+    (!signer && !isAvailable(statement)) || comparedTotal >= account.exitPayoutsPaid,
+    `zone ${zone.index}'s compared_total is ${comparedTotal}, but the ledger paid ${account.exitPayoutsPaid}`,
+  );
+  // An unsigned comparison can fail an audit, but proves nothing.
   requireEqual(`zone ${zone.index}'s overpaid_total`, statement.exits.overpaidTotal, 0n);
   const hasCheckpoint = statement.position.type === 'checkpoint';
   const provedExitPayouts = hasCheckpoint ? books.exitPayoutsSeen : 0n;
+  const otherPayouts = account.exitPayoutsPaid - provedExitPayouts;
   return {
     slice: account.slice,
     hasCheckpoint,
     status: hasCheckpoint ? 'proved' : account.sealedAt > 0n ? 'sealed' : 'unproved',
     ...(isAvailable(statement) ? computeLiabilities(zone, cut) : computeRemainder(zone, cut)),
     provedExitPayouts,
-    attestedExitPayouts: account.exitPayoutsPaid - provedExitPayouts,
+    attestedExitPayouts: signer ? otherPayouts : 0n,
+    unverifiedExitPayouts: signer ? 0n : otherPayouts,
   };
 }
 
 function computeLiabilities(zone: ZoneInCut, cut: readonly ZoneInCut[]): Liabilities {
-  const { index, account, books, statement } = zone;
+  const { index, account, books } = zone;
   const requireTerm = (name: string, value: bigint) => requireNonNegative(`zone ${index}'s ${name}`, value);
   const unseenPayouts = requireTerm('unseen exit payouts', account.exitPayoutsPaid - books.exitPayoutsSeen);
   const uncreditedDeposits = requireTerm(
@@ -214,7 +224,6 @@ function computeLiabilities(zone: ZoneInCut, cut: readonly ZoneInCut[]): Liabili
   // `titles` alone may be negative: an exit also pays deposits that a dead zone never credited.
   const titles = books.titlesTotal - unseenPayouts;
   requireTerm('titles with uncredited deposits', titles + uncreditedDeposits);
-  requireEqual(`zone ${index}'s compared_total`, statement.exits.comparedTotal, account.exitPayoutsPaid);
   const sumLinks = (available: boolean) =>
     sum(
       cut

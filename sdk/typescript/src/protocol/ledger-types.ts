@@ -1,6 +1,6 @@
 // The genesis, the ledger's blocks and the audit proof, as docs/formats.txt lists them.
 import { address } from '../encoding/address.js';
-import { list, struct, union, type ValueOf } from '../encoding/codec.js';
+import { list, optional, struct, union, type ValueOf } from '../encoding/codec.js';
 import {
   bool,
   hash,
@@ -62,10 +62,9 @@ export const LedgerHeader = struct({
   summaryHash: hash,
 });
 
-export const LedgerHead = struct({
-  signedHeader: struct({ header: LedgerHeader, signature }),
-  summary: LedgerSummary,
-});
+const SignedLedgerHeader = struct({ header: LedgerHeader, signature });
+
+export const LedgerHead = struct({ signedHeader: SignedLedgerHeader, summary: LedgerSummary });
 export type LedgerHead = ValueOf<typeof LedgerHead>;
 
 export const DepositOrder = struct({
@@ -87,17 +86,49 @@ export const ZoneStatement = struct({
     no_block: struct({}),
     unavailable: struct({}),
   }),
-  exits: struct({ comparedTotal: int128, overpaidTotal: int128 }),
+  exits: struct({ comparedTotal: int128, overpaidTotal: int128, signer: optional(struct({ key: publicKey, signature })) }),
 });
 export type ZoneStatement = ValueOf<typeof ZoneStatement>;
+
+/** What a watchtower signs for a `ZoneStatement`'s `exits`. */
+export const ExitAttestation = struct({
+  networkId: hash,
+  zone: u32,
+  epoch: u64,
+  comparedTotal: int128,
+  overpaidTotal: int128,
+});
+
+export const DisputeSummary = struct({
+  headerHash: hash,
+  fallbackWindow: u64,
+  zones: list(
+    struct({
+      slots: list(struct({ generation: u32, key: optional(publicKey), lost: bool })),
+      booksHash: hash,
+      frozenAt: u64,
+      fallbackAt: u64,
+      unattestedSince: u64,
+      exitCount: u32,
+      approvedExitCount: u32,
+    }),
+  ),
+});
+
+/** A head with the watchtowers' keys. The first release's blocks have no `disputes`. */
+const AuditedHead = struct({
+  signedHeader: SignedLedgerHeader,
+  summary: LedgerSummary,
+  disputes: optional(struct({ summary: DisputeSummary, signature })),
+});
 
 export const AuditProof = struct({
   version: u32,
   epoch: u64,
   ageBlocks: u64,
   missing: list(text),
-  ledger: LedgerHead,
-  latestLedger: LedgerHead,
+  ledger: AuditedHead,
+  latestLedger: AuditedHead,
   zones: list(ZoneStatement),
 });
 export type AuditProof = ValueOf<typeof AuditProof>;

@@ -28,6 +28,8 @@ export const Tag = {
   DELEGATION: 0x31,
   INVOICE: 0x32,
   REVOCATION: 0x33,
+  DISPUTE_SUMMARY: 0x40,
+  EXIT_ATTESTATION: 0x43,
   DATED_ORDER: 0x51,
 } as const;
 export type Tag = (typeof Tag)[keyof typeof Tag];

@@ -25,6 +25,7 @@ import {
   Transfer,
 } from './channel-types.js';
 import { verifySignature } from './ed25519.js';
+import { verifyExitAttestations } from './exit-attestations.js';
 import {
   computeMerkleRoot,
   computeTitlesRoot,
@@ -46,6 +47,7 @@ export class Verifier {
   readonly networkId: Hex;
   readonly #zoneKeys: ZoneKeys;
   readonly #blockIntervalMillis: number;
+  readonly #ledgerKey: Hex;
   /** A block holds many entries, so each header's signature is checked once. */
   readonly #headerChecks = new BoundedCache<string, Promise<boolean>>(1024);
 
@@ -57,6 +59,7 @@ export class Verifier {
     this.#zoneKeys = new ZoneKeys(genesis, fetchLedgerHead, options);
     this.networkId = this.#zoneKeys.networkId;
     this.#blockIntervalMillis = genesis.blockIntervalMillis;
+    this.#ledgerKey = genesis.ledgerKey;
   }
 
   /** The height of the newest ledger head that this verifier has verified, or -1. */
@@ -179,6 +182,7 @@ export class Verifier {
   async verifyPartialAudit(proof: AuditProof): Promise<AuditResult> {
     await Promise.all([this.verifyLedgerHead(proof.ledger), this.verifyLedgerHead(proof.latestLedger)]);
     const result = checkAuditTerms(proof);
+    await verifyExitAttestations(proof, this.#ledgerKey);
     await Promise.all(
       proof.zones.map(async ({ position }, zone) => {
         if (position.type === 'checkpoint') await this.#verifyCheckpoint(zone, position.evidence);

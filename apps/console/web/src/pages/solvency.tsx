@@ -112,7 +112,7 @@ function AuditReport({
             entries={{
               Cut: `Ledger block ${formatCount(result.epoch)}, at ${formatDateTime(result.time)}`,
               Checked: `The signed books of ${result.zones.length - result.unverifiedZones.length} of ${result.zones.length} zones, in ${formatMillis(verificationMillis)}`,
-              'Exit payouts': `${formatMoney(result.provedExitPayouts, currency)} proved, ${formatMoney(result.attestedExitPayouts, currency)} not proved`,
+              'Exit payouts': `${formatMoney(result.provedExitPayouts, currency)} proved, ${formatMoney(result.attestedExitPayouts, currency)} attested by a watchtower, ${formatMoney(result.unverifiedExitPayouts, currency)} unverified`,
               'Network id': <code>{network.client.networkId}</code>,
             }}
           />

@@ -172,8 +172,13 @@ final class AuditCommand implements Callable<Integer> {
     }
     if (audit.attestedExitPayouts().signum() > 0) {
       lines.add(
-          "Exit payouts of %s are signed in total, but unverified per channel."
+          "Exit payouts of %s rest on a watchtower's signature."
               .formatted(amounts.format(audit.attestedExitPayouts())));
+    }
+    if (audit.unverifiedExitPayouts().signum() > 0) {
+      lines.add(
+          "Exit payouts of %s are signed in total, but unverified per channel."
+              .formatted(amounts.format(audit.unverifiedExitPayouts())));
     }
     missing.forEach(reason -> lines.add("The server reports: " + reason));
     return String.join("\n", lines);

@@ -24,6 +24,8 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DatedOrder;
+import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.ledger.LedgerBlock;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -78,6 +80,8 @@ class FormatListingTest {
             TitleProof.class,
             ReadAuthorization.class,
             Claim.class,
+            DatedOrder.class,
+            ExitAttestation.Message.class,
             LedgerBlock.class,
             ClaimResult.class,
             Invoice.class,

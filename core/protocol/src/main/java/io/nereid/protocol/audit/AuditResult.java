@@ -11,8 +11,8 @@ import java.util.List;
  * @param pool equal to the total of {@code liabilities}
  * @param unverifiedZones the zones without a checkpoint in the cut, whose titles nothing proves
  * @param provedExitPayouts payouts that a signed checkpoint shows to have left no title negative
- * @param attestedExitPayouts the other payouts. The ledger signed their sum, but no signature in
- *     the proof shows that each was within its channel's title.
+ * @param attestedExitPayouts other payouts, each of which a watchtower signed to be within its title
+ * @param unverifiedExitPayouts the remaining payouts, of which only the sum is signed
  */
 public record AuditResult(
     long epoch,
@@ -23,7 +23,8 @@ public record AuditResult(
     Liabilities liabilities,
     List<UnverifiedZone> unverifiedZones,
     Int128 provedExitPayouts,
-    Int128 attestedExitPayouts) {
+    Int128 attestedExitPayouts,
+ Int128 unverifiedExitPayouts) {
   /** What the ledger has signed about a zone that has no checkpoint in the cut. */
   public record UnverifiedZone(int zone, boolean sealed, Int128 slice) {}
 

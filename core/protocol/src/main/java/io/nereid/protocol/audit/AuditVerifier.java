@@ -92,17 +92,22 @@ public final class AuditVerifier {
     List<AuditResult.UnverifiedZone> unverifiedZones = new ArrayList<>();
     Int128 paidExits = Int128.ZERO;
     Int128 provedExits = Int128.ZERO;
+    Int128 attestedExits = Int128.ZERO;
     for (int zone = 0; zone < zoneCount; zone++) {
       ZonePosition position = positions.get(zone);
       ZoneAccount account = proof.ledger().getZone(zone);
       Books books = position.getBooks(zoneCount);
       verifyPosition(zone, position, proof.epoch(), signatures);
       verifyBooks(zone, books, account);
-      verifyExits(zone, proof.zones().get(zone), account);
+      verifyExits(zone, proof);
       paidExits = paidExits.add(account.exitPayoutsPaid());
-      if (position instanceof ZonePosition.Checkpoint) {
-        provedExits = provedExits.add(books.exitPayoutsSeen());
-      } else {
+      boolean hasCheckpoint = position instanceof ZonePosition.Checkpoint;
+      Int128 proved = hasCheckpoint ? books.exitPayoutsSeen() : Int128.ZERO;
+      provedExits = provedExits.add(proved);
+      if (proof.zones().get(zone).exits().signer() != null) {
+        attestedExits = attestedExits.add(account.exitPayoutsPaid().subtract(proved));
+      }
+      if (!hasCheckpoint) {
         unverifiedZones.add(
             new AuditResult.UnverifiedZone(zone, account.isSealed(), account.slice()));
       }
@@ -116,7 +121,8 @@ public final class AuditVerifier {
         verifyPoolEquation(proof.ledger(), positions),
         unverifiedZones,
         provedExits,
-        paidExits.subtract(provedExits));
+        attestedExits,
+ paidExits.subtract(provedExits).subtract(attestedExits));
   }
 
   private void verifyLedger(AuditProof proof) {
@@ -179,12 +185,26 @@ public final class AuditVerifier {
         account.exitPayoutsPaid());
   }
 
-  /** The comparison is unsigned, so it can fail an audit but proves nothing. */
-  private static void verifyExits(int zone, ZoneStatement statement, ZoneAccount account) {
-    ExitAttestation exits = statement.exits();
+  /** An unsigned comparison can fail an audit, but proves nothing. */
+  private static void verifyExits(int zone, AuditProof proof) {
+    ExitAttestation exits = proof.zones().get(zone).exits();
+    ZoneAccount account = proof.ledger().getZone(zone);
+    boolean isAbsent =
+        exits.signer() == null
+            && proof.zones().get(zone).position() instanceof ZonePosition.Unavailable;
+    boolean needsSigner =
+        !isAbsent
+            && account.exitPayoutsPaid().signum() > 0
+            && proof.latestLedger().disputes() != null;
     require(
-        statement.position() instanceof ZonePosition.Unavailable
-            || exits.comparedTotal().equals(account.exitPayoutsPaid()),
+        exits.signer() == null
+            ? !needsSigner
+            : exits.isSigned(zone, proof.ledger(), proof.latestLedger()),
+        "exits of zone %d is not signed by one of its watchtowers for epoch %d",
+        zone,
+        proof.epoch());
+    require(
+        isAbsent || !account.exitPayoutsPaid().isGreaterThan(exits.comparedTotal()),
         "exit payouts of %s were compared in zone %d, but the ledger paid %s",
         exits.comparedTotal(),
         zone,

@@ -1,5 +1,9 @@
 package io.nereid.protocol.audit;
 
+import io.nereid.protocol.ledger.ZoneDisputes;
+import io.nereid.protocol.ledger.WatchtowerSlot;
+import io.nereid.protocol.ledger.DisputeSummary;
+import java.util.function.UnaryOperator;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.Entry;
@@ -53,11 +57,15 @@ final class AuditFixture {
     long paidExits = 70;
     long seenExits = 40;
     long overpaidExits;
+    long uncomparedExits;
     long titlesError;
     long sumTreeError;
     long sliceError;
     long reclaimed;
     boolean sealed;
+    UnaryOperator<ExitAttestation> editExits = exits -> exits;
+    long attestedEpoch = EPOCH;
+    int attestingZone;
     PositionType position = PositionType.CHECKPOINT;
 
     Zone(SigningKey key) {
@@ -68,6 +76,7 @@ final class AuditFixture {
   final Genesis genesis;
   final List<Zone> zones = new ArrayList<>();
   long poolError;
+  boolean isFirstRelease;
   long ageBlocks = 1;
   private final RandomGenerator random = new SplittableRandom(1);
   private final SigningKey ledgerKey = SigningKey.generate(random);
@@ -75,6 +84,7 @@ final class AuditFixture {
   AuditFixture(int zoneCount) {
     for (int index = 0; index < zoneCount; index++) {
       Zone zone = new Zone(SigningKey.generate(random));
+      zone.attestingZone = index;
       for (int peer = 0; peer < zoneCount; peer++) {
         zone.peers.add(peer == index ? LinkTotals.ZERO : createLink(5, 100, 3, 80));
       }
@@ -148,7 +158,19 @@ final class AuditFixture {
           case LATEST_BLOCK -> new ZonePosition.LatestBlock(block, books);
           case UNAVAILABLE -> new ZonePosition.Unavailable();
         },
-        new ExitAttestation(Int128.of(zone.paidExits), Int128.of(zone.overpaidExits)));
+zone.editExits.apply(
+        new ExitAttestation(Int128.of(zone.paidExits - zone.uncomparedExits), Int128.of(zone.overpaidExits))
+            .sign(getWatchtowerKey(zone.attestingZone), genesis.computeNetworkId(), index, zone.attestedEpoch)));
+  }
+
+  private static SigningKey getWatchtowerKey(int zone) {
+    return new SigningKey(new Hash(0, 0, 0, zone));
+  }
+
+  private static ZoneDisputes createDisputes(int zone) {
+    WatchtowerSlot slot = new WatchtowerSlot(1, getWatchtowerKey(zone).getPublicKey(), false);
+    return new ZoneDisputes(
+        List.of(WatchtowerSlot.UNREGISTERED, slot, WatchtowerSlot.UNREGISTERED), Hash.ZERO, 0, 0, 0, 0, 0);
   }
 
   private LedgerHead signLedger(long height) {
@@ -167,7 +189,14 @@ final class AuditFixture {
             Hash.ZERO,
             summary.computeHash());
     return new LedgerHead(
-        new SignedLedgerHeader(header, ledgerKey.sign(Domain.LEDGER_HEADER, header)), summary);
+        new SignedLedgerHeader(header, ledgerKey.sign(Domain.LEDGER_HEADER, header)), summary,
+        height == EPOCH || isFirstRelease
+            ? null
+            : new DisputeSummary(
+                    header.computeHash(),
+                    30,
+                    IntStream.range(0, zones.size()).mapToObj(AuditFixture::createDisputes).toList())
+                .sign(ledgerKey));
   }
 
   private ZoneAccount createAccount(int index, long ledgerHeight) {

@@ -1,5 +1,6 @@
 package io.nereid.protocol.audit;
 
+import java.util.function.BiConsumer;
 import static io.nereid.protocol.audit.AuditFixture.EPOCH;
 import static io.nereid.protocol.audit.AuditFixture.createLink;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,7 +55,8 @@ class AuditVerifierTest {
                 expected,
                 List.of(new AuditResult.UnverifiedZone(2, true, Int128.of(1_000_000 - 300 - 70))),
                 Int128.of(2 * 40),
-                Int128.of(2 * 30 + 70)));
+                Int128.of(2 * 30 + 70),
+ Int128.ZERO));
   }
 
   @Test
@@ -71,7 +73,7 @@ class AuditVerifierTest {
     AuditProof proof = large.sign();
 
     assertThat(new AuditVerifier(large.genesis).verify(proof).zoneCount()).isEqualTo(48);
-    assertThat(Json.encode(proof).length).isLessThan(300_000);
+    assertThat(Json.encode(proof).length).isLessThan(330_000);
     assertThatThrownBy(() -> verifier.verify(proof)).hasMessageContaining("this network's ledger");
   }
 
@@ -88,6 +90,17 @@ class AuditVerifierTest {
         inZone(1, "but the ledger paid 501", zone -> zone.paidWithdrawals = 501),
         inZone(2, "after its exit payouts", zone -> zone.paidExits = 1_000_000),
         inZone(2, "overpaid by 1", zone -> zone.overpaidExits = 1),
+        inZone(2, "of 69 were compared", zone -> zone.uncomparedExits = 1),
+        inZone(2, "exits of zone 2 is not signed", zone -> zone.editExits = AuditVerifierTest::removeSigner),
+        inZone(1, "exits of zone 1 is not signed by one of its", zone -> zone.attestingZone = 0),
+        inZone(2, "watchtowers for epoch 20", zone -> zone.attestedEpoch = EPOCH - 1),
+        inZone(
+            2,
+            "zone 2 is not signed by one",
+            zone -> {
+              zone.overpaidExits = 1;
+              zone.editExits = it -> new ExitAttestation(it.comparedTotal(), Int128.ZERO, it.signer());
+            }),
         inZone(1, "amount -1 in", zone -> zone.peers.set(0, createLink(5, 100, 3, 101))),
         inZone(1, "has -1 transfers", zone -> zone.peers.set(0, createLink(5, 100, 6, 80))),
         inZone(0, "from zone 0 to zone 2", zone -> zone.reclaimed = 21),
@@ -122,6 +135,10 @@ class AuditVerifierTest {
             }),
         arguments("11 blocks old", (Consumer<AuditFixture>) cut -> cut.ageBlocks = 11),
         arguments("the slices total", (Consumer<AuditFixture>) cut -> cut.poolError = 1));
+  }
+
+  private static ExitAttestation removeSigner(ExitAttestation exits) {
+    return new ExitAttestation(exits.comparedTotal(), exits.overpaidTotal());
   }
 
   private static Arguments inZone(int zone, String message, Consumer<AuditFixture.Zone> defect) {
@@ -170,18 +187,34 @@ class AuditVerifierTest {
   @Test
   @SuppressWarnings("unchecked")
   void matchesCheckedInVectors() throws IOException {
-    record Case(String name, @Nullable Liabilities liabilities, AuditProof proof) {}
+    record Case(
+        String name,
+        @Nullable Liabilities liabilities,
+        @Nullable List<Int128> exitPayouts,
+        AuditProof proof) {}
     List<Case> cases = new ArrayList<>();
+    BiConsumer<String, Long> addValidCase =
+        (name, unverifiedPayouts) -> {
+          AuditProof proof = fixture.sign();
+          AuditResult result = verifier.verify(proof);
+          assertThat(result.unverifiedExitPayouts()).isEqualTo(Int128.of(unverifiedPayouts));
+          List<Int128> payouts =
+              List.of(result.provedExitPayouts(), result.attestedExitPayouts(), result.unverifiedExitPayouts());
+          cases.add(new Case(name, result.liabilities(), payouts, proof));
+        };
     for (AuditFixture.PositionType position : AuditFixture.PositionType.values()) {
       fixture.zones.getLast().position = position;
-      AuditProof proof = fixture.sign();
-      cases.add(
-          new Case("a sealed zone at " + position, verifier.verify(proof).liabilities(), proof));
+      addValidCase.accept("a sealed zone at " + position, 0L);
     }
+    fixture.zones.getLast().editExits = _ -> ExitAttestation.NO_PAYOUTS;
+    addValidCase.accept("a zone lost with its watchtowers", 70L);
+    fixture.isFirstRelease = true;
+    fixture.zones.forEach(zone -> zone.editExits = AuditVerifierTest::removeSigner);
+    addValidCase.accept("a proof of the first release", 2 * 30 + 70L);
     for (Arguments defect : listSignedDefects().toList()) {
       AuditFixture defective = new AuditFixture(3);
       ((Consumer<AuditFixture>) defect.get()[1]).accept(defective);
-      cases.add(new Case((String) defect.get()[0], null, defective.sign()));
+      cases.add(new Case((String) defect.get()[0], null, null, defective.sign()));
     }
     PinnedFiles.assertCasesMatch(
         "test-vectors/audits.json", Map.of("genesis", fixture.genesis), cases);

@@ -72,7 +72,7 @@ final class CutCollector {
   void start(LedgerHead latestLedger) {
     int zoneCount = ledger.summary().zones().size();
     for (int zone = 0; zone < zoneCount; zone++) {
-      zones.add(new ZoneReports(ledger.getZone(zone), latestLedger.getZone(zone)));
+      zones.add(new ZoneReports(zone, ledger, latestLedger));
     }
     startRound(IntStream.range(0, zoneCount).boxed().toList());
   }

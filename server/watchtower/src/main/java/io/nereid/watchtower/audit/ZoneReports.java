@@ -1,5 +1,7 @@
 package io.nereid.watchtower.audit;
 
+import io.nereid.protocol.ledger.LedgerHead;
+import java.util.function.Predicate;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.block.BlockHeader;
@@ -19,16 +21,18 @@ final class ZoneReports {
 
   private final Int128 paidExits;
   private final ZoneAccount latestAccount;
+  private final Predicate<ExitAttestation> isSigned;
   private final Map<NodeId, ExitAttestation> attestations = new LinkedHashMap<>();
   private final Set<NodeId> responders = new HashSet<>();
   private final Set<NodeId> positionSenders = new HashSet<>();
   private @Nullable ZonePosition position;
   private long closedEpoch;
 
-  /** {@code account} is the zone's at the cut, and {@code latestAccount} in the newest block. */
-  ZoneReports(ZoneAccount account, ZoneAccount latestAccount) {
-    this.paidExits = account.exitPayoutsPaid();
-    this.latestAccount = latestAccount;
+  /** {@code ledger} is the block of the cut. */
+  ZoneReports(int zone, LedgerHead ledger, LedgerHead latestLedger) {
+    this.paidExits = ledger.getZone(zone).exitPayoutsPaid();
+    this.latestAccount = latestLedger.getZone(zone);
+    this.isSigned = exits -> exits.isSigned(zone, ledger, latestLedger);
   }
 
   void startRound() {
@@ -38,7 +42,7 @@ final class ZoneReports {
 
   void addReport(NodeId sender, ZoneReport report) {
     responders.add(sender);
-    if (report.exits() != null) {
+    if (report.exits() != null && isSigned.test(report.exits())) {
       attestations.put(sender, report.exits());
     }
     ZonePosition reported = report.position();
@@ -86,7 +90,6 @@ final class ZoneReports {
             best ->
                 best.overpaidTotal().signum() == 0
                     || attestations.size() >= Topology.WATCHTOWER_QUORUM)
-        .map(best -> new ExitAttestation(best.comparedTotal().min(paidExits), best.overpaidTotal()))
         .orElse(null);
   }
 

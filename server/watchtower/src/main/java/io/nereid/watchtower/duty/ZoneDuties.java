@@ -1,5 +1,6 @@
 package io.nereid.watchtower.duty;
 
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.api.ExitView;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes the ledger's state and events, and one zone's blocks, to each duty that needs them. */
 final class ZoneDuties {
   private final DutyContext context;
+  private final SigningKey key;
   private final ExitDuty exits;
   private final PayoutComparison payouts;
   private final BooksDuty books;
@@ -27,6 +29,7 @@ final class ZoneDuties {
 
   ZoneDuties(DutyContext context, WatchtowerCredentials credentials) {
     this.context = context;
+    this.key = credentials.toSigningKey();
     this.exits = new ExitDuty(context);
     this.totals = new TotalsTable(context);
     this.payouts = new PayoutComparison(context.env().loop(), context.archive(), totals);
@@ -99,7 +102,10 @@ final class ZoneDuties {
   }
 
   @Nullable ExitAttestation findAttestation(long epoch) {
-    return payouts.findAttestation(epoch);
+    ExitAttestation exits = payouts.findAttestation(epoch);
+    return exits == null || exits.comparedTotal().signum() == 0
+        ? exits
+        : exits.sign(key, context.genesis().computeNetworkId(), context.zone(), epoch);
   }
 
   TotalsTable getTotalsTable() {
