@@ -95,7 +95,7 @@ final class ChaosCommand implements Callable<Integer> {
       output.printResult(
           definitions,
           definitions.stream()
-              .map(it -> "%-18s %s".formatted(it.name(), it.description()))
+              .map(it -> "%-20s %s".formatted(it.name(), it.description()))
               .collect(Collectors.joining("\n")));
       return 0;
     }

@@ -1,5 +1,8 @@
 package io.nereid.watchtower.audit;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
+import java.util.function.Function;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.evidence.CheckpointEvidence;
@@ -17,10 +20,16 @@ import java.util.function.Consumer;
 /** This watchtower's own knowledge of the zones that are assigned to it. */
 public final class ReportSource {
   private final Map<Integer, PublicReader> readers = new HashMap<>();
+  private final Map<Integer, RecentCheckpoints> recentCheckpoints = new HashMap<>();
   private final Duties duties;
 
   public ReportSource(List<PublicReader> readers, Duties duties) {
-    readers.forEach(reader -> this.readers.put(reader.getArchive().getZone(), reader));
+    for (PublicReader reader : readers) {
+      RecentCheckpoints recent = new RecentCheckpoints();
+      reader.getArchive().addBlockListener(recent::addBlock);
+      recentCheckpoints.put(reader.getArchive().getZone(), recent);
+      this.readers.put(reader.getArchive().getZone(), reader);
+    }
     this.duties = duties;
   }
 
@@ -36,9 +45,9 @@ public final class ReportSource {
     ZoneReport unknown = new ZoneReport(null, 0, exits);
     // A recovering archive's checkpoints are valid, but its head need not be the zone's latest.
     boolean recovering = archive.getStatus().awaitingBackfill();
-    reader.<ZoneReport>readForAudit(
-        history -> {
-          CheckpointEvidence checkpoint = history.readCheckpoint(epoch);
+    Function<LongFunction<@Nullable CheckpointEvidence>, ZoneReport> createReport =
+        checkpoints -> {
+          CheckpointEvidence checkpoint = checkpoints.apply(epoch);
           if (checkpoint != null) {
             return new ZoneReport(new ZonePosition.Checkpoint(checkpoint), 0, exits);
           } else if (recovering) {
@@ -47,14 +56,22 @@ public final class ReportSource {
             return new ZoneReport(new ZonePosition.NoBlock(), 0, exits);
           }
           ZonePosition position = new ZonePosition.LatestBlock(head.block(), head.books());
-          return new ZoneReport(position, findClosedEpoch(history, head), exits);
-        },
-        report -> callback.accept(report == null ? unknown : report));
+          return new ZoneReport(position, findClosedEpoch(checkpoints, head), exits);
+        };
+    RecentCheckpoints recent = Objects.requireNonNull(recentCheckpoints.get(zone));
+    if (head != null && recent.covers(Math.min(epoch, head.block().header().epoch()))) {
+      callback.accept(createReport.apply(recent::findCheckpoint));
+    } else {
+      reader.<ZoneReport>readForAudit(
+          history -> createReport.apply(history::readCheckpoint),
+          report -> callback.accept(report == null ? unknown : report));
+    }
   }
 
-  private static long findClosedEpoch(ZoneHistory history, ZoneHead head) {
+  private static long findClosedEpoch(
+      LongFunction<@Nullable CheckpointEvidence> checkpoints, ZoneHead head) {
     long epoch = head.block().header().epoch();
-    CheckpointEvidence closing = history.readCheckpoint(epoch);
+    CheckpointEvidence closing = checkpoints.apply(epoch);
     return Math.max(0, (closing == null ? epoch : closing.checkpoint().nextEpoch()) - 1);
   }
 }

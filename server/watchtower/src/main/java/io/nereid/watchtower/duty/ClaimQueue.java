@@ -31,7 +31,7 @@ final class ClaimQueue<K> {
 
   /** Builds the claims of the {@code keys} that still need one, or null if it cannot now. */
   interface ClaimBuilder<K> {
-    void buildClaims(List<K> keys, Consumer<@Nullable Map<K, Claim>> callback);
+    void buildClaims(List<K> keys, Consumer<@Nullable Claims<K>> callback);
   }
 
   private final EventLoop loop;
@@ -100,20 +100,21 @@ final class ClaimQueue<K> {
     }
   }
 
-  private void submitClaims(Set<K> keys, @Nullable Map<K, Claim> claims) {
+  private void submitClaims(Set<K> keys, @Nullable Claims<K> claims) {
     if (claims == null) {
       keys.forEach(key -> waiting.add(key, READ_RETRY_DELAY));
       loop.schedule(READ_RETRY_DELAY, this::finishBatch);
       return;
     }
-    List<K> claimed = keys.stream().filter(claims::containsKey).toList();
+    claims.unreadKeys().forEach(key -> waiting.add(key, Duration.ZERO));
+    List<K> claimed = keys.stream().filter(claims.byKey()::containsKey).toList();
     if (claimed.isEmpty()) {
       loop.execute(this::finishBatch);
       return;
     }
     submittedCount += claimed.size();
     ledger.submit(
-        claimed.stream().map(claims::get).toList(), results -> handleResults(claimed, results));
+        claimed.stream().map(claims.byKey()::get).toList(), results -> handleResults(claimed, results));
   }
 
   private void handleResults(List<K> keys, List<ClaimResult> results) {

@@ -57,7 +57,7 @@ final class CloseDuty {
   }
 
   private void buildClaims(
-      List<LinkSide> sides, Consumer<@Nullable Map<LinkSide, Claim>> callback) {
+      List<LinkSide> sides, Consumer<@Nullable Claims<LinkSide>> callback) {
     // A link is received and netted in order, so its last transfer is unsettled if any is.
     Map<LinkSide, Long> lastSequences = new LinkedHashMap<>();
     sides.stream()

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.duty;
 
+import java.time.Duration;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.Address;
@@ -29,6 +30,9 @@ record DutyContext(
     ZoneArchive archive,
     List<NodeId> watchtowers,
     Schedule schedule) {
+  /** On slow storage a whole batch would hold a read thread for minutes, and starve other duties. */
+  private static final long MAX_READ_NANOS = Duration.ofMillis(250).toNanos();
+
   int zone() {
     return archive.getZone();
   }
@@ -59,17 +63,20 @@ record DutyContext(
   <K> void readClaims(
       List<K> keys,
       BiFunction<ZoneHistory, K, @Nullable Claim> builder,
-      Consumer<@Nullable Map<K, Claim>> callback) {
+      Consumer<@Nullable Claims<K>> callback) {
     archive.read(
         history -> {
           Map<K, Claim> claims = new HashMap<>();
-          for (K key : keys) {
+          long startNanos = env.loop().nanoTime();
+          int readCount = 0;
+          while (readCount < keys.size() && env.loop().nanoTime() - startNanos < MAX_READ_NANOS) {
+            K key = keys.get(readCount++);
             Claim claim = builder.apply(history, key);
             if (claim != null) {
               claims.put(key, claim);
             }
           }
-          return claims;
+          return new Claims<>(claims, keys.subList(readCount, keys.size()));
         },
         callback);
   }

@@ -82,11 +82,11 @@ final class EquivocationDuty {
   }
 
   private void buildClaims(
-      List<Integer> generations, Consumer<@Nullable Map<Integer, Claim>> callback) {
+      List<Integer> generations, Consumer<@Nullable Claims<Integer>> callback) {
     Map<Integer, Claim> claims = new HashMap<>(claimsByGeneration);
     claims
         .keySet()
         .removeIf(generation -> !generations.contains(generation) || !isActiveKey(generation));
-    callback.accept(claims);
+    callback.accept(new Claims<>(claims));
   }
 }

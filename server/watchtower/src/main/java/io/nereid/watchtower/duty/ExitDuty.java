@@ -115,7 +115,7 @@ final class ExitDuty {
   private void buildClaims(
       List<Address> channels,
       ExitClaimBuilder builder,
-      Consumer<@Nullable Map<Address, Claim>> callback) {
+      Consumer<@Nullable Claims<Address>> callback) {
     // A copy, since the builder runs off the event loop.
     Map<Address, Knowledge> known = new HashMap<>();
     channels.forEach(channel -> known.put(channel, exits.get(channel)));
@@ -125,7 +125,7 @@ final class ExitDuty {
             builder.buildClaim(history, channel, Objects.requireNonNull(known.get(channel))),
         claims -> {
           if (claims != null) {
-            claims.values().forEach(claim -> recordClaim((Claim.Challenge) claim));
+            claims.byKey().values().forEach(claim -> recordClaim((Claim.Challenge) claim));
           }
           callback.accept(claims);
         });

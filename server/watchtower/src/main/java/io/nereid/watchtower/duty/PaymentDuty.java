@@ -49,7 +49,7 @@ final class PaymentDuty {
     }
   }
 
-  private void buildClaims(List<Batch> batches, Consumer<@Nullable Map<Batch, Claim>> callback) {
+  private void buildClaims(List<Batch> batches, Consumer<@Nullable Claims<Batch>> callback) {
     CursorView known = Objects.requireNonNull(cursors);
     context.readClaims(
         batches.stream()

@@ -63,7 +63,7 @@ final class WithdrawalDuty {
     }
   }
 
-  private void buildClaims(List<Long> sequences, Consumer<@Nullable Map<Long, Claim>> callback) {
+  private void buildClaims(List<Long> sequences, Consumer<@Nullable Claims<Long>> callback) {
     context.readClaims(
         sequences.stream().filter(sequence -> !isAccepted(sequence)).toList(),
         (history, sequence) ->

@@ -34,6 +34,10 @@ public final class ExitScenarios {
             "A lost zone's last credit reached only its payee, whose exit is paid it once.",
             new LostCredits(options)),
         new Definition(
+            "lost-device",
+            "Destroys a zone, its watchtowers and an owner's device. All are paid exactly.",
+            new LostDevice(options)),
+        new Definition(
             "last-books",
             "A destroyed zone's last blocks are on one watchtower. The ledger passes them on.",
             new LastBooks(options)),

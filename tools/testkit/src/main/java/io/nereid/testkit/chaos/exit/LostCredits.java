@@ -56,8 +56,8 @@ final class LostCredits extends CrowdScenario {
 
   @Override
   public void run(ChaosRun run) {
-    try (Wallet payer = createWallet(run, PAYER_ZONE);
-        Wallet payee = createWallet(run, ZONE)) {
+    try (Wallet payer = Wallets.openNewWallet(run, PAYER_ZONE);
+        Wallet payee = Wallets.openNewWallet(run, ZONE)) {
       SigningKey treasury = run.getCluster().getTreasuryKey();
       Wallets.requireFinal("the deposit", payer.deposit(treasury, DEPOSIT, "funds").status());
       run.waitUntilHealthy();
@@ -128,11 +128,6 @@ final class LostCredits extends CrowdScenario {
     }
     paidAmount = expectedBalance;
     return isCredited;
-  }
-
-  private static Wallet createWallet(ChaosRun run, int zone) {
-    return Wallets.openWallet(
-        Wallets.createWallet(run, zone, SigningKey.generate(run.getRandom())));
   }
 
   private static long readReceivedCount(LedgerTally ledger) {

@@ -28,6 +28,10 @@ public final class Wallets {
     return directory;
   }
 
+  static Wallet openNewWallet(ChaosRun run, int zone) {
+    return openWallet(createWallet(run, zone, SigningKey.generate(run.getRandom())));
+  }
+
   public static Wallet openWallet(Path directory) {
     Wallet wallet = Wallet.open(directory, () -> new char[0]);
     wallet.setTimeout(Waits.RECOVERY_TIMEOUT);
