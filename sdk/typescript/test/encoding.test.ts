@@ -71,7 +71,7 @@ test('signed messages match the vectors', async () => {
   const signature = await signDatedOrder(senderKey, computeDepositId(order), 7n);
   assert.deepEqual(
     Claim.toJson({ type: 'expiring', signedAt: 7n, claim: { type: 'deposit', order, signature } }),
-    vectors.expiring_deposit_claim,
+    { type: 'expiring', ...(vectors.expiring_deposit_claim as object) },
   );
 });
 

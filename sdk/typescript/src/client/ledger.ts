@@ -78,7 +78,11 @@ export class Ledger {
     await pollLedger(this.network, options, 'the order is not in a ledger block yet', async (pollOptions) => {
       if (!claim) {
         const signedAt = (await this.getHead(pollOptions)).signedHeader.header.height;
-        claim = { type: 'expiring', signedAt, claim: buildClaim(await signDatedOrder(key, orderId, signedAt)) };
+        claim = {
+          type: 'expiring',
+          signedAt,
+          claim: buildClaim(await signDatedOrder(key, orderId, signedAt)),
+        };
       }
       const status = await this.#postClaim(claim, pollOptions.signal);
       if (status === 'expired') claim = undefined;

@@ -23,14 +23,18 @@ export async function verifyExitAttestations(proof: AuditProof, ledgerKey: Hex):
       const attestation = { networkId: ledger.signedHeader.header.networkId, zone, epoch, ...exits };
       const signed = encodeMessage(Tag.EXIT_ATTESTATION, ExitAttestation, attestation);
       requireEvidence(
-        slots.some(({ key }) => key === signer.key) && (await verifySignature(signer.key, signed, signer.signature)),
+        slots.some(({ key }) => key === signer.key) &&
+          (await verifySignature(signer.key, signed, signer.signature)),
         message,
       );
     }),
   );
 }
 
-async function verifyDisputes({ signedHeader: { header }, disputes }: AuditProof['ledger'], ledgerKey: Hex): Promise<void> {
+async function verifyDisputes(
+  { signedHeader: { header }, disputes }: AuditProof['ledger'],
+  ledgerKey: Hex,
+): Promise<void> {
   if (!disputes) return;
   const message = encodeMessage(Tag.DISPUTE_SUMMARY, DisputeSummary, disputes.summary);
   requireEvidence(

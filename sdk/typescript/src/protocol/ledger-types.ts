@@ -86,7 +86,11 @@ export const ZoneStatement = struct({
     no_block: struct({}),
     unavailable: struct({}),
   }),
-  exits: struct({ comparedTotal: int128, overpaidTotal: int128, signer: optional(struct({ key: publicKey, signature })) }),
+  exits: struct({
+    comparedTotal: int128,
+    overpaidTotal: int128,
+    signer: optional(struct({ key: publicKey, signature })),
+  }),
 });
 export type ZoneStatement = ValueOf<typeof ZoneStatement>;
 

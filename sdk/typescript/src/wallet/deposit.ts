@@ -53,7 +53,12 @@ export async function depositOnce(
   if (!earlierOrder) {
     if (isSealed) throw new ZoneSealedError(zone);
     if (exit) throw new NereidError(`${channel.address} has an exit. Deposit to a wallet in another zone`);
-    await ledger.submitOrder(from, computeDepositId(newOrder), (signature) => ({ type: 'deposit', order: newOrder, signature }), options);
+    await ledger.submitOrder(
+      from,
+      computeDepositId(newOrder),
+      (signature) => ({ type: 'deposit', order: newOrder, signature }),
+      options,
+    );
   }
 
   const order = earlierOrder ?? newOrder;

@@ -55,7 +55,13 @@ export class ChannelExit {
       this.#ledger.submitOrder(
         key,
         hashMessage(Tag.EXIT_ORDER, ExitOrder, order),
-        (signature) => ({ type: 'exit', order, signature, state: evidence.state?.state, credit: evidence.credit?.credit }),
+        (signature) => ({
+          type: 'exit',
+          order,
+          signature,
+          state: evidence.state?.state,
+          credit: evidence.credit?.credit,
+        }),
         options,
       );
     await submitExit().catch(async (error: unknown) => {

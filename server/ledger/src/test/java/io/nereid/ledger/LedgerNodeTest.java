@@ -204,13 +204,21 @@ class LedgerNodeTest {
     cluster.ledger.crash();
     DiskImage image = cluster.ledger.getDrive().copyImage();
     cluster.ledger.start();
+    List<Boolean> wasWritingSnapshot = new ArrayList<>();
     for (int operationCount = 1; !hasSnapshot(cluster); operationCount++) {
       // The first block after a start pads the log with 64 writes of one page.
       assertThat(operationCount).isLessThan(64 + 50);
-      cluster.ledger.injectDiskFault(operationCount, Host::losePower);
+      cluster.ledger.injectDiskFault(
+          operationCount,
+          host -> {
+            wasWritingSnapshot.add(host.getDrive().listPaths().contains("/contract-snapshot.tmp"));
+            host.losePower();
+          });
       cluster.simulation.runUntil(() -> !cluster.ledger.isRunning(), LedgerCluster.TIMEOUT);
       cluster.ledger.start();
     }
+    // The header's three writes, a page, the last checksum and the sync.
+    assertThat(Collections.frequency(wasWritingSnapshot, true)).isGreaterThanOrEqualTo(6);
     cluster.waitForBlocks(50);
     cluster.ledger.losePower();
     cluster.ledger.start();

@@ -204,7 +204,9 @@ public final class AuditVerifier {
         zone,
         proof.epoch());
     require(
-        isAbsent || !account.exitPayoutsPaid().isGreaterThan(exits.comparedTotal()),
+        isAbsent
+  || exits.comparedTotal().equals(account.exitPayoutsPaid())
+  || (exits.signer() != null && exits.comparedTotal().isGreaterThan(account.exitPayoutsPaid())),
         "exit payouts of %s were compared in zone %d, but the ledger paid %s",
         exits.comparedTotal(),
         zone,

@@ -1,5 +1,6 @@
 package io.nereid.testkit.chaos.exit;
 
+import java.util.ArrayList;
 import io.nereid.client.rpc.Chain;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.protocol.core.Address;
@@ -16,8 +17,9 @@ import java.util.stream.Collectors;
 
 /**
  * Dust channels of a live zone exit with no state, and their owners then challenge their own exits
- * with a stale one. Meanwhile the watchtowers lose the ledger for a quarter of a window, and rich
- * channels exit stale. Every challenge of the watchtowers must still precede its payout.
+ * with a stale one. Meanwhile the zone and its watchtowers lose the ledger for a quarter of a
+ * window, so that no closing totals make those challenges moot and they fill whole blocks. Rich
+ * channels exit stale too. Every correction must still precede its payout.
  */
 final class ExitFlood extends CrowdScenario {
   private static final int DEFAULT_EXITS = 50_000;
@@ -56,7 +58,9 @@ final class ExitFlood extends CrowdScenario {
 
     LedgerTally ledger = new LedgerTally(run);
     try (var _ = run.beginFault("exit-flood", "zone " + ZONE)) {
-      run.getProxies().partitionNodes(Zones.listWatchtowers(run, ZONE), List.of(NodeId.LEDGER));
+      List<NodeId> defenders = new ArrayList<>(NodeId.listReplicas(ZONE));
+      defenders.addAll(Zones.listWatchtowers(run, ZONE));
+      run.getProxies().partitionNodes(defenders, List.of(NodeId.LEDGER));
       Thread healingThread =
           Thread.startVirtualThread(
               () -> {

@@ -99,16 +99,16 @@ final class LedgerTally {
     waitUntil(
         "the freeze of zone " + zone, getFallbackWindow(), it -> it.getDisputes(zone).isFrozen());
     Waits.waitUntil(
-        "the delivery of every transfer pending to zone " + zone,
-        () ->
-            IntStream.range(0, genesis.zones().size())
-                .filter(source -> source != zone)
-                .mapToObj(source -> readCursors(source).links().get(zone))
-                .allMatch(
-                    link ->
-                        link.provenCount() >= link.totals().sentCount()
-                            && link.unsettled().signum() == 0));
+        "the delivery of every transfer pending to zone " + zone, () -> hasDeliveredAll(zone));
     update();
+  }
+
+  boolean hasDeliveredAll(int zone) {
+    return IntStream.range(0, genesis.zones().size())
+        .filter(source -> source != zone)
+        .mapToObj(source -> readCursors(source).links().get(zone))
+        .allMatch(
+            link -> link.provenCount() >= link.totals().sentCount() && link.unsettled().signum() == 0);
   }
 
   private long getFallbackWindow() {
