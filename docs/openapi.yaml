@@ -34,7 +34,7 @@ info:
     | `overloaded` | 429 | no | The node shed the request |
     | `unavailable` | 503 | no | The node cannot answer now |
     | `transfer_refused` | 409 | yes | The zone refused this transfer; resubmit it for the evidence |
-    | `claim_rejected` | 422 | yes | The contract rejects the claim in its current state |
+    | `claim_rejected` | 422 | for an `expiring` claim | The claim is invalid, or the contract rejects it in its current state |
 paths:
   /v1/transfers:
     post:
@@ -310,7 +310,8 @@ paths:
       operationId: submitClaim
       tags: [ledger]
       description: >-
-        Queue a claim. The queue is not durable: resubmit until the result is done.
+        Queue a claim. The queue is not durable: resubmit until the result is done. Wrap an order in a claim of
+        type expiring to make its rejection final, and sign it again if the result is expired.
       requestBody:
         required: true
         content:

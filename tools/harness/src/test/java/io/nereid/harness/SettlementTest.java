@@ -1,5 +1,7 @@
 package io.nereid.harness;
 
+import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.watchtower.store.StoreOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.ledger.LedgerTopics;
@@ -73,20 +75,7 @@ class SettlementTest {
     Claim staleExit = ledger.signExit(payer);
     pay(payer, merchant, 9_000);
     Claim merchantExit = ledger.signExit(merchant);
-    Hash networkId = cluster.getGenesis().computeNetworkId();
-    SigningKey treasury = cluster.getTreasuryKey();
-    List<Claim> deposits = new ArrayList<>();
-    List<Claim> exits = new ArrayList<>();
-    for (int index = 0; index < 1_200; index++) {
-      SigningKey key = SigningKey.generate(simulation.getRandom());
-      Address channel = new Address(0, key.getPublicKey());
-      deposits.add(
-          new DepositOrder(networkId, treasury.getPublicKey(), channel, 1, Hash.ZERO)
-              .sign(treasury));
-      exits.add(new ExitOrder(networkId, channel).sign(key, null, null));
-    }
-    queueClaims(deposits);
-    ledger.runForBlocks(10);
+    List<Claim> exits = prepareDustExits(1_200);
     cluster.listReplicas(0).forEach(ZoneFixture::wipeDisk);
     ledger.runForBlocks(2);
     cluster.listWatchtowers(0).forEach(Host::pause);
@@ -102,6 +91,37 @@ class SettlementTest {
         .containsExactly(1_000L, 9_000L);
     assertThat(ledger.readZone(0).slice()).isEqualTo(Int128.ZERO);
     assertThat(ledger.readHead().getDisputes(0).isInFallback()).isFalse();
+  }
+
+  /** The zones share their watchtowers, and each read of a disk takes 120 ms. */
+  @Test
+  void slowHistoryDelaysNoPayoutWithdrawalOrAuditDuringAMassExit() {
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            SimulatedCluster.Options.ofZones(2).withChallengeWindow(WINDOW),
+            ZoneOptions.DEFAULT,
+            new StoreOptions(256, 1 << 20, 0, 1 << 20, 256, 1 << 30));
+    ledger = new LedgerView(cluster);
+    Account payer = new Account(cluster, 0, 10_000);
+    Account merchant = new Account(cluster, 0, 0);
+    Account outsider = new Account(cluster, 1, 5_000);
+    Claim staleExit = ledger.signExit(payer);
+    pay(payer, merchant, 9_000);
+    List<Claim> exits = prepareDustExits(1_200);
+    exits.addAll(List.of(staleExit, ledger.signExit(merchant)));
+    cluster.listReplicas(0).forEach(ZoneFixture::wipeDisk);
+    cluster.listWatchtowers(0).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(120)));
+    queueClaims(exits);
+    ledger.runForBlocks(10);
+    outsider.submit(LedgerView.signWithdrawal(outsider, 5_000));
+
+    ledger.runForBlocks(WINDOW);
+    assertThat(ledger.readBalance(outsider)).isEqualTo(5_000);
+    ledger.runForBlocks(WINDOW + 10);
+    assertThat(List.of(ledger.readBalance(payer), ledger.readBalance(merchant)))
+        .containsExactly(1_000L, 9_000L);
+    assertThat(ledger.verifyNextCut(0).attestedExitPayouts()).isEqualTo(Int128.of(11_200));
   }
 
   @Test
@@ -264,6 +284,25 @@ class SettlementTest {
     ZoneFixture.wipeDisk(cluster.listWatchtowers(zone).get(0));
     cluster.listWatchtowers(zone).get(1).losePower();
     cluster.listWatchtowers(zone).get(1).start();
+  }
+
+  /** Deposits 1 to each of {@code count} new channels of zone 0, and returns their exits. */
+  private List<Claim> prepareDustExits(int count) {
+    Hash networkId = cluster.getGenesis().computeNetworkId();
+    SigningKey treasury = cluster.getTreasuryKey();
+    List<Claim> deposits = new ArrayList<>();
+    List<Claim> exits = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      SigningKey key = SigningKey.generate(simulation.getRandom());
+      Address channel = new Address(0, key.getPublicKey());
+      deposits.add(
+          new DepositOrder(networkId, treasury.getPublicKey(), channel, 1, Hash.ZERO)
+              .sign(treasury));
+      exits.add(new ExitOrder(networkId, channel).sign(key, null, null));
+    }
+    queueClaims(deposits);
+    ledger.runForBlocks(10);
+    return exits;
   }
 
   private void queueClaims(List<Claim> claims) {

@@ -1,5 +1,10 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.ledger.DepositOrder;
+import java.util.function.Supplier;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +52,28 @@ class LedgerOperationsTest {
                 alice.join(
                     alice.getCore().deposit(alice.getSigner().key(), 3_000, "unfunded", TIMEOUT)))
         .isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void rejectionOfADepositIsFinalAndTheReferenceCanBeUsedAgain() {
+    TestWallet owner = new TestWallet(cluster, 0);
+    SigningKey accountKey = SigningKey.generate(cluster.getSimulation().getRandom());
+    Supplier<DepositResult> deposit =
+        () -> owner.join(owner.getCore().deposit(accountKey, 100, "funds", TestWallet.TIMEOUT));
+    assertThatThrownBy(deposit::get)
+        .isInstanceOfSatisfying(
+            ApiException.class, it -> assertThat(it.getError().outcomeKnown()).isTrue());
+
+    cluster.submitClaim(
+        new DepositOrder(
+                cluster.getGenesis().computeNetworkId(),
+                cluster.getTreasuryKey().getPublicKey(),
+                Address.ofLedgerAccount(accountKey.getPublicKey()),
+                200,
+                Hash.ZERO)
+            .sign(cluster.getTreasuryKey()));
+    assertThat(deposit.get().duplicate()).isFalse();
+    assertThat(owner.getBalance()).isEqualTo(100);
   }
 
   @Test
