@@ -190,7 +190,9 @@ function auditZone(zone: ZoneInCut, cut: readonly ZoneInCut[]): ZoneAudit {
   const { account, books, statement } = zone;
   const { signer, comparedTotal } = statement.exits;
   requireEvidence(
-    signer ? comparedTotal >= account.exitPayoutsPaid : !isAvailable(statement) || comparedTotal === account.exitPayoutsPaid,
+    signer
+      ? comparedTotal >= account.exitPayoutsPaid
+      : !isAvailable(statement) || comparedTotal === account.exitPayoutsPaid,
     `zone ${zone.index}'s compared_total is ${comparedTotal}, but the ledger paid ${account.exitPayoutsPaid}`,
   );
   // An unsigned comparison can fail an audit, but proves nothing.

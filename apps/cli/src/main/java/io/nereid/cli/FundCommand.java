@@ -1,10 +1,10 @@
 package io.nereid.cli;
 
-import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
 import io.nereid.client.merchant.PayoutFile;
 import io.nereid.client.merchant.PayoutRow;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.protocol.api.ClaimResult;
@@ -13,7 +13,6 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositBatch;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.config.KeyFiles;
@@ -107,8 +106,13 @@ final class FundCommand implements Callable<Integer> {
             connection,
             readItems(file, amounts, head).stream()
                 .gather(Gatherers.windowFixed(DepositBatch.MAX_ITEMS))
-                .map(items -> new DepositBatch(network.getNetworkId(), key.getPublicKey(), items, nonce))
-                .map(batch -> new ExpiringOrder(network.getLedger(), height -> batch.signExpiring(key, height)))
+                .map(
+                    items ->
+                        new DepositBatch(network.getNetworkId(), key.getPublicKey(), items, nonce))
+                .map(
+                    batch ->
+                        new ExpiringOrder(
+                            network.getLedger(), height -> batch.signExpiring(key, height)))
                 .iterator());
         output.printProgress("Every deposit of " + file + " is on the ledger.");
       }
@@ -173,10 +177,7 @@ final class FundCommand implements Callable<Integer> {
         open.add(claims.next());
       }
       if (open.removeIf(
-          claim ->
-              connection
-                  .await(() -> claim.submit(timeout))
-                  .equals(ClaimResult.DONE))) {
+          claim -> connection.await(() -> claim.submit(timeout)).equals(ClaimResult.DONE))) {
         progressNanos = System.nanoTime();
       } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {
         throw new CommandException(

@@ -1,7 +1,7 @@
 package io.nereid.console;
 
-import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.protocol.api.ApiException;

@@ -1,6 +1,5 @@
 package io.nereid.ledger;
 
-import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.ledger.contract.ClaimVerifier;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
@@ -9,6 +8,7 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;

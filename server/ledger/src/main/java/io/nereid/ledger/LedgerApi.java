@@ -108,7 +108,11 @@ final class LedgerApi {
     switch (result.status()) {
       case QUEUED, DONE, EXPIRED -> Responses.sendJson(exchange, result);
       case REJECTED ->
-          Responses.sendError(exchange, claim instanceof Claim.Expiring ? ApiError.ofFinalRejection(result.message()) : ApiError.of(ErrorCode.CLAIM_REJECTED, result.message()));
+          Responses.sendError(
+              exchange,
+              claim instanceof Claim.Expiring
+                  ? ApiError.ofFinalRejection(result.message())
+                  : ApiError.of(ErrorCode.CLAIM_REJECTED, result.message()));
       case QUEUE_FULL ->
           Responses.sendError(
               exchange,

@@ -32,7 +32,6 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.simulator.DiskImage;
-import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.nereid.harness;
 
-import io.nereid.zone.leader.ZoneOptions;
-import io.nereid.watchtower.store.StoreOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.ledger.LedgerTopics;
@@ -24,6 +22,8 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
+import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

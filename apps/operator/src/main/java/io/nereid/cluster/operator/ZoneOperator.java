@@ -1,8 +1,7 @@
 package io.nereid.cluster.operator;
 
-import java.util.function.LongFunction;
-import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +84,9 @@ public final class ZoneOperator {
     Address account = Address.ofLedgerAccount(operatorKey.getPublicKey());
     DepositOrder order =
         new DepositOrder(network.getNetworkId(), sourceKey.getPublicKey(), account, amount, nonce);
-    return executeClaim(height -> order.signExpiring(sourceKey, height), Deadline.after(network.getLoop(), timeout));
+    return executeClaim(
+        height -> order.signExpiring(sourceKey, height),
+        Deadline.after(network.getLoop(), timeout));
   }
 
   /** Adds {@code amount} to the bond, once per {@code nonce}, from the operator's account. */
@@ -289,16 +291,14 @@ public final class ZoneOperator {
     return executeClaim(height -> order.signExpiring(operatorKey, height), deadline);
   }
 
-  /**
-   * Submits an order until the ledger reflects it, since the ledger's queue is not durable.
-   */
-  private CompletableFuture<ZoneAccount> executeClaim(LongFunction<Claim.Expiring> signer, Deadline deadline) {
+  /** Submits an order until the ledger reflects it, since the ledger's queue is not durable. */
+  private CompletableFuture<ZoneAccount> executeClaim(
+      LongFunction<Claim.Expiring> signer, Deadline deadline) {
     ExpiringOrder order = new ExpiringOrder(ledger, signer);
     return ledger
         .pollUntilFound(
             _ ->
-                callLedger(
-                        order::submit, INITIAL_ATTEMPT_TIMEOUT, deadline)
+                callLedger(order::submit, INITIAL_ATTEMPT_TIMEOUT, deadline)
                     .thenApply(result -> Optional.of(result).filter(ClaimResult.DONE::equals)),
             deadline)
         .thenCompose(

@@ -11,7 +11,8 @@ import java.util.List;
  * @param pool equal to the total of {@code liabilities}
  * @param unverifiedZones the zones without a checkpoint in the cut, whose titles nothing proves
  * @param provedExitPayouts payouts that a signed checkpoint shows to have left no title negative
- * @param attestedExitPayouts other payouts, each of which a watchtower signed to be within its title
+ * @param attestedExitPayouts other payouts, each of which a watchtower signed to be within its
+ *     title
  * @param unverifiedExitPayouts the remaining payouts, of which only the sum is signed
  */
 public record AuditResult(
@@ -24,7 +25,7 @@ public record AuditResult(
     List<UnverifiedZone> unverifiedZones,
     Int128 provedExitPayouts,
     Int128 attestedExitPayouts,
- Int128 unverifiedExitPayouts) {
+    Int128 unverifiedExitPayouts) {
   /** What the ledger has signed about a zone that has no checkpoint in the cut. */
   public record UnverifiedZone(int zone, boolean sealed, Int128 slice) {}
 

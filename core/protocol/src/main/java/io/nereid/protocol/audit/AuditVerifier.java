@@ -122,7 +122,7 @@ public final class AuditVerifier {
         unverifiedZones,
         provedExits,
         attestedExits,
- paidExits.subtract(provedExits).subtract(attestedExits));
+        paidExits.subtract(provedExits).subtract(attestedExits));
   }
 
   private void verifyLedger(AuditProof proof) {
@@ -205,8 +205,9 @@ public final class AuditVerifier {
         proof.epoch());
     require(
         isAbsent
-  || exits.comparedTotal().equals(account.exitPayoutsPaid())
-  || (exits.signer() != null && exits.comparedTotal().isGreaterThan(account.exitPayoutsPaid())),
+            || exits.comparedTotal().equals(account.exitPayoutsPaid())
+            || (exits.signer() != null
+                && exits.comparedTotal().isGreaterThan(account.exitPayoutsPaid())),
         "exit payouts of %s were compared in zone %d, but the ledger paid %s",
         exits.comparedTotal(),
         zone,

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A watchtower's comparison of each of a zone's exit payouts with the channel's true title.
  *
- * @param comparedTotal the sum of the payouts compared: all up to the epoch, and possibly later ones
+ * @param comparedTotal the sum of the payouts compared: all up to the epoch, and possibly later
+ *     ones
  * @param overpaidTotal the sum of the amounts by which payouts exceeded titles
  * @param signer absent if there is nothing to attest, no watchtower answers, or the first release
  *     wrote the proof

@@ -1,13 +1,13 @@
 package io.nereid.protocol.ledger;
 
-import io.nereid.protocol.core.Domain;
-import io.nereid.protocol.core.Hash;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.CreditEvidence;

@@ -1,12 +1,12 @@
 package io.nereid.protocol.ledger;
 
-import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SigningKey;
 import java.util.HashSet;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.nereid.protocol.ledger;
 
-import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SigningKey;
 
 /** What a ledger account's key signs. {@code nonce} makes the id of equal orders differ. */

@@ -1,9 +1,9 @@
 package io.nereid.protocol.ledger;
 
-import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.StateEvidence;
@@ -17,7 +17,10 @@ public record ExitOrder(Hash networkId, Address channel) {
   }
 
   public Claim.Expiring signExpiring(
-      SigningKey key, long signedAt, @Nullable StateEvidence state, @Nullable CreditEvidence credit) {
+      SigningKey key,
+      long signedAt,
+      @Nullable StateEvidence state,
+      @Nullable CreditEvidence credit) {
     Signature signature = new DatedOrder(Domain.EXIT_ORDER.hash(this), signedAt).sign(key);
     return new Claim.Expiring(signedAt, new Claim.Exit(this, signature, state, credit));
   }

@@ -1,6 +1,5 @@
 package io.nereid.protocol.ledger;
 
-import io.nereid.protocol.core.Signature;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.codec.Variant;
@@ -8,6 +7,7 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SigningKey;
 
 /** What the operator's key signs. No action takes effect twice. */

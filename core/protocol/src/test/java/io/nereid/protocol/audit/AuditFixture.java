@@ -1,9 +1,5 @@
 package io.nereid.protocol.audit;
 
-import io.nereid.protocol.ledger.ZoneDisputes;
-import io.nereid.protocol.ledger.WatchtowerSlot;
-import io.nereid.protocol.ledger.DisputeSummary;
-import java.util.function.UnaryOperator;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.Entry;
@@ -15,16 +11,20 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.LedgerHeader;
 import io.nereid.protocol.ledger.LedgerSummary;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.protocol.merkle.SumNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -158,9 +158,14 @@ final class AuditFixture {
           case LATEST_BLOCK -> new ZonePosition.LatestBlock(block, books);
           case UNAVAILABLE -> new ZonePosition.Unavailable();
         },
-zone.editExits.apply(
-        new ExitAttestation(Int128.of(zone.paidExits - zone.uncomparedExits), Int128.of(zone.overpaidExits))
-            .sign(getWatchtowerKey(zone.attestingZone), genesis.computeNetworkId(), index, zone.attestedEpoch)));
+        zone.editExits.apply(
+            new ExitAttestation(
+                    Int128.of(zone.paidExits - zone.uncomparedExits), Int128.of(zone.overpaidExits))
+                .sign(
+                    getWatchtowerKey(zone.attestingZone),
+                    genesis.computeNetworkId(),
+                    index,
+                    zone.attestedEpoch)));
   }
 
   private static SigningKey getWatchtowerKey(int zone) {
@@ -170,7 +175,13 @@ zone.editExits.apply(
   private static ZoneDisputes createDisputes(int zone) {
     WatchtowerSlot slot = new WatchtowerSlot(1, getWatchtowerKey(zone).getPublicKey(), false);
     return new ZoneDisputes(
-        List.of(WatchtowerSlot.UNREGISTERED, slot, WatchtowerSlot.UNREGISTERED), Hash.ZERO, 0, 0, 0, 0, 0);
+        List.of(WatchtowerSlot.UNREGISTERED, slot, WatchtowerSlot.UNREGISTERED),
+        Hash.ZERO,
+        0,
+        0,
+        0,
+        0,
+        0);
   }
 
   private LedgerHead signLedger(long height) {
@@ -189,13 +200,16 @@ zone.editExits.apply(
             Hash.ZERO,
             summary.computeHash());
     return new LedgerHead(
-        new SignedLedgerHeader(header, ledgerKey.sign(Domain.LEDGER_HEADER, header)), summary,
+        new SignedLedgerHeader(header, ledgerKey.sign(Domain.LEDGER_HEADER, header)),
+        summary,
         height == EPOCH || isFirstRelease
             ? null
             : new DisputeSummary(
                     header.computeHash(),
                     30,
-                    IntStream.range(0, zones.size()).mapToObj(AuditFixture::createDisputes).toList())
+                    IntStream.range(0, zones.size())
+                        .mapToObj(AuditFixture::createDisputes)
+                        .toList())
                 .sign(ledgerKey));
   }
 

@@ -1,6 +1,5 @@
 package io.nereid.protocol.audit;
 
-import java.util.function.BiConsumer;
 import static io.nereid.protocol.audit.AuditFixture.EPOCH;
 import static io.nereid.protocol.audit.AuditFixture.createLink;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ class AuditVerifierTest {
                 List.of(new AuditResult.UnverifiedZone(2, true, Int128.of(1_000_000 - 300 - 70))),
                 Int128.of(2 * 40),
                 Int128.of(2 * 30 + 70),
- Int128.ZERO));
+                Int128.ZERO));
   }
 
   @Test
@@ -91,7 +91,10 @@ class AuditVerifierTest {
         inZone(2, "after its exit payouts", zone -> zone.paidExits = 1_000_000),
         inZone(2, "overpaid by 1", zone -> zone.overpaidExits = 1),
         inZone(2, "of 69 were compared", zone -> zone.uncomparedExits = 1),
-        inZone(2, "exits of zone 2 is not signed", zone -> zone.editExits = AuditVerifierTest::removeSigner),
+        inZone(
+            2,
+            "exits of zone 2 is not signed",
+            zone -> zone.editExits = AuditVerifierTest::removeSigner),
         inZone(1, "exits of zone 1 is not signed by one of its", zone -> zone.attestingZone = 0),
         inZone(2, "watchtowers for epoch 20", zone -> zone.attestedEpoch = EPOCH - 1),
         inZone(
@@ -99,7 +102,8 @@ class AuditVerifierTest {
             "zone 2 is not signed by one",
             zone -> {
               zone.overpaidExits = 1;
-              zone.editExits = it -> new ExitAttestation(it.comparedTotal(), Int128.ZERO, it.signer());
+              zone.editExits =
+                  it -> new ExitAttestation(it.comparedTotal(), Int128.ZERO, it.signer());
             }),
         inZone(1, "amount -1 in", zone -> zone.peers.set(0, createLink(5, 100, 3, 101))),
         inZone(1, "has -1 transfers", zone -> zone.peers.set(0, createLink(5, 100, 6, 80))),
@@ -199,7 +203,10 @@ class AuditVerifierTest {
           AuditResult result = verifier.verify(proof);
           assertThat(result.unverifiedExitPayouts()).isEqualTo(Int128.of(unverifiedPayouts));
           List<Int128> payouts =
-              List.of(result.provedExitPayouts(), result.attestedExitPayouts(), result.unverifiedExitPayouts());
+              List.of(
+                  result.provedExitPayouts(),
+                  result.attestedExitPayouts(),
+                  result.unverifiedExitPayouts());
           cases.add(new Case(name, result.liabilities(), payouts, proof));
         };
     for (AuditFixture.PositionType position : AuditFixture.PositionType.values()) {

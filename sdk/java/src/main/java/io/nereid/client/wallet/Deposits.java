@@ -1,14 +1,14 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.api.ApiError;
-import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.References;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ErrorCode;
@@ -71,7 +71,9 @@ record Deposits(WalletContext wallet) {
             unused ->
                 getLedger()
                     .submitUntilFound(
-                        new ExpiringOrder(getLedger(), height -> order.signExpiring(accountKey, height))::submit,
+                        new ExpiringOrder(
+                                getLedger(), height -> order.signExpiring(accountKey, height))
+                            ::submit,
                         timeout -> getLedger().findDeposit(order.computeId(), timeout),
                         deadline))
         .thenCompose(
@@ -94,8 +96,8 @@ record Deposits(WalletContext wallet) {
               }
               if (exit.isPresent()) {
                 throw new ApiException(
-ApiError.ofFinalRejection(
-                    "channel " + channel + " has exited; deposit to a new wallet instead"));
+                    ApiError.ofFinalRejection(
+                        "channel " + channel + " has exited; deposit to a new wallet instead"));
               }
             });
   }

@@ -1,8 +1,7 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.api.ClaimResult;
-import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
@@ -12,6 +11,7 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
@@ -195,7 +195,10 @@ final class LedgerOperations {
             timeout ->
                 order
                     .submit(timeout)
-                    .thenApply(it -> Optional.of(it).filter(unused -> it.status() != ClaimResult.Status.EXPIRED)),
+                    .thenApply(
+                        it ->
+                            Optional.of(it)
+                                .filter(unused -> it.status() != ClaimResult.Status.EXPIRED)),
             deadline);
     return Futures.emptyOn(ErrorCode.CLAIM_REJECTED, firstSubmission)
         .thenCompose(unused -> ledger.submitUntilFound(order::submit, findIncluded, deadline))

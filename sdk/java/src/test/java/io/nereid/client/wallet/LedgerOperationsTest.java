@@ -1,10 +1,5 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Address;
-import io.nereid.protocol.ledger.DepositOrder;
-import java.util.function.Supplier;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +9,11 @@ import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class LedgerOperationsTest {

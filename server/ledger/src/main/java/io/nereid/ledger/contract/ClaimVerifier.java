@@ -1,7 +1,5 @@
 package io.nereid.ledger.contract;
 
-import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.ledger.DatedOrder;
 import static io.nereid.protocol.core.VerificationException.require;
 
 import io.nereid.ledger.contract.Instruction.Debit;
@@ -28,6 +26,7 @@ import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Attestation;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ClosingTotals;
+import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.protocol.ledger.DepositBatch;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.KeyRegistry;
@@ -36,6 +35,7 @@ import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the checks of a claim that need no contract state but the zones' keys. Thread-safe. */
 public final class ClaimVerifier {

@@ -1,21 +1,20 @@
 package io.nereid.watchtower.audit;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongFunction;
-import java.util.function.Function;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.evidence.CheckpointEvidence;
 import io.nereid.watchtower.duty.Duties;
 import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHead;
-import io.nereid.watchtower.store.ZoneHistory;
 import io.nereid.watchtower.store.endpoint.PublicReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** This watchtower's own knowledge of the zones that are assigned to it. */
 public final class ReportSource {

@@ -1,11 +1,10 @@
 package io.nereid.watchtower.audit;
 
-import io.nereid.protocol.ledger.LedgerHead;
-import java.util.function.Predicate;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The best of the reports that a zone's three watchtowers have given for one cut. */

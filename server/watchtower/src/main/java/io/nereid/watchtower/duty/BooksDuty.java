@@ -30,10 +30,12 @@ final class BooksDuty {
             context.schedule().getRetryPeriod(),
             (_, callback) -> {
               ZoneHead head = findDueHead();
-              callback.accept(new Claims<>(
-                  head == null
-                      ? Map.of()
-                      : Map.of(context.zone(), new Claim.Settlement(head.block(), head.books()))));
+              callback.accept(
+                  new Claims<>(
+                      head == null
+                          ? Map.of()
+                          : Map.of(
+                              context.zone(), new Claim.Settlement(head.block(), head.books()))));
             });
   }
 

@@ -2,13 +2,11 @@ package io.nereid.watchtower.duty;
 
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.api.ClaimResult;
-import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.Metrics;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +112,8 @@ final class ClaimQueue<K> {
     }
     submittedCount += claimed.size();
     ledger.submit(
-        claimed.stream().map(claims.byKey()::get).toList(), results -> handleResults(claimed, results));
+        claimed.stream().map(claims.byKey()::get).toList(),
+        results -> handleResults(claimed, results));
   }
 
   private void handleResults(List<K> keys, List<ClaimResult> results) {

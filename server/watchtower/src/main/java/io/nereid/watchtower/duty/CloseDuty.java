@@ -56,8 +56,7 @@ final class CloseDuty {
             >= context.genesis().challengeWindow() / 2;
   }
 
-  private void buildClaims(
-      List<LinkSide> sides, Consumer<@Nullable Claims<LinkSide>> callback) {
+  private void buildClaims(List<LinkSide> sides, Consumer<@Nullable Claims<LinkSide>> callback) {
     // A link is received and netted in order, so its last transfer is unsettled if any is.
     Map<LinkSide, Long> lastSequences = new LinkedHashMap<>();
     sides.stream()

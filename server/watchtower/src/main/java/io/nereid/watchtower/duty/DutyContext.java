@@ -1,6 +1,5 @@
 package io.nereid.watchtower.duty;
 
-import java.time.Duration;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.Address;
@@ -14,6 +13,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,9 @@ record DutyContext(
     ZoneArchive archive,
     List<NodeId> watchtowers,
     Schedule schedule) {
-  /** On slow storage a whole batch would hold a read thread for minutes, and starve other duties. */
+  /**
+   * On slow storage a whole batch would hold a read thread for minutes, and starve other duties.
+   */
   private static final long MAX_READ_NANOS = Duration.ofMillis(250).toNanos();
 
   int zone() {

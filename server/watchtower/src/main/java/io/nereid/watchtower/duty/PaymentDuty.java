@@ -3,7 +3,6 @@ package io.nereid.watchtower.duty;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.ledger.Claim;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

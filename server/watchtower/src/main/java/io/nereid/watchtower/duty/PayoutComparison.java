@@ -1,12 +1,11 @@
 package io.nereid.watchtower.duty;
 
-import java.util.function.Consumer;
-import io.nereid.protocol.ledger.ExitTotals;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.store.ArchiveStatus;
 import io.nereid.watchtower.store.ZoneArchive;
@@ -17,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +146,8 @@ final class PayoutComparison {
             recordResult(batch.get(i), totals.get(i));
           }
           batch = List.of();
-          // Otherwise the next ledger block starts it, so a stream of credits costs one scan a block.
+          // Otherwise the next ledger block starts it, so a stream of credits costs one scan a
+          // block.
           if (!table.isComplete() || totals.size() < MIN_TABLE_BATCH) {
             startBatch();
           }

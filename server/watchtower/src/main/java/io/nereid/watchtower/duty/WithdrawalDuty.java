@@ -5,7 +5,6 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.ledger.Claim;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.nereid.watchtower.duty;
 
-import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.WatchtowerCredentials;

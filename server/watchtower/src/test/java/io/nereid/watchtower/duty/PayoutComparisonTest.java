@@ -1,10 +1,5 @@
 package io.nereid.watchtower.duty;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import io.nereid.protocol.ledger.ExitTotals;
-import io.nereid.protocol.core.PublicKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.watchtower.BlockId;
@@ -15,8 +10,10 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Simulation;
@@ -26,12 +23,15 @@ import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PayoutComparisonTest {
   private static final long CREDIT_PER_BLOCK = 100;
@@ -41,7 +41,8 @@ class PayoutComparisonTest {
   private final EventLoop loop = simulation.addClient("watchtower", _ -> {}).getLoop();
   private final Address channel =
       new Address(0, SigningKey.generate(simulation.getRandom()).getPublicKey());
-  private final PayoutComparison comparison = new PayoutComparison(loop, new CreditArchive(), new CreditTable());
+  private final PayoutComparison comparison =
+      new PayoutComparison(loop, new CreditArchive(), new CreditTable());
   private boolean isTableComplete = true;
   private int historyReadCount;
   private long syncedHeight = 2;

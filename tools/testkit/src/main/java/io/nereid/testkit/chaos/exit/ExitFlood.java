@@ -1,6 +1,5 @@
 package io.nereid.testkit.chaos.exit;
 
-import java.util.ArrayList;
 import io.nereid.client.rpc.Chain;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.protocol.core.Address;
@@ -10,6 +9,7 @@ import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Waits;
 import io.nereid.testkit.chaos.exit.CrowdWorkload.Crowd;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

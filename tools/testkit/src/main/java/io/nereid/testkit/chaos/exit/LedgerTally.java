@@ -108,7 +108,8 @@ final class LedgerTally {
         .filter(source -> source != zone)
         .mapToObj(source -> readCursors(source).links().get(zone))
         .allMatch(
-            link -> link.provenCount() >= link.totals().sentCount() && link.unsettled().signum() == 0);
+            link ->
+                link.provenCount() >= link.totals().sentCount() && link.unsettled().signum() == 0);
   }
 
   private long getFallbackWindow() {

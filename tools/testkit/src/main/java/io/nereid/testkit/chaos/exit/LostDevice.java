@@ -108,7 +108,8 @@ final class LostDevice extends CrowdScenario {
     Zones.destroyNodes(run, lostNodes);
     silenceZone(ZONE);
     long height = Objects.requireNonNull(unsettled.debit()).inclusion().header().height();
-    run.recordMeasurement("blocks_above_books", height - ledger.update().getZone(ZONE).booksHeight());
+    run.recordMeasurement(
+        "blocks_above_books", height - ledger.update().getZone(ZONE).booksHeight());
   }
 
   private static PaymentResult makePayment(Wallet payer, Wallet payee, long amount) {

@@ -1,11 +1,11 @@
 package io.nereid.testkit.chaos.exit;
 
-import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.ledger.contract.Contract;
 import io.nereid.cluster.ClusterOptions;
+import io.nereid.ledger.contract.Contract;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Waits;
 import io.nereid.testkit.chaos.exit.CrowdWorkload.Crowd;
@@ -120,8 +120,7 @@ class MassExit extends CrowdScenario {
         ledger.getExits().values().stream().mapToLong(it -> it.paidAt).max().orElseThrow();
     long payoutBlocks = Math.ceilDiv(ledger.getExits().size(), Contract.MAX_PAYOUTS_PER_BLOCK);
     run.recordMeasurement("payout_blocks", paidAt - dueAt + 1);
-    run.require(
-        head.getDisputes(ZONE).fallbackAt() == 0, "Attestation", "the fallback has begun");
+    run.require(head.getDisputes(ZONE).fallbackAt() == 0, "Attestation", "the fallback has begun");
     run.requireTiming(
         paidAt <= dueAt + payoutBlocks + PAYOUT_SLACK_BLOCKS,
         "InsideWindow",

@@ -40,7 +40,8 @@ class ExitScenariosIT {
           new Case("lost-credits", 2, 50, List.of("credits_above_books")),
           new Case("lost-device", 2, 50, List.of("blocks_above_books")),
           new Case("last-books", 2, 50, List.of("exits_paid_exactly", "last_blocks")),
-          new Case("exit-flood", 2, 60, List.of("exits_paid_exactly", "challenges", "paused_blocks")),
+          new Case(
+              "exit-flood", 2, 60, List.of("exits_paid_exactly", "challenges", "paused_blocks")),
           new Case("drain", 2, 3_600, List.of("missed_net_debit_cap", "withdrawals")),
           new Case(
               "lost-zone-rebuild",
