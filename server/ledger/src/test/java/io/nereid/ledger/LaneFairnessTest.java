@@ -76,6 +76,23 @@ class LaneFairnessTest {
   }
 
   @Test
+  void depositsKeepHalfOfEachBlockWhileOneOwnerTopsUpOwnExits() {
+    int channelCount = 600;
+    IntStream.range(0, channelCount).forEach(owner -> offer(createDispute(0, owner, true, 0)));
+    IntStream.range(0, 5).forEach(_ -> runBlock());
+    IntStream.range(0, 4_000)
+        .forEach(owner -> offer(createDeposit(TREASURY.getPublicKey(), createAddress(1, owner))));
+    for (int block = 0; block < 20; block++) {
+      for (int owner = 0; owner < channelCount; owner++) {
+        offer(ClaimQueueTest.createDispute(0, owner, false, 0, 2 + block));
+      }
+      assertThat(runBlock())
+          .filteredOn(Instruction.Deposit.class::isInstance)
+          .hasSizeGreaterThanOrEqualTo(90);
+    }
+  }
+
+  @Test
   void oneAccountsDepositsAreBoundedAndKeepNoOtherAccountOut() {
     Address flooder = Address.ofLedgerAccount(createAddress(0, 1).key());
     assertInNextBlock(createDeposit(TREASURY.getPublicKey(), flooder));
@@ -101,6 +118,28 @@ class LaneFairnessTest {
     }
     assertInNextBlock(createDeposit(TREASURY.getPublicKey(), createAddress(2, 0)));
     assertThat(contract.summarize().pool()).isEqualTo(Int128.of(10_001));
+  }
+
+  @Test
+  void paymentThatAFloodKeepsOutIsNotAnsweredAsDone() {
+    assertInNextBlock(createDispute(0, 0, true, 0));
+    assertThat(contract.tryApply(createPayments(100_000))).isTrue();
+
+    ClaimResult result = queue.offer(createPayments(1));
+    assertThat(result.status()).isEqualTo(ClaimResult.Status.REJECTED);
+    assertThat(result.message()).contains("already wait for a seal");
+  }
+
+  private Instruction createPayments(int count) {
+    Address channel = createAddress(0, 1);
+    return new Instruction.Payments(
+        IntStream.rangeClosed(1, count)
+            .mapToObj(
+                sequence ->
+                    new Instruction.Debit(
+                        new Provenance(0, 0, 1), createId(), channel, sequence, channel, 1, 0))
+            .map(debit -> new Instruction.Payment(debit, null, 0))
+            .toList());
   }
 
   private void offer(Instruction instruction) {

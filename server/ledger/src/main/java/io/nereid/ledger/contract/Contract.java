@@ -159,7 +159,7 @@ public final class Contract {
       case Instruction.Attested(Attestation attestation) -> checkAttestation(attestation);
       case Instruction.SetSlot change -> zones.get(zone).approvals.checkSlotChange(change);
       case Instruction.Payments(List<Instruction.Payment> payments) ->
-          payments.stream().anyMatch(deliveries::checkPayment);
+          deliveries.checkPayments(payments);
       case Dispute dispute -> checkDispute(zones.get(zone), dispute);
       case Instruction.RetireKey retire ->
           zones.get(zone).authority.checkRetirement(retire.generation());

@@ -62,8 +62,27 @@ final class Deliveries {
         sameZoneDebits.stream().flatMap(Deque::stream).toList());
   }
 
+  /** Rejects a claim that only the limit keeps out, so that its sender files it again. */
+  boolean checkPayments(List<Instruction.Payment> payments) {
+    if (payments.stream().anyMatch(this::checkPayment)) {
+      return true;
+    }
+    for (Instruction.Payment payment : payments) {
+      Instruction.Debit debit = payment.debit();
+      if (!isRecordable(payment)
+          && mayBeSealed(debit)
+          && getDeferred(debit).size() >= MAX_DEFERRED_PER_ZONE
+          && !getDeferred(debit).containsKey(debit.id())) {
+        throw new ClaimRejectedException(
+            "%d payments of zone %d already wait for a seal; file this one after it",
+            MAX_DEFERRED_PER_ZONE, debit.sender().zone());
+      }
+    }
+    return false;
+  }
+
   /** Returns whether {@link #addPayment} would change anything. */
-  boolean checkPayment(Instruction.Payment payment) {
+  private boolean checkPayment(Instruction.Payment payment) {
     Instruction.Debit debit = payment.debit();
     Incomes.Income income = getRecipient(debit).incomes.find(debit);
     if (income != null && (income.creditBlock() != null || payment.creditBlock() == null)) {

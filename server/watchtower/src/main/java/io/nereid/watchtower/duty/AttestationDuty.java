@@ -2,7 +2,6 @@ package io.nereid.watchtower.duty;
 
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ClaimResult;
-import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
@@ -32,12 +31,16 @@ final class AttestationDuty {
   /** Splits a claim's lookups between the read threads, and lets challenges run between them. */
   private static final int EXITS_PER_READ = 64;
 
+  /** A read scans the whole table, so it serves this many exits: those of 32 claims. */
+  private static final int EXITS_PER_SCAN = 32 * ExitTotals.MAX_PER_CLAIM;
+
   /** What an attestation depends on. The ledger forgets attestations when it changes. */
   private record Basis(BlockId head, List<ZoneKey> keys) {}
 
   private final DutyContext context;
   private final WatchtowerCredentials credentials;
   private final TotalsTable table;
+  private final ExitDuty exits;
   private final SigningKey key;
   private final int slot;
 
@@ -45,13 +48,20 @@ final class AttestationDuty {
   private boolean headAttested;
   private int attestedCount;
 
+  /** The totals of the exits from {@code preparedIndex}, at the head of {@code basis}. */
+  private List<ExitTotals> prepared = List.of();
+
+  private int preparedIndex;
+
   /** Sent at each block until the ledger reflects it. */
   private Claim.@Nullable Attested claim;
 
   private boolean busy;
   private long lookupCount;
 
-  AttestationDuty(DutyContext context, WatchtowerCredentials credentials, TotalsTable table) {
+  AttestationDuty(
+      DutyContext context, WatchtowerCredentials credentials, TotalsTable table, ExitDuty exits) {
+    this.exits = exits;
     this.table = table;
     this.context = context;
     this.credentials = credentials;
@@ -87,6 +97,7 @@ final class AttestationDuty {
       basis = current;
       headAttested = false;
       attestedCount = 0;
+      prepared = List.of();
       claim = null;
     }
     if (!holdsWholeChain(current.head(), disputes)) {
@@ -95,15 +106,18 @@ final class AttestationDuty {
     int firstIndex = Math.max(attestedCount, disputes.approvedExitCount());
     if (claim != null) {
       submitClaim(claim);
-    } else if (firstIndex < disputes.exitCount() || !(headAttested || disputes.isFrozen())) {
-      busy = true;
-      context
-          .ledger()
-          .fetchExits(
-              context.zone(),
-              firstIndex,
-              ExitTotals.MAX_PER_CLAIM,
-              page -> readTotals(current.head(), firstIndex, page.exits()));
+    } else if (firstIndex >= preparedIndex && firstIndex < preparedIndex + prepared.size()) {
+      signClaim(
+          current.head(),
+          firstIndex,
+          prepared.stream()
+              .skip(firstIndex - preparedIndex)
+              .limit(ExitTotals.MAX_PER_CLAIM)
+              .toList());
+    } else if (firstIndex < exits.getCount()) {
+      readTotals(current.head(), firstIndex);
+    } else if (!(headAttested || disputes.isFrozen())) {
+      signClaim(current.head(), firstIndex, List.of());
     }
   }
 
@@ -122,23 +136,29 @@ final class AttestationDuty {
         && status.actionableHeight() == head.height();
   }
 
-  private void readTotals(BlockId head, int firstIndex, List<ExitView> exits) {
+  private void readTotals(BlockId head, int firstIndex) {
+    busy = true;
+    List<Address> channels = exits.listChannels(firstIndex);
     table.readTotals(
-        exits.stream().map(exit -> exit.channel().key()).toList(),
+        channels.stream().limit(EXITS_PER_SCAN).map(Address::key).toList(),
         totals -> {
           if (totals == null) {
-            readTotalsFromHistory(head, firstIndex, exits);
+            readTotalsFromHistory(
+                head, firstIndex, channels.stream().limit(ExitTotals.MAX_PER_CLAIM).toList());
           } else {
-            signClaim(head, firstIndex, totals);
+            busy = false;
+            prepared = holdsWholeChain(head, context.getDisputes()) ? totals : List.of();
+            preparedIndex = firstIndex;
+            checkDue();
           }
         });
   }
 
   /** Serves while the table is being built, which takes as long as reading every block. */
-  private void readTotalsFromHistory(BlockId head, int firstIndex, List<ExitView> exits) {
-    lookupCount += exits.size();
-    List<List<ExitView>> parts =
-        exits.stream().gather(Gatherers.windowFixed(EXITS_PER_READ)).toList();
+  private void readTotalsFromHistory(BlockId head, int firstIndex, List<Address> channels) {
+    lookupCount += channels.size();
+    List<List<Address>> parts =
+        channels.stream().gather(Gatherers.windowFixed(EXITS_PER_READ)).toList();
     Map<Integer, List<ExitTotals>> results = new TreeMap<>();
     Runnable signIfComplete =
         () -> {
@@ -152,7 +172,6 @@ final class AttestationDuty {
                     .toList());
           }
         };
-    signIfComplete.run();
     for (int index = 0; index < parts.size(); index++) {
       int partIndex = index;
       context
@@ -160,7 +179,7 @@ final class AttestationDuty {
           .<List<ExitTotals>>read(
               history ->
                   parts.get(partIndex).stream()
-                      .map(exit -> readTotals(history, exit.channel()))
+                      .map(channel -> readTotals(history, channel))
                       .toList(),
               totals -> {
                 results.put(partIndex, totals == null ? List.of() : totals);

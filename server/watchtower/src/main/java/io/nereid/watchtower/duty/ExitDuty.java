@@ -60,7 +60,14 @@ final class ExitDuty {
     return exits.isEmpty();
   }
 
-  /** Returns the exiting channels after the first {@code skippedCount}. */
+  int getCount() {
+    return exits.size();
+  }
+
+  /**
+   * Returns the exiting channels in the order of their inclusion, after the first {@code
+   * skippedCount}.
+   */
   List<Address> listChannels(int skippedCount) {
     return skippedCount == exits.size()
         ? List.of()

@@ -37,7 +37,7 @@ final class ZoneDuties {
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);
     this.lateBlocks = new LateBlockDuty(context, exits);
-    this.attestations = new AttestationDuty(context, credentials, totals);
+    this.attestations = new AttestationDuty(context, credentials, totals, exits);
     this.closeRequests = new CloseDuty(context);
     EquivocationDuty equivocations = new EquivocationDuty(context);
     this.conflicts = new ConflictDetector(context, equivocations);
