@@ -22,6 +22,8 @@ Each run was stopped abruptly after its last block. The machine was a shared 32-
 
 The snapshot took 1.8 GB, and the log about 9 GB. The longest gap between two blocks was 875 ms and 362 ms.
 
+A later run used a real process with signature checks and HTTP, and peaked at 3.33 GiB. [The ledger's page](../docs/ledger.md#capacity) has its figures.
+
 Withdrawals and their known debits still live in ordinary maps, and grow with each withdrawal.
 
 ## Files

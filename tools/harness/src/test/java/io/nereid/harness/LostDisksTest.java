@@ -2,6 +2,8 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
@@ -52,6 +54,30 @@ class LostDisksTest extends ZoneFixture {
     replicas.forEach(ZoneFixture::wipeDisk);
     replicas.forEach(Host::start);
     simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void keepsARefusalAcrossARebuildWithClocksSetBack() {
+    ChannelView view = bob.readView();
+    pay(alice, bob, 100);
+    Submission refused =
+        bob.sign(
+            alice.address,
+            500,
+            1,
+            view.stateHash(),
+            view.totals().addCredit(500),
+            bob.getTime() + 29_000);
+    assertThat(bob.submit(refused)).isInstanceOf(Outcome.Refused.class);
+    pay(alice, bob, 400);
+    replicas.forEach(host -> host.setClockSkew(Duration.ofMinutes(-1)));
+    replicas.forEach(ZoneFixture::wipeDisk);
+    rebuildZone();
+
+    for (int attempt = 0; attempt < 30; attempt++) {
+      assertThat(bob.submit(refused)).isInstanceOf(Outcome.Refused.class);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.nereid.watchtower.duty;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
@@ -18,8 +16,10 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -226,7 +226,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
             firstFollowedHeight = lastFollowedHeight + 1;
           }
           finishOperation();
- onFinished.run();
+          onFinished.run();
         });
   }
 

@@ -31,9 +31,7 @@ final class ImpairedMassExit {
 
     @Override
     public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
-      return SlowHistoryAgent.installAgent(
-          super.configureCluster(cluster, directory),
-          directory);
+      return SlowHistoryAgent.installAgent(super.configureCluster(cluster, directory), directory);
     }
 
     @Override

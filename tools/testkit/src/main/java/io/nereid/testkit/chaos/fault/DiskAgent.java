@@ -51,10 +51,14 @@ public final class DiskAgent {
         instrumentation,
         FILE_CLASS,
         Map.of(
-            "java/nio/channels/FileChannel.read", code -> callWithPath(code, DiskAgent.class, "read"),
-            "java/nio/channels/FileChannel.write", code -> callWithPath(code, DiskAgent.class, "write"),
+            "java/nio/channels/FileChannel.read",
+                code -> callWithPath(code, DiskAgent.class, "read"),
+            "java/nio/channels/FileChannel.write",
+                code -> callWithPath(code, DiskAgent.class, "write"),
             "java/nio/channels/FileChannel.force",
-                code -> callAgent(code, DiskAgent.class, "force", "(Ljava/nio/channels/FileChannel;Z)V")));
+                code ->
+                    callAgent(
+                        code, DiskAgent.class, "force", "(Ljava/nio/channels/FileChannel;Z)V")));
     Agents.followSetting(faultsFile, Faults.class, setting -> faults = setting);
   }
 
@@ -96,7 +100,8 @@ public final class DiskAgent {
         "(Ljava/nio/channels/FileChannel;Ljava/nio/ByteBuffer;JLjava/nio/file/Path;)I");
   }
 
-  private static void callAgent(CodeBuilder code, Class<?> agent, String method, String descriptor) {
+  private static void callAgent(
+      CodeBuilder code, Class<?> agent, String method, String descriptor) {
     code.invokestatic(
         ClassDesc.of(agent.getName()), method, MethodTypeDesc.ofDescriptor(descriptor));
   }
