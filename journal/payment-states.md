@@ -60,3 +60,21 @@ numeric references. It is refused only if the file's rows differ in length, the 
 ## Outputs
 
 A list of protected file names would miss backups and other wallets. An output instead replaces only a file that starts like its own kind.
+
+## A check by someone who did not write it
+
+The old reproductions were run again, this time through a gateway, and the test table was read against the documents.
+
+| Fault | How it showed | Fix |
+| --- | --- | --- |
+| LibreOffice 7.4 changed 62 sample references in 56 ways, across four import settings. The wallet missed 35 | A real round trip. The earlier list of rewrites was written from memory | `SpreadsheetValues` lists every number, date and time that a cell may be. Arithmetic and error values are rejected. `wahr` to `TRUE` is still missed |
+| A moved key paid an invoice again from a new store | Only a deposit or a restore searched the other zones | Each store searches once, before its first payment. It costs 2.5 KB for one other zone in TypeScript |
+| A Java till never reported a lost zone, and an exit filed no proofs | A gateway serves pages and evidence from the watchtowers. Every test of an outage had run without one | Only the view, which needs the leader, counts as the zone's answer |
+| Java showed a paid exit as balance | The scenario table, on a loaded machine: the zone learns of a payout later than the ledger | It asks the ledger, as TypeScript did |
+| A clock that was 3 minutes off misdated invoices | Only a rejected token corrected the clock, and tokens allow 5 minutes | An invoice reads `/v1/time`, at most once a minute |
+
+For rewrites, a rule without any knowledge of formats was considered: stop at any reference of digits in a new notation, with an amount that the recipient
+was already paid. It misses nothing, but blocks a payroll that changes its notation, and cannot name the original row.
+
+`till-outage.test.ts` had failed once because a replica's process was gone. Fourteen runs at load averages of 100 to 200 logged no warning, so the
+cause is unknown. A stopped process cannot exit by itself: the replica ended before the pause, or something killed it. The error now includes its log.
