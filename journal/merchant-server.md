@@ -36,3 +36,40 @@ version's cost. A file is now synced once.
 
 With both changes, three 14 s runs on a quiet 32-core machine had a p99 of 44 to 77 ms before the kill, and takeovers of 0.2 to 0.5 s. The machine differs, so
 the gain of these two changes by themselves is not known.
+
+## A paused leader could pay a failed refund
+
+A successor waited 50 s before it reported `failed`. A leader that stopped between storing an attempt and signing it, for longer than that, then signed a
+fresh transfer: the wallet dates a transfer when it signs.
+
+| Option | Verdict |
+| --- | --- |
+| Check the lease before each signature | Rejected on paper. The pause can follow the check. |
+| Store each signed transfer under the fence before it is sent | Rejected on paper. It is correct, but adds a commit to each payment and to each re-signing. |
+| A successor takes the next sequence with a transfer of its own | Rejected on paper. The former leader reads the new head and signs again. |
+| The attempt's transaction stores a latest expiry, in zone time, and the wallet signs nothing beyond it | Chosen. The zone enforces it, and a successor fails a payment only after a view shows a later block time. |
+
+The limit is 10 s ahead, and a view may lead its block by 10 s, so `failed` waits about 20 s after a takeover. A wrong clock only delays payments. A limit of 0
+makes an attempt a pure lookup, so a revoked API key now also cancels payments that have had an attempt. Those had been retried without end.
+
+## The leader's transactions
+
+A profile of a catch-up at 19,300/s showed the credit reader blocked for half of the time, behind one thread that alternated with one PostgreSQL backend: 2.1 s in 10
+inserting events, 1.9 s updating invoices and about 2 s in Java.
+
+| Change | Gain by itself |
+| --- | --- |
+| One `UPDATE ... RETURNING` matches and pays invoices, instead of a select and an update | Not measured alone |
+| Invoices commit in their own stage, under a second fence row, ahead of the events | Not measured alone. Their backend CPU is 10-16 us a credit, and the events' 9-12 us, so overlapping them can at most double the rate. It adds a commit to each credit's latency |
+| Refunds and payout rows have separate transactions, of at most 96 rows | Not measured alone |
+| `force_generic_plan` | 8-35% less backend CPU. Dropped: `EXPLAIN` showed that the plan for an empty or tiny table scans all invoices, and it stays cached until the next `ANALYZE`. Plans are now always custom |
+
+These runs shared 32 cores with other work, so they rank nothing. Each recorded every order once, except that the last was stopped early.
+
+| Version | Load average | Orders before the kill | Refunds | Catch-up | Restart |
+| --- | --- | --- | --- | --- | --- |
+| Before | 80-130 | p50 58 ms, p99 159 ms | p99 179 ms, 100,000 rows | 19,300/s for 400,000 | 3.8 s |
+| One update, separate refunds, generic plans | 130-240 | p50 69 ms, p99 246 ms | p99 1,246 ms, 200,000 rows | 17,500/s for 2,000,000, in 1.3 GiB | 5.7 s with 10 million rows |
+| The same with the invoice stage and automatic plans | 160-320 | p50 96 ms, p99 504 ms | | | |
+
+The refunds' 1.2 s is not explained. PostgreSQL ran at a lower CPU priority than the other processes in the first two runs.

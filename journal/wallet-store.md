@@ -25,7 +25,7 @@ The key is the recipient and the reference, not the reference alone. Two merchan
 
 ## The index
 
-Only the chosen design was built; the others were estimated.
+Of these, only the chosen design was built; the others were estimated. [SQLite](#against-sqlite) was built later.
 
 | Option | Open | Lookup | Drawback |
 | --- | --- | --- | --- |
@@ -45,6 +45,24 @@ Measured on a 32-core virtual machine under other load (load average 30 to 75):
 - 100,000 payouts took 19.8 s and 20.9 s. The next 900,000 took 262 s, with a busier machine.
 - Repeating the 100,000, all paid, took 14.7 s and 17.5 s. I expected a few seconds. The profile shows
   the trie's file reads: each row makes four lookups in entries that have left the node cache. A larger cache helped little ([users' calls](user-calls.md)).
+
+## Against SQLite
+
+Commit 3ee9b26c puts SQLite behind `KeyValueLog`, with `-Dnereid.sqliteStore=FILE`: WAL, full syncs, group commits off the event loop, and reused rows for the
+transfers in flight. Both stores ran through the CLI, alternately, on one development cluster. The load average was 165 to 240 on 32 cores, so CPU time says more than wall time.
+
+| Command | Trie: wall; CPU | SQLite: wall; CPU |
+| --- | --- | --- |
+| Three payouts of 100,000 rows | 75, 61, 54 s; 30, 34, 30 s | 70, 55, 85 s; 39, 35, 42 s |
+| Their reruns, all paid | 20, 19, 18 s; 16, 16, 16 s | 21, 16, 15 s; 15, 13, 13 s |
+| Five `pay` after 300,000 payments | 3.4 to 4.9 s; 2.6 to 3.5 s | 3.4 to 5.7 s; 2.6 to 3.4 s |
+| The store after them | 828 MB | 617 MB |
+
+The trie is not several times faster anywhere, so speed would not justify it. It stays because the SDK must need no native library and take under 10 MB. SQLite's driver is
+a native library in a 12 MB jar, and the SDK has 0.3 MB to spare. SQLite for the CLI alone would give one wallet directory two formats, of which the SDK could open one.
+The simulator also could not cut SQLite's power at each disk operation.
+
+SQLite still needs 2.1 KB a payment against 2.8 KB, so most of the store is the receipts themselves, and reclaiming the trie's garbage would save about a quarter.
 
 ## Expiry uses the zone's clock
 

@@ -44,7 +44,7 @@ public final class Database implements AutoCloseable {
       config.addDataSourceProperty("socketTimeout", "30");
       // A plan that was cached while a table was small would keep scanning all of it.
       config.setConnectionInitSql(
-          "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off; SET application_name = '"
+          "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off; SET plan_cache_mode = force_custom_plan; SET application_name = '"
               + clientName
               + "'");
     } else {

@@ -44,14 +44,14 @@ public record Invoices(Sql sql) {
    */
   public Map<String, StoredInvoice> payInvoices(List<Credit> credits) {
     Map<String, StoredInvoice> paid = new HashMap<>();
-    // A test for 'OPEN' would let the planner scan the index of open invoices.
+    // With a plain test for 'OPEN', old statistics would make the planner scan the open invoices.
     // An invoice has one amount, and a later credit is no more timely, so at most one row matches
     // it.
     Set<Map.Entry<String, Long>> seen = new HashSet<>();
     sql.queryRows(
             """
         UPDATE invoices SET status = 'PAID', payment_sequence = credit.column4 FROM (VALUES :rows) AS credit
-        WHERE reference = credit.column1 AND amount = credit.column2 AND expires_at >= credit.column3 AND payment_sequence IS NULL AND status <> 'EXPIRED'
+        WHERE reference = credit.column1 AND expires_at >= credit.column3 AND amount = CASE status WHEN 'OPEN' THEN credit.column2 END
         RETURNING reference, amount, description, expires_at, status, payment_sequence
         """,
             credits.stream()
@@ -72,9 +72,11 @@ public record Invoices(Sql sql) {
    * timeMillis}.
    */
   public List<StoredInvoice> expireInvoices(long timeMillis, int limit) {
+    // Waits for a concurrent payInvoices.
+    sql.update("UPDATE invoice_fence SET epoch = epoch");
     return sql.query(
         """
-        UPDATE invoices SET status = 'EXPIRED' WHERE payment_sequence IS NULL AND reference IN (
+        UPDATE invoices SET status = 'EXPIRED' WHERE reference IN (
           SELECT reference FROM invoices WHERE status = 'OPEN' AND expires_at < ? ORDER BY expires_at LIMIT ?)
         RETURNING *
         """,

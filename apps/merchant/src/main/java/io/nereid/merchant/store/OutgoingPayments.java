@@ -126,8 +126,13 @@ public record OutgoingPayments(Sql sql) {
    */
   public void finishAttempts(
       List<OutgoingPayment> payments, ToLongFunction<OutgoingPayment> retryTime) {
-    sql.updateEach(
-        "UPDATE outgoing_payments SET status = ?, reason = ?, transfer_id = ?, due_at = ? WHERE request_id = ? AND kind = ? AND row_index = ?",
+    sql.updateRows(
+        """
+        UPDATE outgoing_payments
+        SET status = outcome.column1, reason = outcome.column2, transfer_id = outcome.column3, due_at = CAST(outcome.column4 AS BIGINT)
+        FROM (VALUES :rows) AS outcome
+        WHERE request_id = outcome.column5 AND kind = outcome.column6 AND row_index = outcome.column7
+        """,
         payments,
         payment ->
             new Object[] {

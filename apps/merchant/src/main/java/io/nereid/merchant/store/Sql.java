@@ -91,20 +91,6 @@ public record Sql(Connection connection) {
     return values;
   }
 
-  /** Runs {@code statement} once for each of {@code items}, in one round trip. */
-  public <T> void updateEach(
-      String statement, List<T> items, Function<T, @Nullable Object[]> toParameters) {
-    try (PreparedStatement prepared = connection.prepareStatement(statement)) {
-      for (T item : items) {
-        bindParameters(prepared, toParameters.apply(item));
-        prepared.addBatch();
-      }
-      prepared.executeBatch();
-    } catch (SQLException e) {
-      throw new StoreException(e);
-    }
-  }
-
   static @Nullable Long readNullableLong(ResultSet row, String column) throws SQLException {
     long value = row.getLong(column);
     return row.wasNull() ? null : value;
