@@ -305,6 +305,20 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/LedgerHead' } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/topology:
+    get:
+      operationId: getTopology
+      tags: [zone, watchtower, ledger]
+      description: >-
+        Read the newest topology that the operator has signed. The answer is not_found if it has no higher revision than after.
+      parameters:
+        - { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/SignedTopology' } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/claims:
     post:
       operationId: submitClaim

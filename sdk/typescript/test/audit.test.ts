@@ -117,7 +117,7 @@ for (const [name, applyChange, expected] of validCuts) {
   test(`the audit accepts ${name}`, () => {
     const cut = createCut();
     applyChange(cut);
-    const result = checkAuditTerms(cut.proof);
+    const result = checkAuditTerms(cut.proof, 2);
     assert.deepEqual(result, { ...result, ...expected });
   });
 }
@@ -142,6 +142,11 @@ const invalidCuts: [string, Change, RegExp][] = [
   ['a checkpoint of an earlier epoch', ({ first }) => first.checkpoint.nextEpoch--, /does not close/],
   ['a block before the settled books', ({ first }) => (first.header.height = 1n), /below its books_height/],
   ['books without every peer', ({ first }) => first.books.peers.shift(), /peer count is 1/],
+  [
+    'books with a zone that the ledger lacks',
+    ({ first }) => first.books.peers.push(...first.books.peers),
+    /peer count is 4/,
+  ],
   ['an overpaid exit', ({ first }) => first.statement.exits.overpaidTotal++, /overpaid_total is 1/],
 ];
 
@@ -149,6 +154,6 @@ for (const [name, applyChange, expected] of invalidCuts) {
   test(`the audit rejects ${name}`, () => {
     const cut = createCut();
     applyChange(cut);
-    assert.throws(() => checkAuditTerms(cut.proof), expected);
+    assert.throws(() => checkAuditTerms(cut.proof, 2), expected);
   });
 }

@@ -11,7 +11,7 @@ function createGroup(responses: Record<string, () => Response>) {
     requestedUrls.push(url);
     return Promise.resolve(responses[url]?.() ?? new Response('unexpected URL', { status: 400 }));
   };
-  return { group: new NodeGroup(Object.keys(responses), fetch), requestedUrls };
+  return { group: new NodeGroup({ listUrls: () => Object.keys(responses) }, fetch), requestedUrls };
 }
 
 const createRedirect = (leaderUrl: string) =>
@@ -65,7 +65,7 @@ test('calls with short timeouts leave a silent node', async () => {
     controller.abort();
     throw new Error('aborted');
   };
-  const group = new NodeGroup(['silent', 'working'], fetch);
+  const group = new NodeGroup({ listUrls: () => ['silent', 'working'] }, fetch);
   await assert.rejects(group.fetchValue(keepBytes, { path: '', signal: controller.signal }));
   assert.deepEqual(await group.streamChunks(request).next(), { done: false, value: new Uint8Array() });
 });

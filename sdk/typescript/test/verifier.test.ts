@@ -93,7 +93,7 @@ test('the audit arithmetic rejects inconsistent terms even if they are signed', 
   for (const [path, mutated] of mutations) {
     // The ledger's summary has no count of deposits to compare with.
     if (path.endsWith('ledger/received_count')) continue;
-    assert.throws(() => checkAuditTerms(AuditProof.fromJson(mutated)), VerificationError, path);
+    assert.throws(() => checkAuditTerms(AuditProof.fromJson(mutated), 2), VerificationError, path);
   }
 });
 

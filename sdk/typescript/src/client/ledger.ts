@@ -1,4 +1,4 @@
-import { type Address, address, parseAddress } from '../encoding/address.js';
+import { type Address, address, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import { checkField, type Codec } from '../encoding/codec.js';
 import { hash, type Hex, publicKey } from '../encoding/primitives.js';
 import { InputError } from '../errors.js';
@@ -45,7 +45,7 @@ export class Ledger {
   /** Resolves once the ledger has paid the withdrawal whose evidence is `debit`. */
   async waitForWithdrawal(debit: DebitEvidence, options: CallOptions = {}): Promise<void> {
     const { sender, recipient } = debit.transfer.terms;
-    if (parseAddress(recipient).zone < this.network.genesis.zones.length) {
+    if (parseAddress(recipient).zone !== LEDGER_ZONE) {
       throw new InputError(`the recipient ${recipient} is not a ledger account`, 'debit');
     }
     const path = `/v1/withdrawals/${parseAddress(sender).zone}/${debit.linkSequence}`;

@@ -15,7 +15,8 @@ import { Wallet, type WalletOptions } from '../wallet/wallet.js';
 import { Channel } from './channel.js';
 import type { CallOptions } from './deadline.js';
 import { Ledger } from './ledger.js';
-import { ClientConfig, type ClientOptions, Network } from './network.js';
+import { type ClientOptions, Network } from './network.js';
+import { ClientConfig } from './topology.js';
 
 export type ChannelOptions = {
   readonly key: SigningKey;

@@ -1,32 +1,17 @@
-import { list, optional, struct, type ValueOf } from '../encoding/codec.js';
-import { text } from '../encoding/primitives.js';
 import { InputError, ZoneSealedError } from '../errors.js';
-import { Genesis, LedgerHead } from '../protocol/ledger-types.js';
+import { type Genesis, LedgerHead } from '../protocol/ledger-types.js';
 import { Verifier } from '../protocol/verifier.js';
 import { type CallOptions, ignoreTimeout, runWithDeadline, sleep } from './deadline.js';
 import type { Fetch } from './http.js';
 import { NetworkClock } from './network-clock.js';
-import { NodeGroup } from './node-group.js';
+import { type GroupOptions, NodeGroup } from './node-group.js';
+import { type ClientConfig, MAX_ZONE_COUNT, TopologyFollower, type TopologyOptions } from './topology.js';
 
-/** The content of `client.json`, which `nereid init` and `nereid dev` write. */
-export const ClientConfig = struct({
-  genesis: Genesis,
-  topology: struct({
-    nodes: list(struct({ name: text, url: text })),
-    zoneWatchtowers: list(list(text)),
-    gateways: optional(list(struct({ url: text, streamUrl: text }))),
-  }),
-  caCertificate: optional(text),
-});
-export type ClientConfig = ValueOf<typeof ClientConfig>;
-
-export interface ClientOptions {
+export interface ClientOptions extends TopologyOptions {
   /** The default limit of a call, retries included: 30 s. */
   readonly timeoutMillis?: number;
   /** Replaces the global `fetch`, for example to use a proxy. */
   readonly fetch?: Fetch;
-  /** False calls the nodes directly, although `client.json` lists gateways. */
-  readonly useGateways?: boolean;
 }
 
 export interface SingleWatchtower {
@@ -52,6 +37,8 @@ const STREAM_IDLE_MILLIS = { gateway: 45_000, replica: 15_000 };
 const GATEWAY_IDLE_MILLIS = 5000;
 const MAX_SEAL_CHECK_WAIT_MILLIS = 1000;
 const SEAL_CHECK_INTERVAL_BLOCKS = 5;
+const ZONE_COUNT_TIMEOUT_MILLIS = 6000;
+const WATCHTOWER_INDICES = [0, 1, 2];
 
 /** The nodes of one network and its verifiers, shared by a client's channels and wallets. */
 export class Network {
@@ -62,69 +49,51 @@ export class Network {
   readonly answerVerifier: Verifier;
   readonly clock = new NetworkClock(() => this.#headSources);
   readonly timeoutMillis: number;
-  readonly streamIdleMillis: number;
+  readonly topology: TopologyFollower;
   readonly ledger: NodeGroup;
   readonly watchtowers: NodeGroup;
   readonly #headSources: NodeGroup;
-  readonly #zones: readonly ZoneNodes[];
+  readonly #fetch: Fetch;
+  readonly #zones: (ZoneNodes | undefined)[] = [];
   #head: LedgerHead | undefined;
   #nextSealCheckAt = -Infinity;
 
-  constructor({ genesis, topology }: ClientConfig, options: ClientOptions) {
-    const fetchResponse: Fetch = options.fetch ?? ((url, init) => fetch(url, init));
-    const listUrls = (description: string, isMember: (name: string) => boolean): string[] => {
-      const urls = topology.nodes.filter(({ name }) => isMember(name)).map(({ url }) => url);
-      if (urls.length === 0) throw new InputError(`no node is ${description}`, 'topology.nodes');
-      return urls;
-    };
-    const ledgerUrls = listUrls('the ledger', (name) => name === 'ledger');
-    const watchtowerUrls = listUrls('a watchtower', (name) => name.startsWith('watchtower-'));
-    // Each client starts at a random gateway. An exit must not depend on one, so the nodes follow them.
-    const gateways = shuffle(options.useGateways === false ? [] : (topology.gateways ?? []));
-    const gatewayUrls = gateways.map(({ url }) => url);
-    const groupOptions = gateways.length > 0 ? { idleTimeoutMillis: GATEWAY_IDLE_MILLIS } : {};
-    const createPublicGroup = (urls: readonly string[]) =>
-      new NodeGroup([...gatewayUrls, ...urls], fetchResponse, groupOptions);
+  constructor(config: ClientConfig, options: ClientOptions) {
+    const { genesis } = config;
+    this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
+    const topology = (this.topology = new TopologyFollower(config, this.#fetch, options));
     this.genesis = genesis;
     this.timeoutMillis = options.timeoutMillis ?? 30_000;
-    this.streamIdleMillis = STREAM_IDLE_MILLIS[gateways.length > 0 ? 'gateway' : 'replica'];
-    this.ledger = createPublicGroup(ledgerUrls);
-    this.watchtowers = createPublicGroup(watchtowerUrls);
-    this.#headSources = createPublicGroup([...ledgerUrls, ...watchtowerUrls]);
-    this.#zones = genesis.zones.map((_, zone) => {
-      const createZoneGroup = (urls: readonly string[]) =>
-        new NodeGroup(urls, fetchResponse, {
-          ...groupOptions,
-          onOutage: (signal) => this.#checkSeal(zone, signal),
-        });
-      const replicas = createZoneGroup(
-        gateways.length > 0
-          ? gatewayUrls
-          : listUrls(`a replica of zone ${zone}`, (name) => name.startsWith(`zone-${zone}-`)),
-      );
-      const urls = listUrls(
-        `a watchtower of zone ${zone}`,
-        (name) => topology.zoneWatchtowers[zone]?.includes(name) ?? false,
-      );
-      return {
-        replicas,
-        streams: gateways.length > 0 ? createZoneGroup(gateways.map(({ streamUrl }) => streamUrl)) : replicas,
-        watchtowers: createPublicGroup(urls),
-        singleWatchtowers: urls.flatMap((url, index) =>
-          [[url], gatewayUrls]
-            .filter(({ length }) => length > 0)
-            .map((route) => ({ nodes: new NodeGroup(route, fetchResponse, groupOptions), index })),
-        ),
-      };
-    });
+    const createPublicGroup = (...namePrefixes: string[]) =>
+      this.#createGroup(() => [
+        ...topology.listGatewayUrls(),
+        ...namePrefixes.flatMap((prefix) => topology.listNodeUrls(prefix)),
+      ]);
+    this.ledger = createPublicGroup('ledger');
+    this.watchtowers = createPublicGroup('watchtower-');
+    this.#headSources = createPublicGroup('ledger', 'watchtower-');
     this.verifier = new Verifier(genesis, () => this.fetchHead());
     this.answerVerifier = new Verifier(genesis, () => this.fetchHead(), { refreshesInBackground: true });
   }
 
+  get streamIdleMillis(): number {
+    return STREAM_IDLE_MILLIS[this.topology.gateways.length > 0 ? 'gateway' : 'replica'];
+  }
+
+  /** The first request to a zone that the topology lacks asks for a newer one. */
   getZone(zone: number): ZoneNodes {
-    const nodes = this.#zones[zone];
-    if (!nodes) throw new InputError(`expected 0 to ${this.#zones.length - 1}, got ${zone}`, 'zone');
-    return nodes;
+    if (!Number.isInteger(zone) || zone < 0 || zone >= MAX_ZONE_COUNT)
+      throw new InputError(`expected 0 to ${this.topology.zoneCount - 1}, got ${zone}`, 'zone');
+    return (this.#zones[zone] ??= this.#createZoneNodes(zone));
+  }
+
+  /** Returns the zones that the ledger has registered, or the known ones if nobody says. */
+  async listZones(signal: AbortSignal): Promise<number[]> {
+    const head = await ignoreTimeout(
+      this.fetchHead({ signal, timeoutMillis: ZONE_COUNT_TIMEOUT_MILLIS }),
+      signal,
+    );
+    return [...Array(head?.summary.zones.length ?? this.topology.zoneCount).keys()];
   }
 
   runCall<T>(options: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
@@ -155,6 +124,39 @@ export class Network {
     return this.isKnownSealed(zone);
   }
 
+  #createGroup(listUrls: () => readonly string[], zone?: number, options: GroupOptions = {}): NodeGroup {
+    const idleTimeout = this.topology.gateways.length > 0 ? { idleTimeoutMillis: GATEWAY_IDLE_MILLIS } : {};
+    return new NodeGroup(this.topology.bindUrls(listUrls, zone), this.#fetch, { ...idleTimeout, ...options });
+  }
+
+  #createZoneNodes(zone: number): ZoneNodes {
+    const { topology } = this;
+    const hasGateways = topology.gateways.length > 0;
+    const createZoneGroup = (field: 'url' | 'streamUrl') =>
+      this.#createGroup(
+        () =>
+          topology.gateways.length > 0
+            ? topology.gateways.map((gateway) => gateway[field])
+            : topology.listNodeUrls(`zone-${zone}-`),
+        zone,
+        { onOutage: (signal) => this.#checkSeal(zone, signal) },
+      );
+    const replicas = createZoneGroup('url');
+    return {
+      replicas,
+      streams: hasGateways ? createZoneGroup('streamUrl') : replicas,
+      watchtowers: this.#createGroup(
+        () => [...topology.listGatewayUrls(), ...topology.listWatchtowerUrls(zone)],
+        zone,
+      ),
+      singleWatchtowers: WATCHTOWER_INDICES.flatMap((index) =>
+        [() => topology.listWatchtowerUrls(zone).slice(index, index + 1), () => topology.listGatewayUrls()]
+          .slice(0, hasGateways ? 2 : 1)
+          .map((listUrls) => ({ nodes: this.#createGroup(listUrls, zone), index })),
+      ),
+    };
+  }
+
   isKnownSealed(zone: number): boolean {
     return (this.#head?.summary.zones[zone]?.sealedAt ?? 0n) > 0n;
   }
@@ -178,11 +180,4 @@ export class Network {
     const intervalMillis = SEAL_CHECK_INTERVAL_BLOCKS * this.genesis.blockIntervalMillis;
     this.#nextSealCheckAt = performance.now() + (signal?.aborted ? 0 : intervalMillis);
   }
-}
-
-function shuffle<T>(values: readonly T[]): T[] {
-  return values
-    .map((value) => ({ value, rank: Math.random() }))
-    .sort((first, second) => first.rank - second.rank)
-    .map(({ value }) => value);
 }

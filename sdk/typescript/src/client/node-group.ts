@@ -31,6 +31,15 @@ export interface NodeRequest {
   readonly idleTimeoutMillis?: number;
 }
 
+/** The base URLs of a group, which may change. */
+export interface UrlSource {
+  listUrls(): readonly string[];
+  /** Resolves once there are URLs, or rejects if there will be none. */
+  discover?(signal: AbortSignal | undefined): Promise<void>;
+  /** Looks in the background for nodes that have moved. */
+  refresh?(signal?: AbortSignal): void;
+}
+
 export interface GroupOptions {
   readonly idleTimeoutMillis?: number;
   /** Runs before each retry of a lasting failure, and may reject to end the retries. */
@@ -46,9 +55,10 @@ export class NodeGroup {
   #index = 0;
   #failingSince = 0;
   #timeoutCount = 0;
+  #hasUnreachableNode = false;
 
   constructor(
-    private readonly urls: readonly string[],
+    private readonly source: UrlSource,
     private readonly fetch: Fetch,
     private readonly options: GroupOptions = {},
   ) {}
@@ -68,7 +78,7 @@ export class NodeGroup {
       const index = this.#index;
       try {
         const body = await collectChunks(this.streamChunks(request));
-        const value = decodeAnswer(`the answer of ${this.urls[index] ?? ''}`, () => decodeBody(body));
+        const value = decodeAnswer(`the answer of ${this.#getUrl(index)}`, () => decodeBody(body));
         this.reportSuccess();
         return value;
       } catch (error) {
@@ -83,8 +93,9 @@ export class NodeGroup {
 
   /** Makes one attempt. After a transient failure, the next attempt goes to another node. */
   async *streamChunks(request: NodeRequest): AsyncGenerator<Uint8Array> {
+    if (this.source.listUrls().length === 0) await this.source.discover?.(request.signal);
     const index = this.#index;
-    const url = `${this.urls[index] ?? ''}${request.path}`;
+    const url = `${this.#getUrl(index)}${request.path}`;
     // If several nodes in turn were too slow, the link is. A handshake shows no progress to wait on.
     const slowLinkMillis = IDLE_TIMEOUT_MILLIS * Math.min(Math.max(this.#timeoutCount - 1, 0), 3);
     const idleMillis =
@@ -123,7 +134,7 @@ export class NodeGroup {
         );
       } else if (isUnanswered && index === this.#index && performance.now() - startTime >= OUTAGE_MILLIS) {
         // Otherwise calls with short timeouts would never leave a silent node.
-        this.#index = (index + 1) % this.urls.length;
+        this.#index = (index + 1) % this.source.listUrls().length;
       }
       throw error;
     } finally {
@@ -133,6 +144,8 @@ export class NodeGroup {
   }
 
   reportSuccess(): void {
+    if (this.#hasUnreachableNode) this.source.refresh?.();
+    this.#hasUnreachableNode = false;
     this.lastFailure = undefined;
     this.#timeoutCount = Math.max(this.#timeoutCount - 0.25, 0);
   }
@@ -142,19 +155,28 @@ export class NodeGroup {
     if (error === this.lastFailure) return;
     if (!this.lastFailure) this.#failingSince = performance.now();
     this.lastFailure = error;
+    this.#hasUnreachableNode ||= error instanceof ConnectionError;
     if (failedIndex !== this.#index || hasErrorCode(error, 'overloaded')) return;
     // Read tokens go only to configured nodes, whatever URL a node names.
-    const leaderIndex = error instanceof ApiError ? this.urls.indexOf(error.body.leaderUrl ?? '') : -1;
-    this.#index = leaderIndex >= 0 ? leaderIndex : (failedIndex + 1) % this.urls.length;
+    const urls = this.source.listUrls();
+    const leaderIndex = error instanceof ApiError ? urls.indexOf(error.body.leaderUrl ?? '') : -1;
+    this.#index = leaderIndex >= 0 ? leaderIndex : (failedIndex + 1) % Math.max(urls.length, 1);
   }
 
   /** Waits before the next attempt: exponentially longer, or as long as the node asked. */
   async backOff(attemptIndex: number, error: Error, signal: AbortSignal | undefined): Promise<void> {
-    if (this.lastFailure && performance.now() - this.#failingSince >= OUTAGE_MILLIS)
+    if (this.lastFailure && performance.now() - this.#failingSince >= OUTAGE_MILLIS) {
+      if (this.#hasUnreachableNode) this.source.refresh?.(signal);
       await this.options.onOutage?.(signal);
+    }
     const body = error instanceof ApiError ? error.body : undefined;
     const delayMillis = attemptIndex < FAST_RETRY_COUNT ? Math.min(2 ** attemptIndex, 250) : 1000;
     const requestedMillis = body?.leaderUrl === undefined ? (body?.retryAfterMillis ?? 0) : 0;
     await sleep(Math.max(delayMillis * (0.5 + Math.random() / 2), requestedMillis), signal, error);
+  }
+
+  #getUrl(index: number): string {
+    const urls = this.source.listUrls();
+    return urls[index % urls.length] ?? '';
   }
 }

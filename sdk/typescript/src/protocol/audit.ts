@@ -69,7 +69,7 @@ interface ZoneInCut {
 const UNUSED_LINK: LinkTotals = { sentCount: 0n, sentAmount: 0n, receivedCount: 0n, receivedAmount: 0n };
 
 /** Returns the terms of `proof`, or throws a `VerificationError` that names the first violated rule. */
-export function checkAuditTerms(proof: AuditProof): AuditResult {
+export function checkAuditTerms(proof: AuditProof, genesisZoneCount: number): AuditResult {
   const { epoch, ageBlocks, ledger, latestLedger } = proof;
   const { pool, zones: accounts } = ledger.summary;
   requireEqual("the audit's version", proof.version, PROOF_VERSION);
@@ -80,7 +80,12 @@ export function checkAuditTerms(proof: AuditProof): AuditResult {
   const cut = proof.zones.map((statement, index) => {
     const account = accounts[index] as ZoneAccount;
     const zone = { index, account, statement, books: getBooks(statement, accounts.length) };
-    requireEqual(`zone ${index}'s peer count`, zone.books.peers.length, accounts.length);
+    // The books name a zone that was added later from the first transfer to or from it.
+    const peerCount = zone.books.peers.length;
+    requireEvidence(
+      peerCount >= genesisZoneCount && peerCount <= accounts.length,
+      `zone ${index}'s peer count is ${peerCount}, expected ${genesisZoneCount} to ${accounts.length}`,
+    );
     checkPosition(zone, epoch);
     checkBooks(index, zone.books);
     return zone;
@@ -250,8 +255,8 @@ function computeRemainder(zone: ZoneInCut, cut: readonly ZoneInCut[]): Liabiliti
 }
 
 function computeInFlight(sender: ZoneInCut, recipient: ZoneInCut): bigint {
-  const { sentCount, sentAmount } = sender.books.peers[recipient.index] as LinkTotals;
-  const { receivedCount, receivedAmount } = recipient.books.peers[sender.index] as LinkTotals;
+  const { sentCount, sentAmount } = sender.books.peers[recipient.index] ?? UNUSED_LINK;
+  const { receivedCount, receivedAmount } = recipient.books.peers[sender.index] ?? UNUSED_LINK;
   const reclaimed = sender.account.reclaimed.find(({ recipientZone }) => recipientZone === recipient.index);
   const count = sentCount - receivedCount - (reclaimed?.count ?? 0n);
   const amount = sentAmount - receivedAmount - (reclaimed?.amount ?? 0n);

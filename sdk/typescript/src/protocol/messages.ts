@@ -31,6 +31,7 @@ export const Tag = {
   DISPUTE_SUMMARY: 0x40,
   EXIT_ATTESTATION: 0x43,
   DATED_ORDER: 0x51,
+  TOPOLOGY: 0x70,
 } as const;
 export type Tag = (typeof Tag)[keyof typeof Tag];
 

@@ -48,6 +48,7 @@ export class Verifier {
   readonly #zoneKeys: ZoneKeys;
   readonly #blockIntervalMillis: number;
   readonly #ledgerKey: Hex;
+  readonly #genesisZoneCount: number;
   /** A block holds many entries, so each header's signature is checked once. */
   readonly #headerChecks = new BoundedCache<string, Promise<boolean>>(1024);
 
@@ -60,6 +61,7 @@ export class Verifier {
     this.networkId = this.#zoneKeys.networkId;
     this.#blockIntervalMillis = genesis.blockIntervalMillis;
     this.#ledgerKey = genesis.ledgerKey;
+    this.#genesisZoneCount = genesis.zones.length;
   }
 
   /** The height of the newest ledger head that this verifier has verified, or -1. */
@@ -181,7 +183,7 @@ export class Verifier {
   /** Verifies all that `proof` holds, whatever its age. It proves nothing about `unverifiedZones`. */
   async verifyPartialAudit(proof: AuditProof): Promise<AuditResult> {
     await Promise.all([this.verifyLedgerHead(proof.ledger), this.verifyLedgerHead(proof.latestLedger)]);
-    const result = checkAuditTerms(proof);
+    const result = checkAuditTerms(proof, this.#genesisZoneCount);
     await verifyExitAttestations(proof, this.#ledgerKey);
     await Promise.all(
       proof.zones.map(async ({ position }, zone) => {

@@ -41,7 +41,10 @@ export class ZoneKeys {
   async verifyLedgerHead({ signedHeader: { header, signature }, summary }: LedgerHead): Promise<void> {
     requireEqual("the ledger header's network_id", header.networkId, this.networkId);
     requireEqual('summary_hash', header.summaryHash, hashMessage(Tag.LEDGER_SUMMARY, LedgerSummary, summary));
-    requireEqual("the ledger summary's zone count", summary.zones.length, this.genesis.zones.length);
+    requireEvidence(
+      summary.zones.length >= this.genesis.zones.length,
+      `the ledger summary has ${summary.zones.length} zones, expected at least ${this.genesis.zones.length}`,
+    );
     requireEvidence(
       await verifySignature(
         this.genesis.ledgerKey,

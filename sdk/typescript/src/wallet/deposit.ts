@@ -41,17 +41,18 @@ export async function depositOnce(
     nonce: hashBytes(utf8Encoder.encode(spelling)),
   });
   const newOrder = createOrder(zone, checkReference(reference));
-  const candidates = network.genesis.zones.flatMap((_, candidateZone) =>
+  const { zones } = (await ledger.getHead(options)).summary;
+  const candidates = zones.flatMap((_, candidateZone) =>
     listSpellings(reference).map((spelling) => createOrder(candidateZone, spelling)),
   );
-  const [inclusions, isSealed, exit] = await Promise.all([
+  const [inclusions, exit] = await Promise.all([
     mapConcurrently(candidates, (order) => ledger.hasDeposit(computeDepositId(order), options)),
-    network.isSealed(zone, options),
+
     ledger.findExit(channel.address, options),
   ]);
   const earlierOrder = candidates.find((_, index) => inclusions[index]);
   if (!earlierOrder) {
-    if (isSealed) throw new ZoneSealedError(zone);
+    if ((zones[zone]?.sealedAt ?? 0n) > 0n) throw new ZoneSealedError(zone);
     if (exit) throw new NereidError(`${channel.address} has an exit. Deposit to a wallet in another zone`);
     await ledger.submitOrder(
       from,

@@ -54,7 +54,7 @@ export class KeyChannels {
 
   /** Returns the zones besides `ownZone` in which the key has a channel. The ledger answers for a silent one. */
   async findUsedZones(ownZone: number, signal: AbortSignal): Promise<number[]> {
-    const zones = [...this.network.genesis.zones.keys()].filter((zone) => zone !== ownZone);
+    const zones = (await this.network.listZones(signal)).filter((zone) => zone !== ownZone);
     const channels = await this.fetchEvidence(zones, signal);
     const isUsed = await mapConcurrently([...zones.entries()], async ([index, zone]) => {
       const evidence = channels[index];

@@ -27,7 +27,7 @@ export async function restoreWallet(
 ): Promise<Wallet> {
   const { zone, earlierZones } = await network
     .runCall(options, async (signal) => {
-      const zones = [...network.genesis.zones.keys()];
+      const zones = await network.listZones(signal);
       const channels = await new KeyChannels(network, key).fetchEvidence(zones, signal);
       const usedZones = zones.filter((zone) => channels[zone]?.credit);
       const zone =

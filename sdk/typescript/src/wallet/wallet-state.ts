@@ -35,8 +35,8 @@ const Content = struct({
 
 export const getSequence = (record: StateRecord | undefined): bigint =>
   record?.state.debit.transfer.terms.sequence ?? 0n;
-const countReplacedKeys = (head: LedgerHead | undefined): number =>
-  head?.summary.zones.reduce((count, { keys }) => count + keys.length - 1, 0) ?? 0;
+const countKeys = (head: LedgerHead | undefined): number =>
+  head?.summary.zones.reduce((count, { keys }) => count + keys.length, 0) ?? 0;
 
 /** What a wallet keeps in its store. Every verified read passes through it before a caller sees it. */
 export class WalletState implements ChannelObserver {
@@ -64,6 +64,7 @@ export class WalletState implements ChannelObserver {
     readonly networkId: Hex,
     readonly address: Address,
     private readonly getKnownHead: () => LedgerHead | undefined,
+    private readonly genesisKeyCount: number,
   ) {}
 
   get sequence(): bigint {
@@ -179,7 +180,7 @@ export class WalletState implements ChannelObserver {
 
   async #writeDocument(): Promise<void> {
     const head = this.getKnownHead();
-    if (countReplacedKeys(head) > countReplacedKeys(this.keysHead)) this.keysHead = head;
+    if (countKeys(head) > Math.max(this.genesisKeyCount, countKeys(this.keysHead))) this.keysHead = head;
     const document = this.#formatDocument();
     if (document === this.#savedDocument) return;
     if (this.#isClosed) throw new StoreError('the wallet is closed');

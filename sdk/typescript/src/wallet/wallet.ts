@@ -112,9 +112,13 @@ export class Wallet extends Channel {
         network.verifier.networkId,
         formatAddress(zone, key.publicKey),
         () => network.getKnownHead(),
+        network.genesis.zones.length,
       );
       await state.load();
       if (state.keysHead) await network.answerVerifier.verifyLedgerHead(state.keysHead);
+
+      // A stored head proves an added zone, so that its wallet opens offline with an old `client.json`.
+      if (!state.keysHead?.summary.zones[zone]) await network.topology.requireZone(zone, 'zone', undefined);
       await (earlierZones ? state.addEarlierZones(earlierZones) : state.save());
       return new Wallet(network, key, state);
     } catch (error) {
@@ -314,11 +318,14 @@ export class Wallet extends Channel {
       publicKey,
     } = parseAddress(checkField('recipient', address, request.recipient));
     if (recipient === this.address) throw new InputError(`${recipient} is this wallet`, 'recipient');
-    if (zone !== LEDGER_ZONE && zone >= this.network.genesis.zones.length) {
-      throw new InputError(`zone ${zone} of ${recipient} does not exist`, 'recipient');
-    }
+
     if (!canSign(publicKey)) throw new InputError(`the key of ${recipient} can never sign`, 'recipient');
-    return this.#queue.enqueuePayment({ ...request, recipient }, options);
+    const enqueue = () => this.#queue.enqueuePayment({ ...request, recipient }, options);
+    const { topology } = this.network;
+    if (zone === LEDGER_ZONE || zone < topology.zoneCount) return enqueue();
+    return this.network
+      .runCall(options, (signal) => topology.requireZone(zone, 'recipient', signal))
+      .then(enqueue);
   }
 
   async #computeExpiry(expiresInMillis: number): Promise<bigint> {

@@ -117,15 +117,7 @@ export class TestCluster {
       await cluster.#readClientFile();
       cluster.#environment.NEREID_JAVA_OPTIONS =
         '-Xms64m -Xmx1600m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1';
-      for (const { name, url } of cluster.clientJson.topology.nodes) {
-        cluster.nodes.push({
-          name,
-          url,
-          pid: 0,
-          command: [LAUNCHER, 'node', '--config', `cluster/nodes/${name}`],
-        });
-      }
-      await Promise.all(cluster.nodes.map((node) => cluster.startNode(node)));
+      await cluster.startAddedNodes();
       for (let zone = 0; zone < zoneCount; zone++) await cluster.waitForLeader(zone);
     });
   }
@@ -150,6 +142,21 @@ export class TestCluster {
   /** Starts a `nereid` command that `stop` ends. It blocks if it prints much and nobody reads. */
   startCli(...args: string[]): ChildProcess {
     return this.#startProcess([LAUNCHER, ...args], 'inherit');
+  }
+
+  /** Starts the nodes that the operator's topology has gained. `clientJson` stays the first one. */
+  async startAddedNodes(): Promise<void> {
+    const { topology } = JSON.parse(await readFile(this.clientFile, 'utf8')) as ClientJson;
+    const added = topology.nodes
+      .filter(({ name }) => !this.nodes.some((node) => node.name === name))
+      .map(({ name, url }): ClusterNode => ({
+        name,
+        url,
+        pid: 0,
+        command: [LAUNCHER, 'node', '--config', `cluster/nodes/${name}`],
+      }));
+    this.nodes.push(...added);
+    await Promise.all(added.map((node) => this.startNode(node)));
   }
 
   /** Starts a node that is not running, and waits until it is ready. */

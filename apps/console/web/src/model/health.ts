@@ -156,6 +156,8 @@ function getZoneStatus(
   overview: Overview,
 ): Status {
   if (overview.sealedZones.includes(zone)) return { tone: 'neutral', label: 'Sealed' };
+  if (overview.ledger && !overview.ledger.summary.zones[zone])
+    return { tone: 'neutral', label: 'Not registered' };
   const problems = overview.problems.filter((problem) => problem.node === undefined && problem.zone === zone);
   const problem = problems.find(({ check }) => check === 'seal_countdown') ?? problems[0];
   if (problem) return describeProblem(problem);

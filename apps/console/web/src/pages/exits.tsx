@@ -105,17 +105,25 @@ export function ExitsPage({ network, overview: { ledger, nodes } }: PageProps) {
           emptyText="No zone has an exit, and no seal countdown runs."
         />
       </Card>
-      <ExitList key={zone} zone={zone} genesis={genesis} onSelectZone={setSelectedZone} />
+      <ExitList
+        key={zone}
+        zone={zone}
+        zoneCount={accounts.length}
+        genesis={genesis}
+        onSelectZone={setSelectedZone}
+      />
     </>
   );
 }
 
 function ExitList({
   zone,
+  zoneCount,
   genesis,
   onSelectZone,
 }: {
   zone: number;
+  zoneCount: number;
   genesis: Genesis;
   onSelectZone: (zone: number) => void;
 }) {
@@ -160,7 +168,7 @@ function ExitList({
       value={zone}
       onChange={(event) => onSelectZone(Number(event.currentTarget.value))}
     >
-      {genesis.zones.map((_, index) => (
+      {Array.from({ length: zoneCount }, (_, index) => (
         <option value={index}>Zone {index}</option>
       ))}
     </select>

@@ -37,7 +37,8 @@ final class AddGatewayCommand implements Callable<Integer> {
     Deployment deployment = options.getDeployment();
     NetworkSpec.Machine machine =
         new NetworkSpec.Machine(host, peerPort, httpPort, streamPort, null);
-    for (Topology.Node node : deployment.readNetwork().topology().nodes()) {
+    Topology topology = deployment.readNetwork().topology();
+    for (Topology.Node node : topology.nodes()) {
       if (node.name().role() == NodeId.Role.GATEWAY
           && node.host().equals(machine.host())
           && (httpPort == null || httpPort == URI.create(node.url()).getPort())) {
@@ -48,12 +49,12 @@ final class AddGatewayCommand implements Callable<Integer> {
         return 0;
       }
     }
+    Topology next = Placement.addGateway(topology, machine);
+    Topology.Node gateway = next.nodes().getLast();
     if (options.isDryRun) {
-      Topology.Node planned =
-          Placement.addGateway(deployment.readNetwork().topology(), machine).nodes().getLast();
-      return options.printPlan(output, "issue " + planned.name() + " at " + planned.url());
+      return options.printPlan(output, "issue " + gateway.name() + " at " + gateway.url());
     }
-    Topology.Node gateway = deployment.addGateway(machine);
+    deployment.addNodes(next);
     output.printResult(
         gateway,
         "Issued %s. Copy client.json to every other node, then start %s from it."

@@ -6,13 +6,15 @@ import picocli.CommandLine.Command;
 @Command(
     name = "operator",
     description =
-        "Funds channels, tops up bonds, rebuilds zones, rotates keys and adds, moves, restarts or replaces nodes.",
+        "Funds channels, tops up bonds, adds or rebuilds zones, rotates keys and adds, moves, restarts or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
       FundCommand.class,
       ExportTitlesCommand.class,
       ReplaceKeyCommand.Rebuild.class,
       ReplaceKeyCommand.Rotate.class,
+      AddZoneCommand.class,
+      RegisterZoneCommand.class,
       AddGatewayCommand.class,
       RemoveGatewayCommand.class,
       MoveReplicaCommand.class,

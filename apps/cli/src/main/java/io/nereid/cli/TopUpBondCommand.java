@@ -6,11 +6,8 @@ import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.runtime.config.KeyFiles;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
@@ -45,11 +42,7 @@ final class TopUpBondCommand implements Callable<Integer> {
           "Makes the top-up happen once. Default: that of an interrupted run, or a new one.")
   @Nullable String nonceText;
 
-  @Option(
-      names = "--fund-from",
-      paramLabel = "KEY_FILE",
-      description = "First move AMOUNT from this key's ledger account, such as the treasury's.")
-  @Nullable Path sourceKeyFile;
+  @Mixin BondSource source;
 
   @Option(names = "--timeout", defaultValue = "1m", description = "Default: ${DEFAULT-VALUE}.")
   Duration timeout;
@@ -61,7 +54,7 @@ final class TopUpBondCommand implements Callable<Integer> {
       long amount = amounts.parse(amountText);
       Ranges.requirePositive("AMOUNT in minor units", amount);
       ZoneOperator operator = options.createOperator(connection, zone, output);
-      SigningKey sourceKey = sourceKeyFile == null ? null : KeyFiles.read(sourceKeyFile);
+      SigningKey sourceKey = source.readKey();
       ProcedureRecord<Hash> record =
           ProcedureRecord.of(
               options.getDeployment(), "top-up-of-zone-" + zone + "-by-" + amount, Hash.class);
@@ -69,7 +62,7 @@ final class TopUpBondCommand implements Callable<Integer> {
           Optional.ofNullable(nonceText).map(Hash::parse).or(record::findUnfinished);
       // An earlier run may have moved the money already.
       if (earlierNonce.isEmpty()) {
-        requireBalance(connection, sourceKey, amount, amounts);
+        source.requireBalance(connection, amount, timeout);
       }
       if (options.isDryRun) {
         return options.printPlan(
@@ -87,26 +80,6 @@ final class TopUpBondCommand implements Callable<Integer> {
           "The bond of zone " + zone + " is " + amounts.format(bond) + ".");
       record.recordCompletion();
       return 0;
-    }
-  }
-
-  private void requireBalance(
-      Connection connection, @Nullable SigningKey sourceKey, long amount, Amounts amounts) {
-    PublicKey payer =
-        sourceKey == null
-            ? connection.getNetwork().getGenesis().operatorKey()
-            : sourceKey.getPublicKey();
-    long balance =
-        connection
-            .await(() -> connection.getNetwork().getLedger().getAccount(payer, timeout))
-            .balance();
-    if (balance < amount) {
-      throw new CommandException(
-          "AMOUNT is %s, but the ledger account of %s holds %s; name another with --fund-from"
-              .formatted(
-                  amounts.format(amount),
-                  sourceKey == null ? "the operator" : sourceKeyFile,
-                  amounts.format(balance)));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpRequest;
@@ -70,8 +71,7 @@ final class ConsoleApi {
         "GET",
         "/api/zones/{zone}/exits",
         (request, path) -> {
-          long zone =
-              Ranges.parse("zone", path.getFirst(), 0, config.genesis().zones().size() - 1L);
+          long zone = Ranges.parse("zone", path.getFirst(), 0, Genesis.MAX_ZONES - 1L);
           return ledger.getJson(
               "/v1/zones/" + zone + "/exits", request.query(), JsonNode.class, TIMEOUT);
         });

@@ -35,7 +35,7 @@ final class Faucet {
 
   CompletableFuture<Result> deposit(Order order) {
     Ranges.require(
-        "the zone of address", order.address.zone(), 0, network.getGenesis().zones().size() - 1L);
+        "the zone of address", order.address.zone(), 0, network.getTopology().getZoneCount() - 1L);
     long amount =
         MAJOR_UNITS_PER_DEPOSIT * Math.powExact(10L, network.getGenesis().currency().decimals());
     Hash nonce = Hash.generate(network.getLoop().getRandom());

@@ -50,7 +50,7 @@ public final class MerchantServer implements AutoCloseable {
     Schema.migrate(database, signer.networkId(), signer.address());
     // A standby must learn now, not at a takeover, that its wallet is in use or damaged.
     Wallet.open(config.wallet(), signer).close();
-    this.connection = Connection.open(config.wallet().readConfig());
+    this.connection = config.wallet().connect();
     this.loop = NettyEventLoop.start("merchant-api", 1, failure::complete);
     this.election = new LeaderElection(config, database, failure::complete);
     try {
@@ -59,8 +59,7 @@ public final class MerchantServer implements AutoCloseable {
       ApiRouter api = new ApiRouter(loop, router, database);
       new InvoiceRoutes(database, signer).addRoutes(api);
       new RefundRoutes(database, viewer).addRoutes(api);
-      new PayoutRoutes(database, signer.address(), connection.getNetwork().getGenesis())
-          .addRoutes(api);
+      new PayoutRoutes(database, signer.address(), connection).addRoutes(api);
       new EventRoutes(database).addRoutes(api);
       new ChannelRoutes(database, viewer, election::isLeader).addRoutes(api);
       int port =

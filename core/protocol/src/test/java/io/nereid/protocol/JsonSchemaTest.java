@@ -18,6 +18,7 @@ import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.api.WatchtowerStatus;
@@ -103,6 +104,7 @@ class JsonSchemaTest {
             ClaimResult.class,
             LedgerBlockPage.class,
             LedgerStatus.class,
+            SignedTopology.class,
             AccountView.class,
             DepositView.class,
             WithdrawalView.class,

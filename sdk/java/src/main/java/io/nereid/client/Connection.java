@@ -5,13 +5,19 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Lets other threads call the asynchronous clients of one network, and wait for their results. */
 public interface Connection extends AutoCloseable {
   /** Starts an event loop for {@code config}'s network. Sockets open when they are first needed. */
   static Connection open(ClientConfig config) {
-    return new SocketConnection(config);
+    return open(config, unused -> {});
+  }
+
+  /** Also passes each newer configuration, which the operator has signed, to {@code onChange}. */
+  static Connection open(ClientConfig config, Consumer<ClientConfig> onChange) {
+    return new SocketConnection(config, onChange);
   }
 
   /** Returns the clients. Except for their constants, use them only inside an operation. */

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ final class SocketConnection implements Connection {
   private final Set<CompletableFuture<?>> openResults = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable Throwable> stopCause = new AtomicReference<>();
 
-  SocketConnection(ClientConfig config) {
+  SocketConnection(ClientConfig config, Consumer<ClientConfig> onChange) {
     loop =
         NettyEventLoop.start(
             "nereid-client",
@@ -41,6 +42,13 @@ final class SocketConnection implements Connection {
             config.genesis(),
             config.topology());
     externalHttpClient = new NettyHttpClient(loop, null).useProxies(HttpProxies.fromSystem());
+    loop.execute(
+        () ->
+            network
+                .getTopologyFollower()
+                .startPolling(
+                    config.getRevision(),
+                    signed -> onChange.accept(config.withSignedTopology(signed))));
   }
 
   @Override

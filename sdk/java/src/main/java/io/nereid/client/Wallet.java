@@ -83,7 +83,7 @@ public final class Wallet implements AutoCloseable {
 
   /** Like {@link #open(Path, Supplier)}, with a key that is unlocked already. */
   public static Wallet open(WalletDirectory files, Signer signer) {
-    return open(files, signer, Connection::open);
+    return open(files, signer, unused -> files.connect());
   }
 
   /** Opens the wallet on the connection that {@code connector} returns, and closes that with it. */

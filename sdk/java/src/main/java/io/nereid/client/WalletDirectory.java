@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A wallet's files, which only their owner can read: {@code key.json}, a copy of the network's
@@ -47,7 +48,7 @@ public record WalletDirectory(Path path) {
   public static WalletDirectory create(
       Path path, ClientConfig config, int zone, char @Nullable [] passphrase) {
     SecureRandom random = new SecureRandom();
-    Ranges.require("zone", zone, 0, config.genesis().zones().size() - 1L);
+    Ranges.require("zone", zone, 0, config.topology().getZoneCount() - 1L);
     return create(
         path,
         config,
@@ -91,6 +92,21 @@ public record WalletDirectory(Path path) {
 
   public ClientConfig readConfig() {
     return ClientConfig.load(path);
+  }
+
+  /** Opens a connection that keeps this directory's {@code client.json} current. */
+  public Connection connect() {
+    return Connection.open(readConfig(), this::saveConfig);
+  }
+
+  private void saveConfig(ClientConfig config) {
+    try {
+      JsonFiles.writeSecret(path.resolve(ClientConfig.FILE_NAME), config);
+    } catch (UncheckedIOException e) {
+      // The next connection learns the topology again, so no payment need fail.
+      LoggerFactory.getLogger(WalletDirectory.class)
+          .warn("Kept the old topology: {}", e.toString());
+    }
   }
 
   /** Returns the files in which readers save the credits of {@code channel}. */

@@ -56,7 +56,7 @@ final class Backends {
         .subscribe(
             SubscriptionTopics.NOTICES,
             (sender, notice) -> {
-              if (sender.role() == NodeId.Role.ZONE) {
+              if (sender.role() == NodeId.Role.ZONE && sender.zone() < zones.size()) {
                 getZone(sender.zone()).session.onNotice(sender, notice);
               }
             });

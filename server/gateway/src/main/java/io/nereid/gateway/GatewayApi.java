@@ -118,7 +118,7 @@ final class GatewayApi {
           int zone = (int) Ranges.parse("zone", path.getFirst(), 0, Integer.MAX_VALUE);
           forward(exchange, backends.getZone(zone)::watchtowers);
         });
-    for (String name : List.of("status", "ready", "health", "node", "time")) {
+    for (String name : List.of("status", "ready", "health", "node", "time", "topology")) {
       router.addRoute("GET", "/v1/" + name, (exchange, _) -> forward(exchange, backends::getSelf));
     }
     router.addRoute("GET", "/metrics", (exchange, _) -> forward(exchange, backends::getSelf));

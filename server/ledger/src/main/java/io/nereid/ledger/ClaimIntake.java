@@ -13,6 +13,7 @@ import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -32,6 +33,7 @@ final class ClaimIntake {
 
   private final EventLoop loop;
   private final Genesis genesis;
+  private final int topologyZoneCount;
   private final Chain chain;
   private final Map<ClaimResult.Status, Long> resultCounts =
       new EnumMap<>(ClaimResult.Status.class);
@@ -40,9 +42,11 @@ final class ClaimIntake {
   private long shedCount;
 
   /** {@code source} is the value of the metrics' label. */
-  ClaimIntake(Environment environment, Genesis genesis, Chain chain, String source) {
+  ClaimIntake(
+      Environment environment, Genesis genesis, Topology topology, Chain chain, String source) {
     this.loop = environment.loop();
     this.genesis = genesis;
+    this.topologyZoneCount = topology.getZoneCount();
     this.chain = chain;
     LedgerHead head = chain.getHead();
     this.verifier =
@@ -105,9 +109,14 @@ final class ClaimIntake {
   }
 
   /** Runs on a worker, and returns the step that remains for the event loop. */
-  private static Function<Chain, ClaimResult> verify(ClaimVerifier verifier, Claim claim) {
+  private Function<Chain, ClaimResult> verify(ClaimVerifier verifier, Claim claim) {
     try {
       Instruction instruction = verifier.verify(claim);
+      VerificationException.require(
+          !(instruction instanceof Instruction.AddZone) || instruction.zone() < topologyZoneCount,
+          "zone is %d, but the ledger started with a topology of %d zones",
+          instruction.zone(),
+          topologyZoneCount);
       if (claim instanceof Claim.Expiring expiring) {
         return admitOrder(
             expiring, queue -> queue.offer(instruction), queue -> queue.lookUp(instruction));

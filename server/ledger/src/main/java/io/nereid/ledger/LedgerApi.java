@@ -20,6 +20,7 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
@@ -45,12 +46,12 @@ final class LedgerApi {
   private final ContractReader reader;
   private final ClaimIntake intake;
 
-  LedgerApi(Environment environment, Genesis genesis, Chain chain) {
+  LedgerApi(Environment environment, Genesis genesis, Topology topology, Chain chain) {
     this.router = environment.router();
     this.genesis = genesis;
     this.chain = chain;
     this.reader = chain.createReader();
-    this.intake = new ClaimIntake(environment, genesis, chain, "http");
+    this.intake = new ClaimIntake(environment, genesis, topology, chain, "http");
   }
 
   void start() {

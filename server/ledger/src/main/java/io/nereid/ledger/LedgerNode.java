@@ -60,10 +60,14 @@ public final class LedgerNode {
           "ledgerKey is " + ledgerKey.getPublicKey() + ", expected " + genesis.ledgerKey());
     }
     Chain chain = new Chain(environment, genesis, ledgerKey, fallbackWindow, snapshotInterval);
+    LedgerHead head = chain.getHead();
+    if (head != null) {
+      topology.requireZones(head);
+    }
     new PeerService(environment, genesis, topology, ledgerKey, chain).start();
-    new LedgerApi(environment, genesis, chain).start();
+    new LedgerApi(environment, genesis, topology, chain).start();
     LedgerNode node = new LedgerNode(chain);
-    node.registerMetrics(environment.metrics(), genesis);
+    node.registerMetrics(environment.metrics(), genesis, topology.getZoneCount());
     chain.start();
     return node;
   }
@@ -73,8 +77,8 @@ public final class LedgerNode {
     return chain.getHead();
   }
 
-  private void registerMetrics(Metrics metrics, Genesis genesis) {
-    int zoneCount = genesis.zones().size();
+  private void registerMetrics(Metrics metrics, Genesis genesis, int zoneCount) {
+
     metrics.registerGauge(
         "nereid_ledger_challenge_window_blocks",
         "The challenge window, which is also the length of the seal countdown",
@@ -192,7 +196,7 @@ public final class LedgerNode {
           help,
           () -> {
             LedgerHead head = getHead();
-            return head == null ? 0 : value.applyAsLong(head, zone);
+            return head == null || !head.hasZone(zone) ? 0 : value.applyAsLong(head, zone);
           },
           "zone",
           Integer.toString(zone));

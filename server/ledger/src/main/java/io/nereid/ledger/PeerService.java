@@ -56,7 +56,7 @@ final class PeerService {
     this.key = key;
     this.chain = chain;
     this.reader = chain.createReader();
-    this.intake = new ClaimIntake(environment, genesis, chain, "node");
+    this.intake = new ClaimIntake(environment, genesis, topology, chain, "node");
     this.topology = topology;
     this.zoneBlocks =
         new ZoneBlockStore(
@@ -128,8 +128,7 @@ final class PeerService {
     LedgerHead head = chain.getHead();
     return head != null
         && zone >= 0
-        && zone < reader.getZoneCount()
-        && head.getZone(zone).isSealed()
+        && head.isSealed(zone)
         && topology.getWatchtowers(zone).contains(sender);
   }
 

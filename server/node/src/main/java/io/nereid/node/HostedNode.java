@@ -2,6 +2,8 @@ package io.nereid.node;
 
 import io.nereid.node.config.Hosts;
 import io.nereid.node.config.NodeDirectory;
+import io.nereid.peer.api.TopologyRoute;
+import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Hash;
 import io.nereid.replication.ServerLatency;
@@ -56,6 +58,7 @@ final class HostedNode {
   private final HttpListeners http;
   private final Servers.Server server;
   private List<FileTime> loadedVersion;
+  private volatile @Nullable SignedTopology signedTopology;
 
   /** Starts node {@code index} of the {@code nodeCount} that share this process. */
   HostedNode(Directories directories, int index, int nodeCount, ServerLatency latency)
@@ -101,6 +104,7 @@ final class HostedNode {
                 exchange,
                 Map.of("time_micros", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
 
+    TopologyRoute.add(router, () -> signedTopology);
     Environment environment = new Environment(loop, network, disk, router, metrics);
     http =
         self.name().role() == NodeId.Role.GATEWAY
@@ -109,7 +113,13 @@ final class HostedNode {
             : HttpListeners.ofNode(loop, environment, self, credentials, nodeCount);
     server = loop.call(() -> Servers.start(environment, description, config, latency));
     loop.runAndWait(
-        () -> ProcessHealth.start(environment, disk, credentials.certificate(), dataDirectory));
+        () ->
+            ProcessHealth.start(
+                environment,
+                disk,
+                credentials.certificate(),
+                dataDirectory,
+                description.topology().getZoneCount()));
     String bindAddress =
         Objects.requireNonNullElse(
             settings.bindAddress(), Hosts.isLoopback(self.host()) ? self.host() : "0.0.0.0");
@@ -182,8 +192,9 @@ final class HostedNode {
   }
 
   private void reloadPeers() {
-    Topology topology = config.readNetwork().topology();
+    ClientConfig description = config.readNetwork();
     Set<BigInteger> revokedSerials = config.readRevokedSerials();
-    loop.runAndWait(() -> network.reconfigure(topology, revokedSerials));
+    loop.runAndWait(() -> network.reconfigure(description.topology(), revokedSerials));
+    signedTopology = description.signedTopology();
   }
 }

@@ -34,13 +34,15 @@ final class ProcessHealth {
   private final EventLoop loop;
   private final HealthChecks checks;
   private final Path dataDirectory;
+  private final int zoneCount;
   private final Descriptors descriptors = Descriptors.ofProcess();
   private final long startTime = System.currentTimeMillis();
   private volatile long openDescriptorCount;
   private volatile long freeBytes = Long.MAX_VALUE;
   private Set<String> loggedChecks = Set.of();
 
-  private ProcessHealth(Environment environment, Path dataDirectory) {
+  private ProcessHealth(Environment environment, Path dataDirectory, int zoneCount) {
+    this.zoneCount = zoneCount;
     this.loop = environment.loop();
     this.checks = environment.metrics().getHealthChecks();
     this.dataDirectory = dataDirectory;
@@ -51,8 +53,9 @@ final class ProcessHealth {
       Environment environment,
       MonitoredDisk disk,
       X509Certificate certificate,
-      Path dataDirectory) {
-    ProcessHealth health = new ProcessHealth(environment, dataDirectory);
+      Path dataDirectory,
+      int zoneCount) {
+    ProcessHealth health = new ProcessHealth(environment, dataDirectory, zoneCount);
     Metrics metrics = environment.metrics();
     metrics.registerHealthCheck(HealthCheck.DISK_STALLED, () -> disk.findStall(MAX_STALL));
     metrics.registerHealthCheck(HealthCheck.DISK_FULL, health::findDiskShortage);
@@ -78,7 +81,11 @@ final class ProcessHealth {
 
   private NodeReport getReport() {
     return new NodeReport(
-        startTime, loop.currentTimeMillis(), VersionRange.SUPPORTED, checks.listFailures());
+        startTime,
+        loop.currentTimeMillis(),
+        VersionRange.SUPPORTED,
+        zoneCount,
+        checks.listFailures());
   }
 
   private void requirePassing() {

@@ -27,6 +27,7 @@ public final class WatchtowerNode {
       StoreOptions options,
       WatchtowerCredentials credentials) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
+    ledger.followHead(topology::requireZones);
     WatchtowerStore store =
         new WatchtowerStore(
             environment, genesis, topology, ledger, options, credentials.generation());

@@ -108,6 +108,7 @@ public final class GroupNode {
   }
 
   private void onLedgerHead(LedgerHead head) {
+    group.topology().requireZones(head);
     int logGeneration = group.keyring().refreshKeys(head);
     if (logGeneration > replica.getLogGeneration()) {
       replica.stop();

@@ -121,9 +121,11 @@ public final class SimulatedCluster {
   private final SigningKey treasuryKey;
   private final SigningKey operatorKey;
   private final Genesis genesis;
-  private final Topology topology;
-  private final Host client;
+  private final SigningKey ledgerKey;
   private final ZoneOptions zoneOptions;
+  private final StoreOptions storeOptions;
+  private Topology topology;
+  private final Host client;
   private final Set<NodeId> upgradedNodes = new HashSet<>();
 
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
@@ -139,9 +141,10 @@ public final class SimulatedCluster {
   public SimulatedCluster(
       Simulation simulation, Options options, ZoneOptions zoneOptions, StoreOptions storeOptions) {
     this.simulation = simulation;
-    this.zoneOptions = zoneOptions;
     RandomGenerator random = simulation.getRandom();
-    SigningKey ledgerKey = SigningKey.generate(random);
+    this.zoneOptions = zoneOptions;
+    this.storeOptions = storeOptions;
+    ledgerKey = SigningKey.generate(random);
     treasuryKey = SigningKey.generate(random);
     operatorKey = SigningKey.generate(random);
     List<Genesis.Zone> zones = new ArrayList<>();
@@ -169,7 +172,16 @@ public final class SimulatedCluster {
             Topologies.formGroups(
                 Topologies.create(options.zoneCount, options.watchtowerCount), options.groupSize),
             options.gatewayCount);
+    startNodes(List.of());
+    client = simulation.addClient("harness", _ -> {});
+  }
+
+  /** Starts the nodes that are not {@code known}. Each process reads the topology as it starts. */
+  private void startNodes(List<NodeId> known) {
     for (Topology.Node node : topology.listPeers()) {
+      if (known.contains(node.name())) {
+        continue;
+      }
       if (node.name().role() == NodeId.Role.WATCHTOWER) {
         replaceWatchtowerKey(node.name());
       }
@@ -208,9 +220,24 @@ public final class SimulatedCluster {
           });
     }
     for (Topology.Node node : topology.nodes()) {
-      simulation.addZoneNode(node, simulation.getHost(topology.getGroupReplica(node.name())));
+      if (!known.contains(node.name())) {
+        simulation.addZoneNode(node, simulation.getHost(topology.getGroupReplica(node.name())));
+      }
     }
-    client = simulation.addClient("harness", _ -> {});
+  }
+
+  /** Lists one more zone and starts its replicas. The other nodes learn of it as they restart. */
+  public int addZone() {
+    int zone = topology.getZoneCount();
+    List<NodeId> known = topology.listNames();
+    topology = Topologies.addZone(topology);
+    zoneKeys.add(
+        new HashMap<>(Map.of(0, new ReplicaKey(SigningKey.generate(simulation.getRandom()), 0))));
+    watchtowerCredentials.replaceAll(
+        (node, prior) ->
+            prior.withSlots(genesis.computeNetworkId(), operatorKey, topology.getSlots(node)));
+    startNodes(known);
+    return zone;
   }
 
   public Simulation getSimulation() {

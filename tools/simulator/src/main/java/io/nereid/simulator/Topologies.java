@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds topologies whose addresses exist only in a {@link Simulation}. */
 public final class Topologies {
@@ -48,6 +49,22 @@ public final class Topologies {
         topology.zoneWatchtowers(),
         topology.withNodes(nodes).listNodeEndpoints(),
         topology.groups());
+  }
+
+  /** Adds a zone as a group of its own, with the watchtowers of zone 0. */
+  public static Topology addZone(Topology topology) {
+    int zone = topology.getZoneCount();
+    return new Topology(
+        Stream.concat(
+                topology.nodes().stream(),
+                NodeId.listReplicas(zone).stream().map(Topologies::createNode))
+            .toList(),
+        Stream.concat(topology.zoneWatchtowers().stream(), Stream.of(topology.getWatchtowers(0)))
+            .toList(),
+        topology.gateways(),
+        topology.groups() == null
+            ? null
+            : Stream.concat(topology.listGroups().stream(), Stream.of(List.of(zone))).toList());
   }
 
   /** Puts every {@code groupSize} consecutive zones in one group. */

@@ -5,14 +5,18 @@ import io.nereid.cli.Output;
 import io.nereid.client.Connection;
 import io.nereid.client.WalletDirectory;
 import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.NetworkClient;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.config.ClientConfig;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,13 +43,14 @@ final class CreateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClientConfig config = network.loadConfig();
+    AtomicReference<ClientConfig> config = new AtomicReference<>(network.loadConfig());
     new WalletDirectory(options.path).requireAbsent();
+    int chosenZone = chooseZone(config);
     WalletDirectory directory =
         WalletDirectory.create(
             options.path,
-            config,
-            chooseZone(config),
+            Objects.requireNonNull(config.get()),
+            chosenZone,
             options.readNewPassphrase(!network.isDevelopment()));
     network.saveFaucet(directory);
     output.printProgress(
@@ -54,19 +59,23 @@ final class CreateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private int chooseZone(ClientConfig config) {
-    int zoneCount = config.genesis().zones().size();
+  /** Also updates {@code config} if zones have been added since it was written. */
+  private int chooseZone(AtomicReference<ClientConfig> config) {
+    Optional<LedgerHead> head;
+    int zoneCount;
+    try (Connection connection =
+        Connection.open(Objects.requireNonNull(config.get()), config::set)) {
+      NetworkClient client = connection.getNetwork();
+      connection.await(
+          () -> Futures.emptyOn(ErrorCode.UNAVAILABLE, client.fetchZoneCount(LEDGER_TIMEOUT)));
+      head = connection.call(client.getVerifier()::findHead);
+      zoneCount =
+          Math.min(
+              client.getTopology().getZoneCount(),
+              head.map(LedgerHead::getZoneCount).orElse(Genesis.MAX_ZONES));
+    }
     if (zone != null) {
       Ranges.require("zone", zone, 0, zoneCount - 1L);
-    }
-    Optional<LedgerHead> head;
-    try (Connection connection = Connection.open(config)) {
-      head =
-          connection.await(
-              () ->
-                  Futures.emptyOn(
-                      ErrorCode.UNAVAILABLE,
-                      connection.getNetwork().getLedger().getHead(LEDGER_TIMEOUT)));
     }
     if (head.isEmpty()) {
       output.printProgress(

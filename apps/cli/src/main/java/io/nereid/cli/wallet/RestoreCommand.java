@@ -17,7 +17,6 @@ import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.EvidenceSource;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
@@ -27,7 +26,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -122,7 +121,11 @@ final class RestoreCommand implements Callable<Integer> {
     if (original != null) {
       KeyRegistry.fromGenesis(config.genesis()).requireNetwork(original.networkId());
     }
-    Address address = new Address(chooseZone(config, key, original, backup), key.getPublicKey());
+    AtomicReference<ClientConfig> current = new AtomicReference<>(config);
+    Address address;
+    try (Connection connection = Connection.open(config, current::set)) {
+      address = new Address(chooseZone(connection, key, original, backup), key.getPublicKey());
+    }
     if (backup != null && !backup.address().equals(address)) {
       throw new CommandException(
           evidenceFile + " is the evidence of " + backup.address() + ", expected " + address);
@@ -140,35 +143,32 @@ final class RestoreCommand implements Callable<Integer> {
                       !network.isDevelopment()
                           || (original != null && original.encryptedSeed() != null)),
                   new SecureRandom());
-      network.saveFaucet(WalletDirectory.create(options.path, config, file));
+      network.saveFaucet(
+          WalletDirectory.create(options.path, Objects.requireNonNull(current.get()), file));
     }
     return new Signer(networkId, address, key);
   }
 
   private int chooseZone(
-      ClientConfig config,
+      Connection connection,
       SigningKey key,
       @Nullable KeyFile original,
       @Nullable EvidenceBackup backup) {
-    int zoneCount = config.genesis().zones().size();
+    NetworkClient client = connection.getNetwork();
     if (zone == null && (original != null || backup != null)) {
-      return (original != null ? original.address() : Objects.requireNonNull(backup).address())
-          .zone();
+      return requireZone(
+          connection,
+          (original != null ? original.address() : Objects.requireNonNull(backup).address())
+              .zone());
     }
     if (zone != null) {
-      Ranges.require("zone", zone, 0, zoneCount - 1L);
+      requireZone(connection, zone);
     }
-    List<ChannelLocator.Location> found;
-    try (Connection connection = Connection.open(config)) {
-      NetworkClient client = connection.getNetwork();
-      found =
-          connection.await(
-              () ->
-                  new ChannelLocator(client, key)
-                      .findChannels(
-                          IntStream.range(0, zoneCount).boxed().toList(),
-                          Deadline.after(client.getLoop(), options.timeout)));
-    }
+    List<ChannelLocator.Location> found =
+        connection.await(
+            () ->
+                new ChannelLocator(client, key)
+                    .findChannels(Deadline.after(client.getLoop(), options.timeout)));
     List<Integer> allZones = found.stream().map(ChannelLocator.Location::zone).toList();
     if (zone != null) {
       if (!allZones.contains(zone)) {
@@ -194,5 +194,11 @@ final class RestoreCommand implements Callable<Integer> {
               : "the key has channels in the zones " + candidates + "; choose one with --zone");
     }
     return candidates.getFirst();
+  }
+
+  private int requireZone(Connection connection, int index) {
+    connection.await(
+        () -> connection.getNetwork().getTopologyFollower().discoverZone(index, options.timeout));
+    return connection.getNetwork().requireZone(index);
   }
 }

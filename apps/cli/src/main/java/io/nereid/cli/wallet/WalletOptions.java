@@ -90,7 +90,7 @@ final class WalletOptions {
 
   /** Connects without locking the wallet. */
   Connection connect() {
-    return Connection.open(getDirectory().readConfig());
+    return getDirectory().connect();
   }
 
   /** Returns the network's time after {@code lifetime}. */

@@ -1,5 +1,6 @@
 package io.nereid.merchant.api;
 
+import io.nereid.client.Connection;
 import io.nereid.client.References;
 import io.nereid.client.wallet.Payment;
 import io.nereid.merchant.RequestException;
@@ -16,10 +17,10 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
-import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.Ranges;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Queues and reads bulk payouts. A request queues all of its rows or none. */
-public record PayoutRoutes(Database database, Address address, Genesis genesis) {
+public record PayoutRoutes(Database database, Address address, Connection connection) {
   public static final int MAX_ROW_COUNT = 2_000;
+
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
 
   record NewPayout(List<Payment> rows) {}
 
@@ -50,6 +53,13 @@ public record PayoutRoutes(Database database, Address address, Genesis genesis) 
     String id = request.getIdempotencyKey();
     NewPayout body = request.decodeBody(NewPayout.class);
     Ranges.require("the row count", body.rows.size(), 1, MAX_ROW_COUNT);
+    int lastZone = Payment.findLastZone(body.rows.stream());
+    connection.await(
+        () ->
+            connection
+                .getNetwork()
+                .getTopologyFollower()
+                .discoverZone(lastZone, DISCOVERY_TIMEOUT));
     List<OutgoingPayment> rows =
         IntStream.range(0, body.rows.size())
             .mapToObj(index -> validateRow(id, index, body.rows.get(index)))
@@ -78,7 +88,8 @@ public record PayoutRoutes(Database database, Address address, Genesis genesis) 
     try {
       RefundReference.requireUnreserved(
           ApiRequest.requirePrintable("reference", References.requireValid(payment.reference())));
-      Payment.requireValidRecipient(payment.recipient(), address, genesis);
+      Payment.requireValidRecipient(payment.recipient(), address);
+      Payment.requireKnownZone(payment.recipient(), connection.getNetwork().getTopology());
       return OutgoingPayment.ofPayoutRow(id, index, payment);
     } catch (MalformedException e) {
       throw new MalformedException("rows." + index + ": " + e.getMessage());

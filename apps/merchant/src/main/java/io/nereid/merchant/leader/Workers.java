@@ -38,7 +38,7 @@ final class Workers implements AutoCloseable {
 
   /** Each has its own event loop, so that a payout delays neither credits nor webhooks. */
   Connection openConnection(WalletDirectory wallet) {
-    Connection connection = Connection.open(wallet.readConfig());
+    Connection connection = wallet.connect();
     runOnClose(connection::close);
     return connection;
   }

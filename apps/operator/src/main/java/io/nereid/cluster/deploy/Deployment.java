@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,21 +145,38 @@ public record Deployment(Path path) {
     if (nodes.getFirst().role() == NodeId.Role.WATCHTOWER) {
       writeNextWatchtowerKey(network, nodes.getFirst());
     }
-    publish(network);
+    publishChange(network);
     return issued;
   }
 
-  /** Adds a gateway on {@code machine}. Running nodes accept it without a restart. */
-  public Topology.Node addGateway(NetworkSpec.Machine machine) {
+  /**
+   * Changes to {@code next}, which has further nodes, and issues their keys and files. Repeating an
+   * interrupted call replaces those, which no node has used yet.
+   */
+  public void addNodes(Topology next) {
     ClientConfig previous = readNetwork();
-    ClientConfig network =
-        previous.withTopology(Placement.addGateway(previous.topology(), machine));
-    Topology.Node gateway = network.topology().nodes().getLast();
-    createProcess(network.topology(), gateway.getProcessName());
-    issueCertificates(
-        network, List.of(gateway.name()), DEFAULT_CERTIFICATE_VALIDITY, readRegistry());
-    publish(network);
-    return gateway;
+    ClientConfig network = previous.withTopology(next);
+    Set<NodeId> known = Set.copyOf(previous.topology().listNames());
+    List<NodeId> added =
+        next.listPeerNames().stream().filter(node -> !known.contains(node)).toList();
+    for (NodeId node : added) {
+      String process = next.getNode(node).getProcessName();
+      if (previous.topology().listServers().contains(process)) {
+        updateServer(previous.topology(), next, process);
+        getNodeDirectory(next, node).create(node);
+      } else {
+        createProcess(next, process);
+      }
+    }
+    for (int zone = previous.topology().getZoneCount(); zone < next.getZoneCount(); zone++) {
+      writeZoneKey(next, zone, 0, new ReplicaKey(SigningKey.generate(new SecureRandom()), 0));
+      next.getWatchtowers(zone).forEach(watchtower -> updateWatchtowerSlots(network, watchtower));
+    }
+    added.stream()
+        .filter(node -> node.role() == NodeId.Role.WATCHTOWER)
+        .forEach(node -> writeNextWatchtowerKey(network, node));
+    issueCertificates(network, added, DEFAULT_CERTIFICATE_VALIDITY, readRegistry());
+    publishChange(network);
   }
 
   /** Removes a gateway from the topology, and revokes its certificates. */
@@ -166,7 +184,7 @@ public record Deployment(Path path) {
     ClientConfig previous = readNetwork();
     Topology topology = Placement.removeGateway(previous.topology(), gateway);
     JsonFiles.write(getRegistryFile(), new CertificateRegistry(markRevoked(List.of(gateway))));
-    publish(previous.withTopology(topology));
+    publishChange(previous.withTopology(topology));
   }
 
   /** Moves a group replica's directory to its server in {@code next}, with a new certificate. */
@@ -178,19 +196,21 @@ public record Deployment(Path path) {
     for (Topology topology : List.of(previous.topology(), next)) {
       String server = topology.getNode(replica).getProcessName();
       if (next.listServers().contains(server)) {
-        new ServerDirectory(getProcessDirectory(server))
-            .create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
-        JvmOptions.resizeHeap(
-            getProcessDirectory(server),
-            countZones(previous.topology(), server),
-            countZones(next, server));
+        updateServer(previous.topology(), next, server);
       }
     }
     ClientConfig network = previous.withTopology(next);
     issueCertificates(
         network, List.of(replica), DEFAULT_CERTIFICATE_VALIDITY, markRevoked(List.of(replica)));
-    publish(network);
+    publishChange(network);
     source.deleteFiles();
+  }
+
+  private void updateServer(Topology previous, Topology next, String server) {
+    new ServerDirectory(getProcessDirectory(server))
+        .create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
+    JvmOptions.resizeHeap(
+        getProcessDirectory(server), countZones(previous, server), countZones(next, server));
   }
 
   private static int countZones(Topology topology, String server) {
@@ -320,6 +340,18 @@ public record Deployment(Path path) {
             new SecureRandom()));
   }
 
+  private void updateWatchtowerSlots(ClientConfig network, NodeId watchtower) {
+    NodeDirectory directory = getNodeDirectory(network.topology(), watchtower);
+    JsonFiles.writeSecret(
+        directory.getWatchtowerKeyFile(),
+        directory
+            .readWatchtowerCredentials()
+            .withSlots(
+                network.genesis().computeNetworkId(),
+                readOperatorKey(),
+                network.topology().getSlots(watchtower)));
+  }
+
   private Path getAuthorityKeyFile() {
     return path.resolve("operator/ca.key");
   }
@@ -376,6 +408,11 @@ public record Deployment(Path path) {
     credentials.forEach(
         (node, next) -> getNodeDirectory(network.topology(), node).writeCredentials(next));
     return issued;
+  }
+
+  /** Signs the topology as its next revision, which the nodes then pass on to wallets. */
+  private void publishChange(ClientConfig network) {
+    publish(network.signTopology(readOperatorKey()));
   }
 
   /** Writes the topology and the revocations to every node's directory, then the client file. */

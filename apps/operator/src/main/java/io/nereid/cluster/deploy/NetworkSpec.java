@@ -96,7 +96,7 @@ public record NetworkSpec(
       Ranges.require("stream_port", Objects.requireNonNullElse(streamPort, 1), 1, 65_535);
     }
 
-    Machine shiftPorts(int offset) {
+    public Machine shiftPorts(int offset) {
       return new Machine(
           host,
           peerPort == null ? null : peerPort + offset,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.nereid.node.config.Hosts;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
@@ -18,7 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns ports and watchtowers, and checks that the loss of one host costs a zone one node. */
@@ -30,6 +33,9 @@ public final class Placement {
     SEPARATE_HOSTS,
     SHARED_HOST
   }
+
+  /** Where a replica runs: in the zone server {@code server}, or else as a process of its own. */
+  public record ReplicaHost(NetworkSpec.Machine machine, @Nullable String server) {}
 
   private Placement() {}
 
@@ -126,22 +132,55 @@ public final class Placement {
 
   /** Returns {@code topology} with one more gateway, which is its last node. */
   public static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
+    return addNode(topology, NodeId.Role.GATEWAY, NodeId::ofGateway, machine);
+  }
+
+  private static Topology addNode(
+      Topology topology,
+      NodeId.Role role,
+      IntFunction<NodeId> nameOfIndex,
+      NetworkSpec.Machine machine) {
     NodeId name =
-        NodeId.ofGateway(
-            topology.listNames(NodeId.Role.GATEWAY).stream()
-                    .mapToInt(NodeId::index)
-                    .max()
-                    .orElse(-1)
-                + 1);
-    boolean usesHttps = topology.getNode(NodeId.LEDGER).url().startsWith("https:");
+        nameOfIndex.apply(
+            topology.listNames(role).stream().mapToInt(NodeId::index).max().orElse(-1) + 1);
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
-    nodes.add(createNode(name, machine, null, nodes, usesHttps));
+    nodes.add(createNode(name, machine, null, nodes, usesHttps(topology)));
     return assembleTopology(
         nodes,
         topology.zoneWatchtowers(),
         topology.groups(),
         topology.findPublicEndpoint(),
         Isolation.SHARED_HOST);
+  }
+
+  /** Returns {@code topology} with one more watchtower, which is its last node and has no zone. */
+  public static Topology addWatchtower(Topology topology, NetworkSpec.Machine machine) {
+    return addNode(topology, NodeId.Role.WATCHTOWER, NodeId::ofWatchtower, machine);
+  }
+
+  /** Returns {@code topology} with one more zone, which is a group of its own. */
+  public static Topology addZone(
+      Topology topology, List<ReplicaHost> hosts, List<NodeId> watchtowers, Isolation isolation) {
+    int zone = (int) Ranges.require("zone", topology.getZoneCount(), 0, Genesis.MAX_ZONES - 1);
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    for (NodeId replica : NodeId.listReplicas(zone)) {
+      ReplicaHost host = hosts.get(replica.index());
+      nodes.add(createNode(replica, host.machine, host.server, nodes, usesHttps(topology)));
+    }
+    return assembleTopology(
+        nodes,
+        append(topology.zoneWatchtowers(), watchtowers),
+        topology.groups() == null ? null : append(topology.listGroups(), List.of(zone)),
+        topology.findPublicEndpoint(),
+        isolation);
+  }
+
+  private static <T> List<T> append(List<T> elements, T last) {
+    return Stream.concat(elements.stream(), Stream.of(last)).toList();
+  }
+
+  private static boolean usesHttps(Topology topology) {
+    return topology.getNode(NodeId.LEDGER).url().startsWith("https:");
   }
 
   private static Topology assembleTopology(

@@ -100,8 +100,7 @@ public final class NodeReplacement {
     }
   }
 
-  private static Placement.Isolation chooseIsolation(
-      Topology topology, NetworkSpec.Machine machine) {
+  static Placement.Isolation chooseIsolation(Topology topology, NetworkSpec.Machine machine) {
     return topology.nodes().stream().allMatch(it -> it.host().equals(machine.host()))
         ? Placement.Isolation.SHARED_HOST
         : Placement.Isolation.SEPARATE_HOSTS;

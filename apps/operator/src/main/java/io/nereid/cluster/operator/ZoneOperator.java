@@ -95,6 +95,14 @@ public final class ZoneOperator {
     return executeOrder(new OperatorOrder.TopUpBond(amount, nonce), deadline);
   }
 
+  /**
+   * Registers this zone, which must be the ledger's next, with a bond from the operator's account.
+   */
+  public CompletableFuture<ZoneAccount> addZone(PublicKey key, long bond, Duration timeout) {
+    return executeOrder(
+        new OperatorOrder.AddZone(key, bond), Deadline.after(network.getLoop(), timeout));
+  }
+
   /** Revokes the key of {@code watchtower} for this zone. */
   public CompletableFuture<?> declareLost(NodeId watchtower, Duration timeout) {
     Deadline deadline = Deadline.after(network.getLoop(), timeout);
@@ -288,11 +296,12 @@ public final class ZoneOperator {
   private CompletableFuture<ZoneAccount> executeOrder(
       OperatorOrder.Action action, Deadline deadline) {
     OperatorOrder order = new OperatorOrder(network.getNetworkId(), zone, action);
-    return executeClaim(height -> order.signExpiring(operatorKey, height), deadline);
+    return executeClaim(height -> order.signExpiring(operatorKey, height), deadline)
+        .thenCompose(_ -> readAccount(deadline.getRemaining()));
   }
 
   /** Submits an order until the ledger reflects it, since the ledger's queue is not durable. */
-  private CompletableFuture<ZoneAccount> executeClaim(
+  private CompletableFuture<Void> executeClaim(
       LongFunction<Claim.Expiring> signer, Deadline deadline) {
     ExpiringOrder order = new ExpiringOrder(ledger, signer);
     return ledger
@@ -301,7 +310,7 @@ public final class ZoneOperator {
                 callLedger(order::submit, INITIAL_ATTEMPT_TIMEOUT, deadline)
                     .thenApply(result -> Optional.of(result).filter(ClaimResult.DONE::equals)),
             deadline)
-        .thenCompose(
+        .thenAccept(
             done -> {
               if (done.isEmpty()) {
                 throw new ClusterException(
@@ -309,7 +318,6 @@ public final class ZoneOperator {
                         + zone
                         + "; it may still take effect, and repeating it is safe");
               }
-              return readAccount(deadline.getRemaining());
             });
   }
 

@@ -1,6 +1,10 @@
 package io.nereid.runtime.config;
 
+import io.nereid.protocol.api.SignedTopology;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.SigningKey;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +13,18 @@ import org.jspecify.annotations.Nullable;
  * The public description of a network, which is all that a wallet needs.
  *
  * @param caCertificate the PEM certificate of the authority behind the nodes' HTTPS certificates
+ * @param signedTopology what nodes tell clients with an older file; absent until the first change
  */
-public record ClientConfig(Genesis genesis, Topology topology, String caCertificate) {
+public record ClientConfig(
+    Genesis genesis,
+    Topology topology,
+    String caCertificate,
+    @Nullable SignedTopology signedTopology) {
   public static final String FILE_NAME = "client.json";
+
+  public ClientConfig(Genesis genesis, Topology topology, String caCertificate) {
+    this(genesis, topology, caCertificate, null);
+  }
 
   /**
    * Reads a {@code client.json}. Also accepts the {@code cluster.json} of a local cluster, which
@@ -31,6 +44,23 @@ public record ClientConfig(Genesis genesis, Topology topology, String caCertific
   private record ClusterReference(@Nullable String client) {}
 
   public ClientConfig withTopology(Topology replacement) {
-    return new ClientConfig(genesis, replacement, caCertificate);
+    return new ClientConfig(genesis, replacement, caCertificate, signedTopology);
+  }
+
+  /** Returns this network with the topology of {@code signed}, which the caller has verified. */
+  public ClientConfig withSignedTopology(SignedTopology signed) {
+    return new ClientConfig(genesis, Topology.fromSigned(signed), caCertificate, signed);
+  }
+
+  /** Returns this network with its topology signed as the next revision. */
+  public ClientConfig signTopology(SigningKey operatorKey) {
+    String json = new String(Json.encode(topology), StandardCharsets.UTF_8);
+    return withSignedTopology(
+        new SignedTopology.Terms(genesis.computeNetworkId(), getRevision() + 1, json)
+            .sign(operatorKey));
+  }
+
+  public long getRevision() {
+    return signedTopology == null ? 0 : signedTopology.terms().revision();
   }
 }

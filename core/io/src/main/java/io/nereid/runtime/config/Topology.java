@@ -1,7 +1,11 @@
 package io.nereid.runtime.config;
 
+import io.nereid.protocol.api.SignedTopology;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.net.NodeId;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -91,6 +95,10 @@ public record Topology(
     this(nodes, zoneWatchtowers, gateways, null);
   }
 
+  public static Topology fromSigned(SignedTopology signed) {
+    return Json.decode(signed.terms().json().getBytes(StandardCharsets.UTF_8), Topology.class);
+  }
+
   /** Returns the path, on its group replica, of the routes of a zone that is not the first. */
   public static String getPathPrefix(int zone) {
     return "/zones/" + zone;
@@ -119,6 +127,21 @@ public record Topology(
       }
     }
     return grouped.withNodes(List.copyOf(derived));
+  }
+
+  /** Includes a zone that is being added, which the ledger has not registered yet. */
+  public int getZoneCount() {
+    return zoneWatchtowers.size();
+  }
+
+  /** Stops a node that was started with a {@code client.json} from before a zone was added. */
+  public void requireZones(LedgerHead head) {
+    if (head.getZoneCount() > getZoneCount()) {
+      throw new IllegalStateException(
+          "ledger block %d has %d zones, but this node started with %d; give it the current %s"
+              .formatted(
+                  head.getHeight(), head.getZoneCount(), getZoneCount(), ClientConfig.FILE_NAME));
+    }
   }
 
   public List<List<Integer>> listGroups() {

@@ -22,7 +22,9 @@ public record WatchtowerStatus(
     LEDGER_STALE,
     /** The key of {@code generation} is retired. The zone can add nothing to the stored head. */
     RETIRED,
-    SEALED
+    SEALED,
+    /** The topology lists the zone, and the ledger has not registered it yet. */
+    UNREGISTERED
   }
 
   /**

@@ -80,7 +80,7 @@ public final class AuditVerifier {
    */
   public AuditResult verifyPartial(AuditProof proof) {
     verifyLedger(proof);
-    int zoneCount = genesis.zones().size();
+    int zoneCount = proof.ledger().getZoneCount();
     require(
         proof.zones().size() == zoneCount,
         "the proof has %d zones, expected %d",
@@ -98,6 +98,14 @@ public final class AuditVerifier {
       ZoneAccount account = proof.ledger().getZone(zone);
       Books books = position.getBooks(zoneCount);
       verifyPosition(zone, position, proof.epoch(), signatures);
+      int peerCount = books.peers().size();
+      require(
+          peerCount >= genesis.zones().size() && peerCount <= zoneCount,
+          "the books of zone %d have %d peers, expected %d to %d",
+          zone,
+          peerCount,
+          genesis.zones().size(),
+          zoneCount);
       verifyBooks(zone, books, account);
       verifyExits(zone, proof);
       paidExits = paidExits.add(account.exitPayoutsPaid());

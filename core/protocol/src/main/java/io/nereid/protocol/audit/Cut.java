@@ -91,14 +91,14 @@ public final class Cut {
   }
 
   private long countInFlight(int source, int destination) {
-    return books.get(source).peers().get(destination).sentCount()
-        - books.get(destination).peers().get(source).receivedCount()
+    return books.get(source).getPeer(destination).sentCount()
+        - books.get(destination).getPeer(source).receivedCount()
         - getReclaimed(source, destination).count();
   }
 
   private Int128 sumInFlight(int source, int destination) {
-    Int128 sent = books.get(source).peers().get(destination).sentAmount();
-    Int128 received = books.get(destination).peers().get(source).receivedAmount();
+    Int128 sent = books.get(source).getPeer(destination).sentAmount();
+    Int128 received = books.get(destination).getPeer(source).receivedAmount();
     return sent.subtract(received).subtract(getReclaimed(source, destination).amount());
   }
 

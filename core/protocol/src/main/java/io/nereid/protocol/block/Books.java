@@ -13,7 +13,8 @@ import java.util.List;
  * A zone's accounts after a block.
  *
  * @param ledger withdrawals sent; deposits and reclaims received
- * @param peers by zone; the zone's own element stays zero
+ * @param peers by zone; the zone's own element stays zero. It starts with the zones of the genesis,
+ *     and grows with the first transfer to or from a later one.
  */
 public record Books(
     Int128 titlesTotal, Int128 exitPayoutsSeen, LinkTotals ledger, List<LinkTotals> peers) {
@@ -25,6 +26,10 @@ public record Books(
   public static Books createEmpty(int zoneCount) {
     return new Books(
         Int128.ZERO, Int128.ZERO, LinkTotals.ZERO, Collections.nCopies(zoneCount, LinkTotals.ZERO));
+  }
+
+  public LinkTotals getPeer(int zone) {
+    return zone < peers.size() ? peers.get(zone) : LinkTotals.ZERO;
   }
 
   public Hash computeHash() {
@@ -44,9 +49,7 @@ public record Books(
   public void requireConsistent(int zone) {
     VerificationException.require(isBalanced(), "the books of zone %d do not balance", zone);
     VerificationException.require(
-        peers.get(zone).equals(LinkTotals.ZERO),
-        "the books of zone %d have a link to itself",
-        zone);
+        getPeer(zone).equals(LinkTotals.ZERO), "the books of zone %d have a link to itself", zone);
   }
 
   /** Returns whether the titles equal all that came in minus all that went out. */

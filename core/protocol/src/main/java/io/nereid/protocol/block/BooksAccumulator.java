@@ -4,12 +4,13 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Folds a zone's entries into its {@link Books}. Zones and watchtowers both use it. */
 public final class BooksAccumulator {
-  private final LinkTotals[] peers;
+  private LinkTotals[] peers;
   private LinkTotals ledger;
   private Int128 titlesTotal;
   private Int128 exitPayoutsSeen;
@@ -41,7 +42,10 @@ public final class BooksAccumulator {
 
   /** Returns the totals of the link with {@code zone}, which may be {@link Address#LEDGER_ZONE}. */
   public LinkTotals getLink(int zone) {
-    return zone == Address.LEDGER_ZONE ? ledger : peers[zone];
+    if (zone < peers.length) {
+      return peers[zone];
+    }
+    return zone == Address.LEDGER_ZONE ? ledger : LinkTotals.ZERO;
   }
 
   /** Returns {@link Books#computeNetOutflow} without visiting every link. */
@@ -56,13 +60,22 @@ public final class BooksAccumulator {
     return new Books(titlesTotal, exitPayoutsSeen, ledger, List.of(peers));
   }
 
+  private void setPeer(int zone, LinkTotals totals) {
+    int priorCount = peers.length;
+    if (zone >= priorCount) {
+      peers = Arrays.copyOf(peers, zone + 1);
+      Arrays.fill(peers, priorCount, zone, LinkTotals.ZERO);
+    }
+    peers[zone] = totals;
+  }
+
   private void applyDebit(Transfer terms) {
     titlesTotal = titlesTotal.subtract(terms.amount());
     if (terms.isWithdrawal()) {
       ledger = ledger.addSent(terms.amount());
     } else if (!terms.isSameZone()) {
       int peer = terms.recipient().zone();
-      peers[peer] = peers[peer].addSent(terms.amount());
+      setPeer(peer, getLink(peer).addSent(terms.amount()));
       netOutflow = netOutflow == null ? null : netOutflow.add(terms.amount());
     }
   }
@@ -71,7 +84,7 @@ public final class BooksAccumulator {
     titlesTotal = titlesTotal.add(terms.amount());
     if (!terms.isSameZone()) {
       int peer = terms.sender().zone();
-      peers[peer] = peers[peer].addReceived(terms.amount());
+      setPeer(peer, getLink(peer).addReceived(terms.amount()));
       netOutflow = netOutflow == null ? null : netOutflow.subtract(terms.amount());
     }
   }

@@ -56,7 +56,9 @@ public enum Domain {
   READ_REQUEST(0x30, 1),
   DELEGATION(0x31, 1),
   INVOICE(0x32, 1),
-  REVOCATION(0x33, 1);
+  REVOCATION(0x33, 1),
+
+  TOPOLOGY(0x70, 1);
 
   private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
 

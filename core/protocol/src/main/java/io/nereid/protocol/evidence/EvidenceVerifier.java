@@ -221,7 +221,7 @@ public final class EvidenceVerifier {
 
   public void verifyBooks(SignedHeader block, Books books) {
     verifyHeader(block);
-    if (books.peers().size() != registry.getZoneCount()
+    if (books.peers().size() > registry.getZoneCount()
         || !books.computeHash().equals(block.header().booksHash())) {
       throw new VerificationException(
           "the books do not match block "

@@ -39,6 +39,19 @@ public record LedgerHead(
     return signedHeader.header().height();
   }
 
+  /** Returns the number of registered zones: those of the genesis, and those added since. */
+  public int getZoneCount() {
+    return summary.zones().size();
+  }
+
+  public boolean hasZone(int zone) {
+    return zone < getZoneCount();
+  }
+
+  public boolean isSealed(int zone) {
+    return hasZone(zone) && getZone(zone).isSealed();
+  }
+
   public ZoneAccount getZone(int zone) {
     return summary.zones().get(zone);
   }

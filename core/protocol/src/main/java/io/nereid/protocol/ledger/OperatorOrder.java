@@ -57,6 +57,15 @@ public record OperatorOrder(Hash networkId, int zone, Action action) {
     }
   }
 
+  /** Registers the next zone, and moves its {@code bond} from the operator's ledger account. */
+  @Variant(20)
+  @JsonTypeName("add_zone")
+  public record AddZone(PublicKey key, long bond) implements Action {
+    public AddZone {
+      Ranges.requirePositive("bond", bond);
+    }
+  }
+
   public Claim.Operator sign(SigningKey key) {
     return new Claim.Operator(this, key.sign(Domain.OPERATOR_ORDER, this));
   }

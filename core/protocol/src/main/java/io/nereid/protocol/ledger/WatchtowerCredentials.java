@@ -22,16 +22,24 @@ public record WatchtowerCredentials(Hash seed, int generation, List<Claim.Operat
       Map<Integer, Integer> slotsByZone,
       int generation,
       RandomGenerator random) {
-    SigningKey key = SigningKey.generate(random);
-    List<Claim.Operator> registrations = new ArrayList<>();
+    Hash seed = SigningKey.generate(random).getSeed();
+    return new WatchtowerCredentials(seed, generation, List.of())
+        .withSlots(networkId, operatorKey, slotsByZone);
+  }
+
+  /** Returns the same key, with the orders that register it for {@code slotsByZone}. */
+  public WatchtowerCredentials withSlots(
+      Hash networkId, SigningKey operatorKey, Map<Integer, Integer> slotsByZone) {
+    SigningKey key = toSigningKey();
+    List<Claim.Operator> orders = new ArrayList<>();
     new TreeMap<>(slotsByZone)
         .forEach(
             (zone, slot) -> {
               OperatorOrder.Action action =
                   new OperatorOrder.RegisterWatchtower(slot, generation, key.getPublicKey());
-              registrations.add(new OperatorOrder(networkId, zone, action).sign(operatorKey));
+              orders.add(new OperatorOrder(networkId, zone, action).sign(operatorKey));
             });
-    return new WatchtowerCredentials(key.getSeed(), generation, registrations);
+    return new WatchtowerCredentials(seed, generation, orders);
   }
 
   public SigningKey toSigningKey() {

@@ -11,8 +11,9 @@ import java.util.List;
  * @param slice never below {@code -bond}; a negative slice is the part of the bond in use
  * @param bond what the operator has posted; the zone's net debit cap
  * @param booksHeight the zone block of the newest books claim
- * @param booksLedgerHeight the ledger height that this zone block had consumed
- * @param booksIncludedAt the ledger block that included that claim
+ * @param booksLedgerHeight the ledger height that this zone block had consumed. An added zone
+ *     starts with the block before its registration.
+ * @param booksIncludedAt the ledger block that included that claim, or that registration
  * @param unacknowledgedSince the ledger block of the oldest exit, close request or key retirement
  *     that the zone has not answered; 0 if there is none
  * @param sealedAt the ledger block that sealed the zone; 0 if it is not sealed

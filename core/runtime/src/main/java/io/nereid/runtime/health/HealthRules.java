@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the nodes' answers: their own checks, and what only a comparison shows. No I/O. */
@@ -47,7 +48,7 @@ public final class HealthRules {
 
   /** Returns the nodes that are not ready and the zones without a leader, except sealed ones. */
   public static List<Problem> listReadinessProblems(List<NodeStatus> nodes) {
-    return listUnready(dropSealedReplicas(nodes, listSealedZones(null, nodes)));
+    return listUnready(dropIdleReplicas(null, nodes));
   }
 
   /**
@@ -60,7 +61,7 @@ public final class HealthRules {
   NetworkHealth assess(
       @Nullable LedgerHead head, List<NodeStatus> allNodes, Map<Integer, Long> requiredHeights) {
     List<Integer> sealedZones = listSealedZones(head, allNodes);
-    List<NodeStatus> nodes = dropSealedReplicas(allNodes, sealedZones);
+    List<NodeStatus> nodes = dropIdleReplicas(head, allNodes);
     List<Problem> problems = listUnready(nodes);
     for (NodeStatus node : nodes) {
       node.listFailures().stream()
@@ -79,7 +80,19 @@ public final class HealthRules {
     }
     checkAgreement(nodes, problems);
     TreeSet<String> warnings = new TreeSet<>();
-    for (int zone = 0; head != null && zone < head.summary().zones().size(); zone++) {
+    if (head != null && head.getZoneCount() != topology.getZoneCount()) {
+      warnings.add(
+          "the ledger has %d zones, and this topology %d; %s"
+              .formatted(
+                  head.getZoneCount(),
+                  topology.getZoneCount(),
+                  head.getZoneCount() < topology.getZoneCount()
+                      ? "finish with 'nereid operator register-zone'"
+                      : "use the current client.json to check them all"));
+    }
+    for (int zone = 0;
+        head != null && head.hasZone(zone) && zone < topology.getZoneCount();
+        zone++) {
       checkAccount(zone, head, problems);
       warnings.addAll(listSlotWarnings(zone, head));
       long since = head.getDisputes(zone).unattestedSince();
@@ -141,17 +154,36 @@ public final class HealthRules {
           .filter(zone -> head.getZone(zone).isSealed())
           .forEach(zones::add);
     }
-    nodes.stream()
-        .flatMap(node -> node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream())
-        .flatMap(status -> status.zones().stream())
-        .filter(zone -> zone.state() == WatchtowerStatus.State.SEALED)
-        .forEach(zone -> zones.add(zone.zone()));
+    listZonesInState(nodes, WatchtowerStatus.State.SEALED).forEach(zones::add);
     return List.copyOf(zones);
   }
 
-  private static List<NodeStatus> dropSealedReplicas(List<NodeStatus> nodes, List<Integer> zones) {
+  private static Stream<Integer> listZonesInState(
+      List<NodeStatus> nodes, WatchtowerStatus.State state) {
     return nodes.stream()
-        .filter(node -> zones.stream().noneMatch(node.name()::isReplicaOf))
+        .flatMap(node -> node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream())
+        .flatMap(status -> status.zones().stream())
+        .filter(zone -> zone.state() == state)
+        .map(WatchtowerStatus.Zone::zone);
+  }
+
+  /**
+   * Drops the replicas of the zones that cannot serve: sealed ones, and one that is being added.
+   */
+  private static List<NodeStatus> dropIdleReplicas(
+      @Nullable LedgerHead head, List<NodeStatus> nodes) {
+    List<Integer> sealedZones = listSealedZones(head, nodes);
+    int registeredCount =
+        head != null
+            ? head.getZoneCount()
+            : listZonesInState(nodes, WatchtowerStatus.State.UNREGISTERED)
+                .reduce(Genesis.MAX_ZONES, Math::min);
+    return nodes.stream()
+        .filter(
+            node ->
+                node.name().role() != NodeId.Role.ZONE
+                    || (node.name().zone() < registeredCount
+                        && !sealedZones.contains(node.name().zone())))
         .toList();
   }
 

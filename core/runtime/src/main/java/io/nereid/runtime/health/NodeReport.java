@@ -9,6 +9,11 @@ import java.util.List;
  *
  * @param startTime when the process started, in Unix milliseconds
  * @param time the node's clock, in Unix milliseconds
+ * @param zoneCount the zones of the topology with which the process started
  */
 public record NodeReport(
-    long startTime, long time, VersionRange peerVersions, List<HealthChecks.Failure> failures) {}
+    long startTime,
+    long time,
+    VersionRange peerVersions,
+    int zoneCount,
+    List<HealthChecks.Failure> failures) {}

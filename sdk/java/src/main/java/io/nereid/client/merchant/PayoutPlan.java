@@ -57,8 +57,12 @@ public record PayoutPlan(
   public static CompletableFuture<PayoutPlan> compute(
       AsyncWallet wallet, List<PayoutRow> rows, Duration timeout) {
     Step[] steps = new Step[rows.size()];
+    int lastZone = Payment.findLastZone(rows.stream().map(PayoutRow::payment));
     return wallet
-        .synchronize(timeout)
+        .getNetwork()
+        .getTopologyFollower()
+        .discoverZone(lastZone, timeout)
+        .thenCompose(unused -> wallet.synchronize(timeout))
         .thenCompose(
             balance -> {
               List<PayoutRow> matched = matchBatchReferences(wallet, rows);
@@ -158,6 +162,7 @@ public record PayoutPlan(
               + new Amounts(genesis.currency()).format(genesis.minimumWithdrawal()));
     }
     try {
+      Payment.requireKnownZone(payment.recipient(), wallet.getNetwork().getTopology());
       return new Pay(wallet.validatePayment(payment));
     } catch (MalformedException e) {
       return new Reject(String.valueOf(e.getMessage()));

@@ -2,10 +2,14 @@ package io.nereid.client.rpc;
 
 import io.nereid.protocol.core.SigningKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Finds the zones in which a key has a channel. Owned by the event loop. */
 public record ChannelLocator(NetworkClient network, SigningKey key) {
@@ -18,21 +22,39 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
    */
   public record Location(int zone, boolean isClosed) {}
 
-  /** Searches each of {@code zones}. It omits those about which no server answers. */
-  public CompletableFuture<List<Location>> findChannels(List<Integer> zones, Deadline deadline) {
-    List<CompletableFuture<Optional<Location>>> searches =
-        zones.stream()
-            .map(zone -> findChannel(zone, deadline).exceptionally(unused -> Optional.empty()))
-            .toList();
-    return Futures.joinAll(searches)
-        .thenApply(unused -> searches.stream().flatMap(search -> search.join().stream()).toList());
+  /** Searches every zone. It omits those about which no server answers. */
+  public CompletableFuture<List<Location>> findChannels(Deadline deadline) {
+    int knownCount = network.getTopology().getZoneCount();
+    List<Location> found = new ArrayList<>();
+    return forEachZone(
+            network.fetchZoneCount(getServerTimeout(deadline)).exceptionally(unused -> knownCount),
+            zone ->
+                findChannel(zone, deadline)
+                    .thenAccept(it -> it.ifPresent(found::add))
+                    .exceptionally(unused -> null))
+        .thenApply(
+            unused -> found.stream().sorted(Comparator.comparingInt(Location::zone)).toList());
+  }
+
+  /** Runs {@code search} for the zones of the genesis at once, and later for the added ones. */
+  public CompletableFuture<Void> forEachZone(
+      CompletableFuture<Integer> zoneCount, IntFunction<CompletableFuture<?>> search) {
+    int genesisCount = network.getGenesis().zones().size();
+    return CompletableFuture.allOf(
+        Futures.joinAll(IntStream.range(0, genesisCount).mapToObj(search).toList()),
+        zoneCount.thenCompose(
+            count ->
+                Futures.joinAll(IntStream.range(genesisCount, count).mapToObj(search).toList())));
+  }
+
+  private static Duration getServerTimeout(Deadline deadline) {
+    return Collections.min(List.of(MAX_SERVER_WAIT, deadline.getRemaining().dividedBy(3)));
   }
 
   /** Asks {@code zone}, or else its watchtowers, or else the ledger, which knows only exits. */
   public CompletableFuture<Optional<Location>> findChannel(int zone, Deadline deadline) {
     ReadCredentials owner = ReadCredentials.ofOwner(zone, key);
-    Duration timeout =
-        Collections.min(List.of(MAX_SERVER_WAIT, deadline.getRemaining().dividedBy(3)));
+    Duration timeout = getServerTimeout(deadline);
     return network
         .createReader(owner)
         .getView(timeout)

@@ -3,6 +3,7 @@ package io.nereid.client.rpc;
 import io.nereid.runtime.config.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -10,21 +11,29 @@ import java.util.stream.Stream;
  * replace them. Owned by the event loop.
  */
 final class GatewaySelector extends ServerSelector {
-  private final List<Topology.Endpoint> gateways;
+  private final TopologyFollower topology;
 
-  GatewaySelector(String name, List<Topology.Endpoint> gateways, List<String> fallbackUrls) {
+  GatewaySelector(String name, TopologyFollower topology, Supplier<List<String>> fallbackUrls) {
     super(
         name,
-        Stream.concat(gateways.stream().map(Topology.Endpoint::url), fallbackUrls.stream())
-            .toList(),
+        topology.bind(
+            () ->
+                Stream.concat(
+                        topology.getGateways().stream().map(Topology.Endpoint::url),
+                        fallbackUrls.get().stream())
+                    .toList()),
         0);
-    this.gateways = gateways;
+    this.topology = topology;
   }
 
   @Override
   public String getStreamUrl() {
-    int index = getIndex();
-    return index < gateways.size() ? gateways.get(index).streamUrl() : getUrl();
+    String url = getUrl();
+    return topology.getGateways().stream()
+        .filter(gateway -> gateway.url().equals(url))
+        .map(Topology.Endpoint::streamUrl)
+        .findFirst()
+        .orElse(url);
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpClient;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -22,7 +21,7 @@ public final class LeaderFinder extends ServerSelector {
   private final Set<String> probedUrls = new HashSet<>();
   private long nextProbeTime;
 
-  LeaderFinder(EventLoop loop, HttpClient http, int zone, List<String> replicaUrls) {
+  LeaderFinder(EventLoop loop, HttpClient http, int zone, UrlSource replicaUrls) {
     super("zone " + zone, replicaUrls, 0);
     this.loop = loop;
     this.http = http;

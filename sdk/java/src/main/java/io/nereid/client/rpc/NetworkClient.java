@@ -1,12 +1,12 @@
 package io.nereid.client.rpc;
 
 import io.nereid.protocol.api.Revocation;
-import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpClient;
@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -31,18 +32,12 @@ public final class NetworkClient {
   private final HttpClient http;
   private final Genesis genesis;
   private final Hash networkId;
-  private final Topology topology;
+  private final TopologyFollower topology;
   private final RefreshingVerifier verifier;
   private final ServerGroup ledgerServer;
   private final LedgerHttpClient ledger;
   private final SealMonitor seals;
   private final NetworkClock clock;
-
-  /**
-   * In a random order, so that the clients of a lost gateway spread over all others. Every group
-   * uses this order, so that they share connections.
-   */
-  private final List<Topology.Endpoint> gateways;
 
   private final Map<Integer, ZoneClient> zones = new HashMap<>();
   private final Map<Integer, ServerGroup> watchtowersByZone = new HashMap<>();
@@ -54,13 +49,12 @@ public final class NetworkClient {
     this.http = http;
     this.genesis = genesis;
     this.networkId = genesis.computeNetworkId();
-    this.topology = topology;
+    this.topology = new TopologyFollower(loop, http, genesis, topology);
     this.keyReadExpiry = Deadline.after(loop, Duration.ZERO);
-    this.gateways = new ArrayList<>(topology.listGateways());
-    Backports.shuffle(gateways, loop.getRandom());
+
     ServerGroup ledgerNode =
         new ServerGroup(
-            loop, http, new ServerSelector("the ledger", listUrls(List.of(NodeId.LEDGER)), 0));
+            loop, http, new ServerSelector("the ledger", bindUrls(List.of(NodeId.LEDGER)), 0));
     this.ledgerServer = preferGateways(ledgerNode);
     this.verifier = new RefreshingVerifier(loop, genesis, this::listHeadSources);
     this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
@@ -89,8 +83,29 @@ public final class NetworkClient {
     return genesis;
   }
 
+  /** Returns the newest topology that is known. Any thread may call it. */
   public Topology getTopology() {
+    return topology.getTopology();
+  }
+
+  public TopologyFollower getTopologyFollower() {
     return topology;
+  }
+
+  /** Returns how many zones the ledger has registered, having learned where they run. */
+  public CompletableFuture<Integer> fetchZoneCount(Duration timeout) {
+    Deadline deadline = Deadline.after(loop, timeout);
+    return topology
+        .getSources()
+        .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, timeout)
+        .thenCompose(
+            head -> {
+              verifier.acceptHead(head);
+              int count = verifier.getCurrent().getRegistry().getZoneCount();
+              return topology
+                  .discoverZone(count - 1, deadline.getRemaining())
+                  .thenApply(unused -> requireZone(count - 1) + 1);
+            });
   }
 
   public Hash getNetworkId() {
@@ -113,16 +128,13 @@ public final class NetworkClient {
   public ServerGroup getWatchtowers(int zone) {
     return watchtowersByZone.computeIfAbsent(
         requireZone(zone),
-        unused -> createGroup("the watchtowers of zone " + zone, topology.getWatchtowers(zone)));
+        unused ->
+            createGroup("the watchtowers of zone " + zone, getTopology().getWatchtowers(zone)));
   }
 
   /** Returns the whole pool of watchtowers, any of which serves the audit. */
   public ServerGroup getAllWatchtowers() {
-    return createGroup(
-        "the watchtowers",
-        topology.listNames().stream()
-            .filter(node -> node.role() == NodeId.Role.WATCHTOWER)
-            .toList());
+    return createGroup("the watchtowers", getTopology().listNames(NodeId.Role.WATCHTOWER));
   }
 
   public ServerGroup getServer(NodeId node) {
@@ -171,7 +183,7 @@ public final class NetworkClient {
    * are first read from the ledger, if it answers: a rebuild voids an old key's later signatures.
    */
   public CompletableFuture<Receipt> verifyReceipt(Receipt receipt, Duration timeout) {
-    int zone = requireZone(receipt.terms().recipient().zone());
+    int zone = receipt.terms().recipient().zone();
     Deadline deadline = Deadline.after(loop, timeout);
     if (keyReadExpiry.isExpired()) {
       keyReadExpiry = Deadline.after(loop, MAX_KEY_AGE);
@@ -180,8 +192,12 @@ public final class NetworkClient {
               .getHead(deadline.clamp(KEY_READ_TIMEOUT))
               .handle((unused, failure) -> failure == null);
     }
-    return keyRead.thenCompose(
-        unused -> verifier.verify(zone, receipt, EvidenceVerifier::verifyReceipt, deadline));
+    return keyRead
+        .thenCompose(unused -> topology.discoverZone(zone, deadline.getRemaining()))
+        .thenCompose(
+            unused ->
+                verifier.verify(
+                    requireZone(zone), receipt, EvidenceVerifier::verifyReceipt, deadline));
   }
 
   /** Completes once no node serves the delegate any more. It is safe to repeat. */
@@ -194,31 +210,31 @@ public final class NetworkClient {
         () -> servers.postJson("/v1/revocations", revocation, Revocation.class, timeout));
   }
 
-  /** Returns {@code zone} if the network has it. */
+  /** Returns {@code zone} if the known topology has it. */
   public int requireZone(int zone) {
-    return (int) Ranges.require("zone", zone, 0, genesis.zones().size() - 1L);
+    return (int) Ranges.require("zone", zone, 0, getTopology().getZoneCount() - 1L);
   }
 
   private ZoneClient createZoneClient(int zone) {
     ServerGroup replicas =
         new ServerGroup(
-            loop, http, new LeaderFinder(loop, http, zone, listUrls(NodeId.listReplicas(zone))));
-    return new ZoneClient(zone, replicas, preferGateways(replicas, List.of()), verifier);
+            loop, http, new LeaderFinder(loop, http, zone, bindUrls(NodeId.listReplicas(zone))));
+    return new ZoneClient(zone, replicas, preferGateways(replicas, List::of), verifier);
   }
 
   /**
    * Returns {@code direct} if there are no gateways, and otherwise those and {@code fallbackUrls}.
    */
-  private ServerGroup preferGateways(ServerGroup direct, List<String> fallbackUrls) {
-    return gateways.isEmpty()
+  private ServerGroup preferGateways(ServerGroup direct, Supplier<List<String>> fallbackUrls) {
+    return topology.getGateways().isEmpty()
         ? direct
         : new ServerGroup(
-            loop, http, new GatewaySelector(direct.selector().toString(), gateways, fallbackUrls));
+            loop, http, new GatewaySelector(direct.selector().toString(), topology, fallbackUrls));
   }
 
   /** An exit must not depend on gateways, so the ledger and the watchtowers can replace them. */
   private ServerGroup preferGateways(ServerGroup direct) {
-    return preferGateways(direct, direct.selector().getUrls());
+    return preferGateways(direct, direct.selector()::getUrls);
   }
 
   private List<ServerGroup> listHeadSources(int zone) {
@@ -230,10 +246,11 @@ public final class NetworkClient {
 
   private ServerGroup createGroup(String name, List<NodeId> nodes) {
     int initialIndex = loop.getRandom().nextInt(nodes.size());
-    return new ServerGroup(loop, http, new ServerSelector(name, listUrls(nodes), initialIndex));
+    return new ServerGroup(loop, http, new ServerSelector(name, bindUrls(nodes), initialIndex));
   }
 
-  private List<String> listUrls(List<NodeId> nodes) {
-    return nodes.stream().map(node -> topology.getNode(node).url()).toList();
+  private UrlSource bindUrls(List<NodeId> nodes) {
+    return topology.bind(
+        () -> nodes.stream().map(node -> getTopology().getNode(node).url()).toList());
   }
 }

@@ -33,7 +33,7 @@ public final class SealMonitor {
 
   /** Returns whether a ledger head that this client has read shows the seal. */
   public boolean isSealed(int zone) {
-    return verifier.findHead().filter(head -> head.getZone(zone).isSealed()).isPresent();
+    return verifier.findHead().filter(head -> head.isSealed(zone)).isPresent();
   }
 
   /** Like {@link #isSealed}, after asking the ledger. Without an answer, the result is false. */

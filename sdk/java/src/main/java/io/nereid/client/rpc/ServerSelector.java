@@ -8,26 +8,35 @@ import org.jspecify.annotations.Nullable;
 /** Chooses among servers that give equivalent answers. Owned by the event loop. */
 public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   private final String name;
-  private final List<String> urls;
+  private final UrlSource source;
+  private List<String> urls;
   private int index;
 
   /** {@code name} identifies the group in error messages. */
   public ServerSelector(String name, List<String> urls, int initialIndex) {
+    this(name, () -> urls, initialIndex);
+  }
+
+  ServerSelector(String name, UrlSource source, int initialIndex) {
     this.name = name;
-    this.urls = List.copyOf(urls);
+    this.source = source;
+    this.urls = source.getUrls();
     this.index = Math.floorMod(initialIndex, urls.size());
   }
 
   /** Returns the base URL that the next request should go to. */
   public final String getUrl() {
-    return urls.get(index);
+    return getUrls().get(index);
   }
 
-  final int getIndex() {
-    return index;
-  }
-
+  /** Returns the group's current URLs. The selection survives a change if its server does. */
+  @SuppressWarnings("ReferenceEquality") // A source keeps its list until the URLs change.
   public final List<String> getUrls() {
+    List<String> current = source.getUrls();
+    if (current != urls) {
+      index = Math.max(0, current.indexOf(urls.get(index)));
+      urls = current;
+    }
     return urls;
   }
 
@@ -43,7 +52,7 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
 
   /** Selects {@code url}. A URL outside the group is ignored: a hint cannot add a server. */
   public final boolean select(@Nullable String url) {
-    int found = url == null ? -1 : urls.indexOf(url);
+    int found = url == null ? -1 : getUrls().indexOf(url);
     if (found >= 0) {
       index = found;
     }
@@ -52,6 +61,11 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
 
   /** Reports a refused or broken connection to {@code url}, or a timeout. */
   public final void reportFailure(String url) {
+    skipServer(url);
+    source.reportUnreachable();
+  }
+
+  private void skipServer(String url) {
     if (url.equals(getUrl())) {
       index = (index + 1) % urls.size();
     }
@@ -63,7 +77,7 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
       case OVERLOADED -> true;
       case NOT_LEADER, UNAVAILABLE -> {
         if (url.equals(error.leaderUrl()) || !select(error.leaderUrl())) {
-          reportFailure(url);
+          skipServer(url);
         }
         yield true;
       }
@@ -73,7 +87,7 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
 
   /** Reports that a request to {@code url} is still unanswered; {@link #getUrl} may change. */
   public void reportSlow(String url) {
-    reportFailure(url);
+    skipServer(url);
   }
 
   /** Reports that a call's timeout ended its unanswered request to {@code url}. */

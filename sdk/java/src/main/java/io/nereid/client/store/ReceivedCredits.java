@@ -137,7 +137,9 @@ public final class ReceivedCredits {
                 Futures.emptyOn(
                     ErrorCode.UNAVAILABLE,
                     connection.getNetwork().getLedger().getHead(LEDGER_TIMEOUT)));
-    if (head.isEmpty() || head.get().getZone(channel.zone()).booksHeight() <= booksHeight) {
+    if (head.isEmpty()
+        || !head.get().hasZone(channel.zone())
+        || head.get().getZone(channel.zone()).booksHeight() <= booksHeight) {
       return;
     }
     booksHeight = head.get().getZone(channel.zone()).booksHeight();

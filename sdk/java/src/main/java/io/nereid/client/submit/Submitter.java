@@ -7,6 +7,7 @@ import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpClient;
@@ -49,7 +50,7 @@ public final class Submitter {
     this.http = http;
     this.options = options;
     this.observer = observer;
-    this.submitters = new ZoneSubmitter[network.getGenesis().zones().size()];
+    this.submitters = new ZoneSubmitter[Genesis.MAX_ZONES];
     long now = network.getLoop().nanoTime();
     this.backlogs =
         Stream.generate(() -> new BacklogMonitor(now)).limit(submitters.length).toList();

@@ -281,6 +281,7 @@ public final class AsyncWallet implements AutoCloseable {
         network
             .getVerifier()
             .findHead()
+            .filter(head -> head.hasZone(getAddress().zone()))
             .map(head -> head.getZone(getAddress().zone()).booksHeight())
             .orElse(0L);
     return EvidenceBackup.create(
@@ -333,7 +334,7 @@ public final class AsyncWallet implements AutoCloseable {
   }
 
   private void requireValidRecipient(Address recipient) {
-    Payment.requireValidRecipient(recipient, getAddress(), network.getGenesis());
+    Payment.requireValidRecipient(recipient, getAddress());
   }
 
   private CompletableFuture<PaymentResult> enqueue(
@@ -343,12 +344,26 @@ public final class AsyncWallet implements AutoCloseable {
       Duration timeout) {
     Deadline deadline = createDeadline(timeout);
     return payments
-        .add(payment, terms, precondition, timeout)
+        .add(payment, terms, addZoneCheck(payment.recipient(), precondition, timeout), timeout)
         .thenCompose(
             result ->
                 payment.recipient().isLedgerAccount()
                     ? ledgerOperations.waitForWithdrawal(result, deadline)
                     : explainLinkDown(result, deadline));
+  }
+
+  /** A recipient's zone may have been added since the topology was read. */
+  private @Nullable CompletableFuture<?> addZoneCheck(
+      Address recipient, @Nullable CompletableFuture<?> precondition, Duration timeout) {
+    if (recipient.isLedgerAccount() || recipient.zone() < network.getTopology().getZoneCount()) {
+      return precondition;
+    }
+    CompletableFuture<?> check =
+        network
+            .getTopologyFollower()
+            .discoverZone(recipient.zone(), timeout)
+            .thenRun(() -> Payment.requireKnownZone(recipient, network.getTopology()));
+    return precondition == null ? check : CompletableFuture.allOf(precondition, check);
   }
 
   private CompletableFuture<PaymentResult> explainLinkDown(

@@ -30,7 +30,16 @@ record Deposits(WalletContext wallet) {
         createOrder(accountKey, wallet.getZone(), amount, References.requireValid(reference));
     CompletableFuture<?> discovery = wallet.otherChannels().discoverChannels(deadline);
     CompletableFuture<DepositResult> result =
-        findEarlierOrder(accountKey, amount, reference, deadline)
+        getLedger()
+            .getHead(deadline.getRemaining())
+            .thenCompose(
+                head ->
+                    findEarlierOrder(
+                        accountKey,
+                        amount,
+                        reference,
+                        Math.max(head.getZoneCount(), wallet.getZone() + 1),
+                        deadline))
             .thenCompose(
                 earlier ->
                     earlier.isPresent()
@@ -46,9 +55,9 @@ record Deposits(WalletContext wallet) {
   }
 
   private CompletableFuture<Optional<DepositOrder>> findEarlierOrder(
-      SigningKey accountKey, long amount, String reference, Deadline deadline) {
+      SigningKey accountKey, long amount, String reference, int zoneCount, Deadline deadline) {
     List<CompletableFuture<Optional<DepositOrder>>> lookups = new ArrayList<>();
-    int zoneCount = wallet.network().getGenesis().zones().size();
+
     for (int i = 0; i < zoneCount; i++) {
       for (String spelling : References.listSpellings(reference)) {
         DepositOrder order =
@@ -91,7 +100,7 @@ record Deposits(WalletContext wallet) {
         .thenAcceptBoth(
             getLedger().findExit(channel, deadline.getRemaining()),
             (head, exit) -> {
-              if (head.getZone(channel.zone()).isSealed()) {
+              if (head.isSealed(channel.zone())) {
                 throw new ZoneSealedException(channel.zone());
               }
               if (exit.isPresent()) {

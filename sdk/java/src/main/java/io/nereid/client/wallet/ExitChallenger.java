@@ -20,7 +20,6 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -76,9 +75,7 @@ public final class ExitChallenger implements AutoCloseable {
 
     Progress progress =
         Objects.requireNonNullElse(
-            store.get(PROGRESS_KEY, Progress.class),
-            new Progress(
-                0, Collections.nCopies(network.getGenesis().zones().size(), 0L), List.of()));
+            store.get(PROGRESS_KEY, Progress.class), new Progress(0, List.of(), List.of()));
     this.creditSequence = progress.creditSequence;
     this.exitCounts = new ArrayList<>(progress.exitCounts);
     this.stalePayers = new LinkedHashSet<>(progress.stalePayers);
@@ -157,7 +154,10 @@ public final class ExitChallenger implements AutoCloseable {
 
   private CompletableFuture<Void> readExits(LedgerHead head) {
     CompletableFuture<Void> reads = CompletableFuture.completedFuture(null);
-    for (int i = 0; i < exitCounts.size(); i++) {
+    while (exitCounts.size() < head.getZoneCount()) {
+      exitCounts.add(0L);
+    }
+    for (int i = 0; i < head.getZoneCount(); i++) {
       int payerZone = i;
       if (head.getZone(payerZone).openExitCount() > 0) {
         reads =

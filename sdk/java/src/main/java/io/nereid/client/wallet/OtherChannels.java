@@ -11,11 +11,9 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.client.store.WalletStore.OtherChannel;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Indexes the payments that the wallet's key made in other zones, so that a move repeats none. */
 final class OtherChannels {
@@ -62,21 +60,21 @@ final class OtherChannels {
 
   private CompletableFuture<Void> searchZones(Deadline deadline) {
     ChannelLocator locator = new ChannelLocator(network, owner.key());
-    List<CompletableFuture<Optional<ChannelLocator.Location>>> searches =
-        IntStream.range(0, network.getGenesis().zones().size())
-            .filter(zone -> !searchedZones.contains(zone) && !isKnownZone(zone))
-            .mapToObj(
-                zone ->
-                    store.commitAfter(
+    CompletableFuture<Void> searches =
+        locator.forEachZone(
+            network.fetchZoneCount(deadline.getRemaining()),
+            zone ->
+                searchedZones.contains(zone) || isKnownZone(zone)
+                    ? CompletableFuture.completedFuture(null)
+                    : store.commitAfter(
                         locator.findChannel(zone, deadline),
                         found -> {
                           searchedZones.add(zone);
                           if (found.isPresent() && !isKnownZone(zone)) {
                             store.putOtherChannel(new OtherChannel(zone, 0, false));
                           }
-                        }))
-            .toList();
-    return store.commitAfter(Futures.joinAll(searches), unused -> store.markZonesSearched());
+                        }));
+    return store.commitAfter(searches, unused -> store.markZonesSearched());
   }
 
   private boolean isKnownZone(int zone) {

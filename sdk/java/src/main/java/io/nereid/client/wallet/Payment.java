@@ -9,8 +9,10 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.runtime.config.Topology;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A request to pay. A wallet pays each pair of {@code recipient} and {@code reference} at most
@@ -56,16 +58,29 @@ public record Payment(Address recipient, long amount, String reference) {
   }
 
   /** Checks that a zone could accept a transfer from {@code sender} to {@code recipient}. */
-  public static void requireValidRecipient(Address recipient, Address sender, Genesis genesis) {
+  public static void requireValidRecipient(Address recipient, Address sender) {
     if (recipient.equals(sender)) {
       throw new MalformedException("recipient " + recipient + " is this wallet's own address");
     }
-    if (!recipient.isLedgerAccount()) {
-      Ranges.require("the recipient's zone", recipient.zone(), 0, genesis.zones().size() - 1L);
-    }
+
     if (!recipient.key().isValid()) {
       throw new MalformedException("recipient " + recipient + " has an invalid public key");
     }
+  }
+
+  public static void requireKnownZone(Address recipient, Topology topology) {
+    if (!recipient.isLedgerAccount()) {
+      Ranges.require("the recipient's zone", recipient.zone(), 0, topology.getZoneCount() - 1L);
+    }
+  }
+
+  /** Returns the highest recipient zone of {@code payments} that a network could have, or 0. */
+  public static int findLastZone(Stream<Payment> payments) {
+    return payments
+        .mapToInt(payment -> payment.recipient.zone())
+        .filter(zone -> zone < Genesis.MAX_ZONES)
+        .max()
+        .orElse(0);
   }
 
   public Key toKey() {

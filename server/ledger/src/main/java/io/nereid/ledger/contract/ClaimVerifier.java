@@ -136,8 +136,7 @@ public final class ClaimVerifier {
     BlockHeader header = claim.block().header();
     verifier.verifyBooks(claim.block(), claim.books());
     require(
-        claim.books().isBalanced()
-            && claim.books().peers().get(header.zone()).equals(LinkTotals.ZERO),
+        claim.books().isBalanced() && claim.books().getPeer(header.zone()).equals(LinkTotals.ZERO),
         "the books of block %d of zone %d do not balance",
         header.height(),
         header.zone());
@@ -301,7 +300,9 @@ public final class ClaimVerifier {
   private Instruction verifyOperatorOrder(Claim.Operator claim) {
     OperatorOrder order = claim.order();
     registry.requireNetwork(order.networkId());
-    requireZone(order.zone());
+    if (!(order.action() instanceof OperatorOrder.AddZone)) {
+      requireZone(order.zone());
+    }
     return switch (order.action()) {
       case OperatorOrder.RetireKey(int generation) ->
           new Instruction.RetireKey(order.zone(), generation);
@@ -316,6 +317,11 @@ public final class ClaimVerifier {
       }
       case OperatorOrder.DeclareSlotLost(int slot, int generation) ->
           new Instruction.SetSlot(order.zone(), slot, new WatchtowerSlot(generation, null, true));
+      case OperatorOrder.AddZone(PublicKey key, long bond) -> {
+        Ranges.require("zone", order.zone(), 0, Genesis.MAX_ZONES - 1);
+        require(key.isValid(), "key %s is not a valid Ed25519 key", key);
+        yield new Instruction.AddZone(order.zone(), Domain.OPERATOR_ORDER.hash(order), key, bond);
+      }
       case OperatorOrder.TopUpBond topUp ->
           new Instruction.TopUpBond(
               order.zone(), Domain.OPERATOR_ORDER.hash(order), topUp.amount());

@@ -7,18 +7,21 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.codec.NewerVersionException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Attestation;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerSummary;
 import io.nereid.protocol.ledger.ZoneDisputes;
+import io.nereid.protocol.ledger.ZoneKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +89,7 @@ public final class Contract {
             .mapToObj(
                 zone ->
                     new ZoneState(zone, snapshot.zones.get(zone), tables.depositsByZone.get(zone)))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     this.deliveries = new Deliveries(zones, pool, events, snapshot.deliveries);
     this.rulesV1 = rules.version() == 1 ? new RulesV1(zones, pool, events) : null;
   }
@@ -103,7 +106,7 @@ public final class Contract {
             .map(zone -> new Pool.Snapshot(Int128.ZERO, Int128.of(zone.bond()), debts))
             .toList(),
         KeyRegistry.fromGenesis(genesis).zones().stream()
-            .map(keys -> ZoneState.Snapshot.createInitial(keys, zoneCount))
+            .map(keys -> ZoneState.Snapshot.createInitial(keys, zoneCount, 0))
             .toList(),
         Deliveries.Snapshot.INITIAL);
   }
@@ -165,6 +168,7 @@ public final class Contract {
           zones.get(zone).authority.checkRetirement(retire.generation());
       case Instruction.RegisterKey register ->
           zones.get(zone).authority.checkRegistration(register.order());
+      case Instruction.AddZone addition -> checkAddition(addition);
       case Instruction.TopUpBond topUp ->
           accounts.checkOrder(topUp.id(), genesis.operatorKey(), topUp.amount());
     };
@@ -215,6 +219,7 @@ public final class Contract {
         zones.get(register.zone()).authority.registerKey(register.order());
         revokeApprovals(zones.get(register.zone()));
       }
+      case Instruction.AddZone addition -> addZone(addition);
       case Instruction.TopUpBond topUp -> {
         accounts.executeOrder(topUp.id(), genesis.operatorKey(), topUp.amount(), openHeight);
         pool.addBond(topUp.zone(), topUp.amount());
@@ -316,6 +321,26 @@ public final class Contract {
     }
   }
 
+  private boolean checkAddition(Instruction.AddZone addition) {
+    if (accounts.findOrder(addition.id()) == null && addition.zone() != zones.size()) {
+      throw new ClaimRejectedException(
+          "zone is %d, expected the next one, %d", addition.zone(), zones.size());
+    }
+    return accounts.checkOrder(addition.id(), genesis.operatorKey(), addition.bond());
+  }
+
+  private void addZone(Instruction.AddZone addition) {
+    accounts.executeOrder(addition.id(), genesis.operatorKey(), addition.bond(), openHeight);
+    pool.addZone(addition.bond());
+    zones.forEach(zone -> zone.links.add(new Link(Link.Snapshot.INITIAL)));
+    List<ZoneKey> keys = List.of(new ZoneKey(addition.key(), 0, Hash.ZERO, false));
+    zones.add(
+        new ZoneState(
+            addition.zone(),
+            ZoneState.Snapshot.createInitial(keys, zones.size() + 1, openHeight),
+            RowTable.Snapshot.EMPTY));
+  }
+
   private boolean checkAttestation(Attestation attestation) {
     boolean effective = zones.get(attestation.zone()).approvals.checkAttestation(attestation);
     deliveries.requireNettedCredits(attestation.zone());
@@ -362,8 +387,8 @@ public final class Contract {
   private void applyBooks(BlockHeader header, Books books) {
     ZoneState zone = zones.get(header.zone());
     for (int peer = 0; peer < zones.size(); peer++) {
-      pool.addDebt(zone.zone, peer, zone.links.get(peer).raiseSent(books.peers().get(peer)));
-      zones.get(peer).links.get(zone.zone).raiseReceived(books.peers().get(peer));
+      pool.addDebt(zone.zone, peer, zone.links.get(peer).raiseSent(books.getPeer(peer)));
+      zones.get(peer).links.get(zone.zone).raiseReceived(books.getPeer(peer));
     }
     zone.approvals.discardAttestations();
     zone.authority.settleBooks(header, books, openHeight);

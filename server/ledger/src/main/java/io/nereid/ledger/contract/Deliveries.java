@@ -1,6 +1,7 @@
 package io.nereid.ledger.contract;
 
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.ArrayDeque;
@@ -47,10 +48,12 @@ final class Deliveries {
     this.events = events;
     deferred =
         Stream.<Map<Hash, Instruction.Payment>>generate(LinkedHashMap::new)
-            .limit(zones.size())
+            .limit(Genesis.MAX_ZONES)
             .toList();
     sameZoneDebits =
-        Stream.<Deque<Instruction.Debit>>generate(ArrayDeque::new).limit(zones.size()).toList();
+        Stream.<Deque<Instruction.Debit>>generate(ArrayDeque::new)
+            .limit(Genesis.MAX_ZONES)
+            .toList();
     snapshot.deferred.forEach(
         payment -> getDeferred(payment.debit()).put(payment.debit().id(), payment));
     snapshot.sameZoneDebits.forEach(debit -> sameZoneDebits.get(debit.sender().zone()).add(debit));

@@ -230,4 +230,7 @@ public sealed interface Instruction {
   /** Registers a watchtower's key, or declares its slot lost. */
   @Variant(17)
   record SetSlot(int zone, int slot, WatchtowerSlot value) implements Instruction {}
+
+  @Variant(30)
+  record AddZone(int zone, Hash id, PublicKey key, long bond) implements Instruction {}
 }

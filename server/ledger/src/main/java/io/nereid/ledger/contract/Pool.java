@@ -20,8 +20,8 @@ final class Pool {
   /** A zone's money, and its debts by creditor zone. */
   record Snapshot(Int128 slice, Int128 bond, List<Int128> debts) {}
 
-  private final Int128[] slices;
-  private final Int128[] bonds;
+  private Int128[] slices;
+  private Int128[] bonds;
 
   /** By debtor, then by creditor. Every amount is positive. */
   private final List<NavigableMap<Integer, Int128>> debts = new ArrayList<>();
@@ -57,6 +57,15 @@ final class Pool {
 
   Int128 computeTotal() {
     return Arrays.stream(slices).reduce(Int128.ZERO, Int128::add);
+  }
+
+  void addZone(long bond) {
+    int zone = slices.length;
+    slices = Arrays.copyOf(slices, zone + 1);
+    bonds = Arrays.copyOf(bonds, zone + 1);
+    slices[zone] = Int128.ZERO;
+    bonds[zone] = Int128.of(bond);
+    debts.add(new TreeMap<>());
   }
 
   void addDeposit(int zone, long amount) {

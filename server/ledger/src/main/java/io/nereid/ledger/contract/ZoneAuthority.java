@@ -22,9 +22,7 @@ final class ZoneAuthority {
       Hash headerHash,
       long ledgerHeight,
       long includedAt,
-      long withdrawalCount) {
-    static final SettledBooks NONE = new SettledBooks(0, 0, Hash.ZERO, 0, 0, 0);
-  }
+      long withdrawalCount) {}
 
   record Snapshot(
       List<ZoneKey> keys,
@@ -35,8 +33,11 @@ final class ZoneAuthority {
       long sealedAt,
       long frozenAt,
       long fallbackAt) {
-    static Snapshot createInitial(List<ZoneKey> keys) {
-      return new Snapshot(keys, SettledBooks.NONE, 0, 0, 0, 0, 0, 0);
+    /** No block before {@code registeredAt} has an event of the zone, so it counts as consumed. */
+    static Snapshot createInitial(List<ZoneKey> keys, long registeredAt) {
+      SettledBooks books =
+          new SettledBooks(0, 0, Hash.ZERO, Math.max(0, registeredAt - 1), registeredAt, 0);
+      return new Snapshot(keys, books, 0, 0, 0, 0, 0, 0);
     }
   }
 

@@ -6,8 +6,10 @@ import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.protocol.ledger.ZoneKey;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** All that the contract records about one zone, except its money in the {@link Pool}. */
@@ -24,9 +26,9 @@ final class ZoneState {
       Int128 depositsTotal,
       Int128 withdrawalsPaid,
       Int128 exitPayoutsPaid) {
-    static Snapshot createInitial(List<ZoneKey> keys, int zoneCount) {
+    static Snapshot createInitial(List<ZoneKey> keys, int zoneCount, long registeredAt) {
       return new Snapshot(
-          ZoneAuthority.Snapshot.createInitial(keys),
+          ZoneAuthority.Snapshot.createInitial(keys, registeredAt),
           Collections.nCopies(zoneCount, Link.Snapshot.INITIAL),
           ChannelRecords.Snapshot.INITIAL,
           List.of(),
@@ -59,7 +61,7 @@ final class ZoneState {
   ZoneState(int zone, Snapshot snapshot, RowTable.Snapshot deposits) {
     this.zone = zone;
     authority = new ZoneAuthority(zone, snapshot.authority);
-    links = snapshot.links.stream().map(Link::new).toList();
+    links = snapshot.links.stream().map(Link::new).collect(Collectors.toCollection(ArrayList::new));
     records = new ChannelRecords(snapshot.records, deposits);
     payouts = new PayoutQueue(snapshot.payouts);
     incomes = new Incomes(snapshot.incomes);

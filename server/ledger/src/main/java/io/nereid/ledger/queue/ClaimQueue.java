@@ -194,7 +194,8 @@ public final class ClaimQueue {
           Instruction.LastBooks _,
           Instruction.Close _,
           Instruction.RetireKey _,
-          Instruction.RegisterKey _ ->
+          Instruction.RegisterKey _,
+          Instruction.AddZone _ ->
           enqueueForZone(instruction);
     };
   }

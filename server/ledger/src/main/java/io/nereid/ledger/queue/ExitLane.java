@@ -4,6 +4,7 @@ import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Int128;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ final class ExitLane implements Lane {
   ExitLane(ContractReader reader, int capacity) {
     this.reader = reader;
     this.capacity = capacity;
-    this.zones = Stream.generate(() -> new TreeSet<>(ORDER)).limit(reader.getZoneCount()).toList();
+    this.zones = Stream.generate(() -> new TreeSet<>(ORDER)).limit(Genesis.MAX_ZONES).toList();
     this.silentRotation = new RoundRobin(zones.size());
     this.liveRotation = new RoundRobin(zones.size());
   }

@@ -14,6 +14,7 @@ import io.nereid.watchtower.duty.Duties;
 import io.nereid.watchtower.store.ArchiveStatus;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that describe a watchtower. They need no authorization. */
 final class StatusRoutes {
@@ -56,7 +57,7 @@ final class StatusRoutes {
   private WatchtowerStatus getStatus() {
     LedgerHead head = ledger.getHead();
     List<WatchtowerStatus.Zone> zones =
-        archives.stream().map(archive -> describeZone(archive.getStatus())).toList();
+        archives.stream().map(archive -> describeZone(archive.getStatus(), head)).toList();
     return new WatchtowerStatus(
         env.network().getLocalNode().toString(),
         duties.getFollowedHeight() == 0
@@ -65,10 +66,11 @@ final class StatusRoutes {
         zones);
   }
 
-  private static WatchtowerStatus.Zone describeZone(ArchiveStatus status) {
+  private static WatchtowerStatus.Zone describeZone(
+      ArchiveStatus status, @Nullable LedgerHead head) {
     return new WatchtowerStatus.Zone(
         status.zone(),
-        getState(status),
+        head == null || head.hasZone(status.zone()) ? getState(status) : State.UNREGISTERED,
         status.generation(),
         status.stored().height(),
         status.stored().hash(),

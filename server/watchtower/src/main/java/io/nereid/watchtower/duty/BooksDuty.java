@@ -3,6 +3,7 @@ package io.nereid.watchtower.duty;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.watchtower.store.ZoneHead;
 import java.util.List;
@@ -73,9 +74,10 @@ final class BooksDuty {
   }
 
   private boolean owesWaitingZone(Books books) {
-    for (int peer = 0; peer < links.size(); peer++) {
-      if (context.getLedgerHead().getZone(peer).payoutsWaiting().signum() > 0
-          && books.peers().get(peer).sentCount() > links.get(peer).totals().sentCount()) {
+    LedgerHead head = context.getLedgerHead();
+    for (int peer = 0; peer < Math.min(links.size(), head.getZoneCount()); peer++) {
+      if (head.getZone(peer).payoutsWaiting().signum() > 0
+          && books.getPeer(peer).sentCount() > links.get(peer).totals().sentCount()) {
         return true;
       }
     }

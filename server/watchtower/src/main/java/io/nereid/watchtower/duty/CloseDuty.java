@@ -47,6 +47,9 @@ final class CloseDuty {
 
   private boolean isSilent(LinkSide side) {
     LedgerHead head = context.getLedgerHead();
+    if (!head.hasZone(side.peer())) {
+      return false;
+    }
     ZoneAccount account = head.getZone(side.peer());
     Stall stall = stalls.get(side);
     return stall != null

@@ -1,6 +1,5 @@
 package io.nereid.watchtower.duty;
 
-import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.Transfer;
@@ -45,7 +44,7 @@ final class ConflictDetector {
   private record Arrival(ProvenBlock block, int index, Entry.Arrival entry) {}
 
   private final ZoneArchive archive;
-  private final LedgerClient ledger;
+  private final DutyContext context;
   private final EquivocationDuty duty;
   private final SequenceTable sequences;
   private final boolean startedEmpty;
@@ -63,7 +62,7 @@ final class ConflictDetector {
 
   ConflictDetector(DutyContext context, EquivocationDuty duty) {
     this.archive = context.archive();
-    this.ledger = context.ledger();
+    this.context = context;
     this.duty = duty;
     this.sequences = new SequenceTable(context.env().loop().getRandom(), MAX_TABLE_SLOTS);
     this.startedEmpty = archive.getHead() == null;
@@ -114,7 +113,7 @@ final class ConflictDetector {
   }
 
   private void tick() {
-    if (ledger.getHead() == null) {
+    if (!context.isRegistered()) {
       return; // Peers can release blocks this early, but a proof needs the ledger's keys.
     }
     arrivals.removeIf(this::isInChain);

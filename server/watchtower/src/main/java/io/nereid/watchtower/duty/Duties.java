@@ -130,7 +130,7 @@ public final class Duties {
   private void handleHead(LedgerHead head) {
     if (!started) {
       started = true;
-      zones.values().forEach(ZoneDuties::start);
+
       loadExits(new ArrayDeque<>(zones.values()), head.getHeight());
     }
     zones.values().forEach(ZoneDuties::handleHead);

@@ -44,6 +44,12 @@ record DutyContext(
     return Objects.requireNonNull(ledger.getHead());
   }
 
+  /** Returns whether the newest ledger head has the zone, which its duties require. */
+  boolean isRegistered() {
+    LedgerHead head = ledger.getHead();
+    return head != null && head.hasZone(zone());
+  }
+
   ZoneAccount getAccount() {
     return getLedgerHead().getZone(zone());
   }
@@ -58,7 +64,7 @@ record DutyContext(
     if (head == null) {
       return LinkTotals.ZERO;
     }
-    return peer == Address.LEDGER_ZONE ? head.books().ledger() : head.books().peers().get(peer);
+    return peer == Address.LEDGER_ZONE ? head.books().ledger() : head.books().getPeer(peer);
   }
 
   /** Builds each key's claim off the event loop. {@code builder} returns null if none is needed. */

@@ -54,7 +54,7 @@ final class EquivocationDuty {
 
   /** Returns whether a proof against {@code generation} could still change the ledger. */
   boolean isActiveKey(int generation) {
-    if (context.ledger().getHead() == null) {
+    if (!context.isRegistered()) {
       return true;
     }
     ZoneAccount account = context.getAccount();

@@ -37,8 +37,7 @@ final class PaymentDuty {
       long settledCount = side.countSettled(newCursors);
       long transferCount = side.countTransfers(context);
       if (settledCount < transferCount
-          && (context.getAccount().isSealed()
-              || context.getLedgerHead().getZone(side.peer()).isSealed())) {
+          && (context.getAccount().isSealed() || context.getLedgerHead().isSealed(side.peer()))) {
         long first = settledCount / BATCH_SIZE;
         long end = Math.min(Math.ceilDiv(transferCount, BATCH_SIZE), first + MAX_QUEUED_BATCHES);
         for (long index = first; index < end; index++) {

@@ -26,6 +26,7 @@ final class ZoneDuties {
   private final AttestationDuty attestations;
   private final CloseDuty closeRequests;
   private final ConflictDetector conflicts;
+  private boolean isStarted;
 
   ZoneDuties(DutyContext context, WatchtowerCredentials credentials) {
     this.context = context;
@@ -45,18 +46,25 @@ final class ZoneDuties {
     context.archive().addEquivocationListener(equivocations::addConflict);
   }
 
-  void start() {
-    pollCursors();
-  }
-
   void handleHead() {
+    if (!context.isRegistered()) {
+      return;
+    } else if (!isStarted) {
+      isStarted = true;
+      pollCursors();
+    }
     books.checkDue();
     attestations.checkDue();
     lateBlocks.checkDue();
   }
 
+  /** The exits of a zone that is registered later all arrive as events. */
   void loadExits(Runnable callback) {
-    loadExits(0, callback);
+    if (context.isRegistered()) {
+      loadExits(0, callback);
+    } else {
+      callback.run();
+    }
   }
 
   private void loadExits(long fromIndex, Runnable callback) {

@@ -50,6 +50,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -104,7 +105,7 @@ public final class WatchtowerStore {
             environment,
             topology,
             store,
-            new BlockVerifier(loop, store.getKeys(), genesis.zones().size()),
+            new BlockVerifier(loop, store.getKeys(), topology.getZoneCount()),
             new ReadPool(loop, store, options.cacheBytes(), this::repairCorruptBlock),
             new Incarnations(loop.getRandom(), network.getLocalNode(), keyGeneration),
             new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
@@ -246,7 +247,8 @@ public final class WatchtowerStore {
   }
 
   private void applyLedgerHead(LedgerHead head) {
-    for (int zone : zones.keySet()) {
+    List<Integer> registeredZones = zones.keySet().stream().filter(head::hasZone).toList();
+    for (int zone : registeredZones) {
       List<NodeId> watchtowers = context.topology().getWatchtowers(zone);
       for (int slot = 0; slot < watchtowers.size(); slot++) {
         context
@@ -256,10 +258,11 @@ public final class WatchtowerStore {
       }
     }
     KeyRegistry registry = head.toRegistry();
-    zones.forEach(
-        (zone, assigned) ->
-            assigned.store.applyFence(
-                new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone))));
+    for (int zone : registeredZones) {
+      Objects.requireNonNull(zones.get(zone))
+          .store
+          .applyFence(new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone)));
+    }
   }
 
   private void repairCorruptBlock(int zone, long height) {

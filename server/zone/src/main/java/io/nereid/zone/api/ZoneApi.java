@@ -297,7 +297,7 @@ public final class ZoneApi implements ChannelHistory {
 
   private Leader requireLeader() {
     LedgerHead head = context.ledger().getHead();
-    if (head != null && head.getZone(context.getZone()).isSealed()) {
+    if (head != null && head.isSealed(context.getZone())) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE, "zone " + context.getZone() + " is sealed; its owners must exit");
     }

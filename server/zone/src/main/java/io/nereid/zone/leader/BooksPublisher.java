@@ -59,10 +59,10 @@ final class BooksPublisher {
 
   /** A zone whose payouts wait needs its debtors' books. */
   private boolean owesWaitingZone(LedgerHead head, Books books) {
-    for (int peer = 0; peer < context.getZoneCount(); peer++) {
+    for (int peer = 0; peer < head.getZoneCount(); peer++) {
       if (head.getZone(peer).payoutsWaiting().signum() > 0
-          && books.peers().get(peer).sentCount()
-              > (lastSubmitted == null ? 0 : lastSubmitted.books().peers().get(peer).sentCount())) {
+          && books.getPeer(peer).sentCount()
+              > (lastSubmitted == null ? 0 : lastSubmitted.books().getPeer(peer).sentCount())) {
         return true;
       }
     }

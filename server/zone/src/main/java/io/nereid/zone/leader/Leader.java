@@ -167,7 +167,7 @@ public final class Leader {
   }
 
   public int countDownLinks() {
-    return links.listDownLinks().size();
+    return links.listFailedLinks().size();
   }
 
   /** Describes the transfers that have been pending for too long, or returns null. */

@@ -6,6 +6,7 @@ import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.ZoneStateMachine;
@@ -47,7 +48,16 @@ final class LedgerFollower {
   void onHead(LedgerHead newHead) {
     head = newHead;
     registry = newHead.toRegistry();
-    netDebitCap = newHead.getZone(context.getZone()).bond();
+    ZoneAccount account = newHead.getZone(context.getZone());
+    netDebitCap = account.bond();
+    if (fetchedHeight == 0
+        && !fetching
+        && account.booksHeight() == 0
+        && account.booksLedgerHeight() > 0) {
+      // An added zone has no event in the blocks before its registration.
+      fetchedHeight = account.booksLedgerHeight();
+      update = new Batch.LedgerUpdate(1, fetchedHeight, List.of());
+    }
     adoptHeader(newHead.signedHeader());
     fetchBlocks();
   }
@@ -68,8 +78,13 @@ final class LedgerFollower {
     return netDebitCap;
   }
 
+  /** A batch that follows a true result is in an epoch whose ledger block has {@code zone}. */
+  boolean isRegistered(int zone) {
+    return zone < registry.getZoneCount();
+  }
+
   boolean isSealed(int zone) {
-    return head != null && head.getZone(zone).isSealed();
+    return head != null && head.isSealed(zone);
   }
 
   @Nullable SignedLedgerHeader getNewestHeader() {

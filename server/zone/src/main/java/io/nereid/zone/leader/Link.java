@@ -143,8 +143,15 @@ final class Link {
         : Duration.ofNanos(loop.nanoTime() - lastHeardNanos);
   }
 
+  /** Returns false while the topology lists a zone that the ledger has not been seen to have. */
+  boolean isRegistered() {
+    return ledger.isRegistered(peer);
+  }
+
   boolean isDown() {
-    return loop.nanoTime() - lastHeardNanos > DOWN_NANOS || ledger.isSealed(peer);
+    return !isRegistered()
+        || loop.nanoTime() - lastHeardNanos > DOWN_NANOS
+        || ledger.isSealed(peer);
   }
 
   /**
@@ -190,6 +197,10 @@ final class Link {
 
   void tick() {
     long now = loop.nanoTime();
+    if (!isRegistered()) {
+      lastHeardNanos = now; // Its silence counts from its registration.
+      return;
+    }
     boolean silent = now - lastHeardNanos > SILENT_NANOS;
     if (silent) {
       peerLeader = null;

@@ -53,7 +53,7 @@ final class Links {
 
   private void tickLinks() {
     links.forEach(Link::tick);
-    List<Integer> downLinks = listDownLinks();
+    List<Integer> downLinks = listFailedLinks();
     if (!downLinks.equals(loggedDownLinks)) {
       loggedDownLinks = downLinks;
       LOG.warn("The peer zones whose links are down are now {}", downLinks);
@@ -64,7 +64,7 @@ final class Links {
   void announce(@Nullable Books books) {
     for (Link link : links) {
       if (books != null) {
-        link.onReleased(books.peers().get(link.getPeer()), null, null);
+        link.onReleased(books.getPeer(link.getPeer()), null, null);
       }
       link.announce();
     }
@@ -86,7 +86,9 @@ final class Links {
       LOG.warn("Dropped an update from {}: {}", sender, e.getMessage());
       return;
     }
-    getLink(sender.zone()).onUpdate(sender, update);
+    if (ledger.isRegistered(sender.zone())) {
+      getLink(sender.zone()).onUpdate(sender, update);
+    }
   }
 
   void onReleased(ProvenBlock block, Books books) {
@@ -94,14 +96,17 @@ final class Links {
     Map<Integer, CreditSegment> credits = block.extractCreditSegments();
     for (Link link : links) {
       link.onReleased(
-          books.peers().get(link.getPeer()),
-          debits.get(link.getPeer()),
-          credits.get(link.getPeer()));
+          books.getPeer(link.getPeer()), debits.get(link.getPeer()), credits.get(link.getPeer()));
     }
   }
 
   List<Integer> listDownLinks() {
     return links.stream().filter(Link::isDown).map(Link::getPeer).toList();
+  }
+
+  /** Returns the down links, without those to a zone that is being added. */
+  List<Integer> listFailedLinks() {
+    return listDownLinks().stream().filter(ledger::isRegistered).toList();
   }
 
   /** Returns the peers of the links whose {@code age} exceeds {@code maxAge}. */

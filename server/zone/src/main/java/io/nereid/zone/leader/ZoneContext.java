@@ -30,6 +30,6 @@ public record ZoneContext(
   }
 
   public int getZoneCount() {
-    return genesis.zones().size();
+    return topology.getZoneCount();
   }
 }

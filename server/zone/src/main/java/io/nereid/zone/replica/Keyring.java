@@ -52,7 +52,12 @@ public final class Keyring {
 
   /** Returns the newest generation that this replica has seen on the ledger. */
   int getRegisteredGeneration(int zone) {
-    return registry.zones().get(zone).size() - 1;
+    return Math.max(0, listRegisteredKeys(zone).size() - 1);
+  }
+
+  /** Returns false for an added zone until this replica has seen its registration. */
+  boolean isRegistered(int zone) {
+    return zone < registry.getZoneCount();
   }
 
   /** Returns the block after which the registered {@code generation} starts. */
@@ -64,13 +69,17 @@ public final class Keyring {
   /** Returns null if the key is missing, or is known to differ from the registered one. */
   @Nullable ReplicaKey findKey(int zone, int generation) {
     KeyId id = new KeyId(zone, generation);
-    List<ZoneKey> registered = registry.zones().get(zone);
+    List<ZoneKey> registered = listRegisteredKeys(zone);
     Optional<ReplicaKey> key =
         keys.computeIfAbsent(id, _ -> Optional.ofNullable(source.findKey(zone, generation)))
             .filter(
                 it -> generation >= registered.size() || matches(it, registered.get(generation)));
     keys.put(id, key);
     return key.orElse(null);
+  }
+
+  private List<ZoneKey> listRegisteredKeys(int zone) {
+    return isRegistered(zone) ? registry.zones().get(zone) : List.of();
   }
 
   private static boolean matches(ReplicaKey held, ZoneKey registered) {

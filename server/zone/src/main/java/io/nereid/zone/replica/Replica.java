@@ -223,7 +223,11 @@ public final class Replica {
     boolean needsRebuild = getMachine() == null;
     boolean isCutKnown =
         current > 0 && current == keyring.getRegisteredGeneration(context.getZone());
-    if (sequencer == null || attempt != null || key == null || (needsRebuild && !isCutKnown)) {
+    if (sequencer == null
+        || attempt != null
+        || !keyring.isRegistered(context.getZone())
+        || key == null
+        || (needsRebuild && !isCutKnown)) {
       return;
     }
     ScopedLoop scope = new ScopedLoop(context.env().loop());

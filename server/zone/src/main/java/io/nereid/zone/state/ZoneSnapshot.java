@@ -76,7 +76,8 @@ public final class ZoneSnapshot implements AutoCloseable {
 
   /** Returns the state of {@code zone} before its first block. */
   public static ZoneSnapshot createInitial(Genesis genesis, int zone) {
-    Int128 bond = Int128.of(genesis.zones().get(zone).bond());
+    // An added zone signs nothing before a ledger head has shown its bond.
+    Int128 bond = Int128.of(zone < genesis.zones().size() ? genesis.zones().get(zone).bond() : 0);
     return new ZoneSnapshot(
         new Manifest(
             ExecutionRules.V1.getVersion(),

@@ -16,6 +16,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,8 @@ public final class ZoneState {
    */
   record LinkProgress(
       long confirmedCount, long reclaimedCount, long deliveredSequence, boolean closed) {
+    static final LinkProgress INITIAL = new LinkProgress(0, 0, 0, false);
+
     LinkProgress withConfirmedCount(long count) {
       return new LinkProgress(count, reclaimedCount, deliveredSequence, closed);
     }
@@ -71,7 +74,10 @@ public final class ZoneState {
   private final Hash networkId;
   private final int zone;
   private final BooksAccumulator books;
-  private final LinkProgress[] links;
+
+  /** By peer. It grows when an entry first names a zone that was added after the genesis. */
+  private final List<LinkProgress> links;
+
   private final OutflowWindow outflowWindow;
   final ChannelTable channels;
   final RefusalTable refusals = new RefusalTable();
@@ -99,7 +105,7 @@ public final class ZoneState {
     entryCount = summary.entryCount;
     debitCount = summary.debitCount;
     books = new BooksAccumulator(summary.books);
-    links = summary.links.toArray(LinkProgress[]::new);
+    links = new ArrayList<>(summary.links);
     outflowWindow = new OutflowWindow(summary.outflowMinima);
     channels = new ChannelTable(slotSeed, channelPages, summary.channelCount);
     titles.markChanged(0, channels.size());
@@ -112,7 +118,7 @@ public final class ZoneState {
         0,
         0,
         Books.createEmpty(zoneCount),
-        Collections.nCopies(zoneCount, new LinkProgress(0, 0, 0, false)),
+        Collections.nCopies(zoneCount, LinkProgress.INITIAL),
         List.of(new OutflowWindow.Minimum(0, Int128.ZERO)));
   }
 
@@ -151,7 +157,7 @@ public final class ZoneState {
         debitCount,
         channels.size(),
         books.toBooks(),
-        List.of(links),
+        List.copyOf(links),
         outflowWindow.toList());
   }
 
@@ -192,18 +198,18 @@ public final class ZoneState {
   }
 
   public long getConfirmedCount(int peer) {
-    return links[peer].confirmedCount;
+    return getProgress(peer).confirmedCount;
   }
 
   public long getPendingCount(int peer) {
-    LinkProgress link = links[peer];
+    LinkProgress link = getProgress(peer);
     return books.getLink(peer).sentCount()
         - Math.max(link.confirmedCount + link.reclaimedCount, link.deliveredSequence);
   }
 
   /** Returns whether this zone credits no further debit of the sealed zone {@code peer}. */
   public boolean isLinkClosed(int peer) {
-    return links[peer].closed;
+    return getProgress(peer).closed;
   }
 
   /** Returns the part of the net debit cap that is in use. */
@@ -247,7 +253,7 @@ public final class ZoneState {
       case Entry.Refusal refusal -> refusals.add(refusal);
       case Entry.Confirmation(CreditSegment segment) -> {
         int peer = segment.getRecipientZone();
-        links[peer] = links[peer].withConfirmedCount(segment.getLastLinkSequence());
+        setProgress(peer, getProgress(peer).withConfirmedCount(segment.getLastLinkSequence()));
       }
       case Entry.LedgerNotice(LedgerEvent event) -> applyLedgerEvent(event);
       case Entry.StateDigest digest -> applyDigest(digest);
@@ -309,7 +315,7 @@ public final class ZoneState {
     applyCredit(credit.toCreditState());
     LedgerEvent.LinkPosition reclaimed = credit.event().reclaimed();
     if (reclaimed != null) {
-      links[reclaimed.recipientZone()] = links[reclaimed.recipientZone()].addReclaim();
+      setProgress(reclaimed.recipientZone(), getProgress(reclaimed.recipientZone()).addReclaim());
     }
   }
 
@@ -320,13 +326,22 @@ public final class ZoneState {
       case LedgerEvent.ExitPaid paid ->
           storeChannel(getChannel(paid.channel()).withExit(paid.amount()));
       case LedgerEvent.BooksSettled settled -> outflowWindow.recordSettlement(settled.height());
-      case LedgerEvent.LinkClosed closed ->
-          links[closed.senderZone()] = links[closed.senderZone()].close();
-      case LedgerEvent.Delivered delivered ->
-          links[delivered.recipientZone()] =
-              links[delivered.recipientZone()].withDeliveredSequence(delivered.linkSequence());
+      case LedgerEvent.LinkClosed(int _, int peer) -> setProgress(peer, getProgress(peer).close());
+      case LedgerEvent.Delivered(int _, int peer, long sequence) ->
+          setProgress(peer, getProgress(peer).withDeliveredSequence(sequence));
       default -> requireInvariant(false, "event is not a notice", event);
     }
+  }
+
+  private LinkProgress getProgress(int peer) {
+    return peer < links.size() ? links.get(peer) : LinkProgress.INITIAL;
+  }
+
+  private void setProgress(int peer, LinkProgress progress) {
+    while (links.size() <= peer) {
+      links.add(LinkProgress.INITIAL);
+    }
+    links.set(peer, progress);
   }
 
   private void storeChannel(Channel channel) {

@@ -68,11 +68,15 @@ public final class Scenarios {
         new Definition(
             "rolling-restart",
             "Restarts every process as 'operator restart' does. No payment fails.",
-            ServerFaults.repeatFault(Procedures::restartProcesses, 3, 2)),
+            ServerFaults.repeatFault(round -> Procedures.restartProcesses(round.run()), 3, 2)),
         new Definition(
             "move-replica",
             "Moves a server's replicas, a watchtower and a gateway. No payment fails.",
             Procedures.createMoves()),
+        new Definition(
+            "add-zone",
+            "Adds a zone, which clients then find and use. No payment fails.",
+            Procedures.createZoneAddition()),
         new Definition(
             "partition",
             "Cuts off a site, a link or a leader. Same-zone payments go on; others are refused.",

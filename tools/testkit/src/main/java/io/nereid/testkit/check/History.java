@@ -63,7 +63,7 @@ final class History {
     this.genesis = genesis;
     this.networkId = genesis.computeNetworkId();
     this.clockMillis = clockMillis;
-    this.releasedHeights = new long[genesis.zones().size()];
+    this.releasedHeights = new long[Genesis.MAX_ZONES];
     this.registry = KeyRegistry.fromGenesis(genesis);
     this.healedAt = clockMillis.getAsLong();
     this.invariants =
@@ -86,7 +86,7 @@ final class History {
   }
 
   boolean isSealed(int zone) {
-    return newestHead != null && newestHead.getZone(zone).isSealed();
+    return newestHead != null && newestHead.isSealed(zone);
   }
 
   void notifyInvariants(Consumer<Invariant> hook) {

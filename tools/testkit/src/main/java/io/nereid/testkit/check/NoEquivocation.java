@@ -40,9 +40,10 @@ final class NoEquivocation extends Invariant {
   }
 
   static boolean isVoid(KeyRegistry registry, int zone, int generation, long height) {
-    return registry.zones().get(zone).stream()
-        .skip(generation + 1L)
-        .anyMatch(later -> height > later.cutHeight());
+    return zone < registry.getZoneCount()
+        && registry.zones().get(zone).stream()
+            .skip(generation + 1L)
+            .anyMatch(later -> height > later.cutHeight());
   }
 
   @Override

@@ -57,8 +57,8 @@ final class ValidEvidence {
   }
 
   private boolean isGenerationUnknown(BlockHeader header) {
-    return header.zone() < history.registry.getZoneCount()
-        && header.generation() >= history.registry.zones().get(header.zone()).size();
+    return header.zone() >= history.registry.getZoneCount()
+        || header.generation() >= history.registry.zones().get(header.zone()).size();
   }
 
   private EvidenceVerifier getVerifier() {

@@ -38,6 +38,7 @@ class ChaosIT {
         "kill-gateway",
         "rolling-restart",
         "move-replica",
+        "add-zone",
         "partition",
         "old-disk",
         "disk-full",

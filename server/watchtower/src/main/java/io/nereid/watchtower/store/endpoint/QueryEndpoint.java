@@ -161,7 +161,7 @@ public final class QueryEndpoint {
 
   private LinkTotals getLink(int peerZone) {
     ZoneHead head = zoneStore.getChain().getReleasedHead();
-    return head == null ? LinkTotals.ZERO : head.books().peers().get(peerZone);
+    return head == null ? LinkTotals.ZERO : head.books().getPeer(peerZone);
   }
 
   private List<Long> listCredited(Countersignatures query) {

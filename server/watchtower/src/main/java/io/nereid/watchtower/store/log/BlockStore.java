@@ -57,7 +57,7 @@ public final class BlockStore {
   private record ChainState(int zone, @Nullable ZoneHead released, List<Long> unreleased) {}
 
   private final Hash networkId;
-  private final int zoneCount;
+  private final Books emptyBooks;
   private final StoreOptions options;
   private final RecordLog log;
   private final Disk logDirectory;
@@ -83,7 +83,7 @@ public final class BlockStore {
       Genesis genesis,
       StoreOptions options) {
     this.networkId = genesis.computeNetworkId();
-    this.zoneCount = genesis.zones().size();
+    this.emptyBooks = Books.createEmpty(genesis.zones().size());
     this.options = options;
     this.logDirectory = logDirectory;
     FileIdentity identity = WatchtowerStore.getLogIdentity(networkId);
@@ -115,7 +115,7 @@ public final class BlockStore {
     }
     checkpointPosition = checkpoint.position;
     for (ChainState state : checkpoint.chains) {
-      chains.put(state.zone, new ZoneChain(state.zone, zoneCount, state.released));
+      chains.put(state.zone, new ZoneChain(state.zone, emptyBooks, state.released));
       state.unreleased.forEach(this::replayBlockAt);
     }
   }
@@ -220,7 +220,7 @@ public final class BlockStore {
     if (signed != null && signed.header().booksHash().equals(books.books().computeHash())) {
       chains.put(
           books.zone(),
-          new ZoneChain(books.zone(), zoneCount, new ZoneHead(signed, books.books())));
+          new ZoneChain(books.zone(), emptyBooks, new ZoneHead(signed, books.books())));
       hasUnindexedGap = true;
       detachedBlocks.remove(books.zone());
       detached.positions.values().forEach(this::replayBlockAt);
@@ -228,11 +228,16 @@ public final class BlockStore {
   }
 
   public ZoneChain getChain(int zone) {
-    return chains.computeIfAbsent(zone, _ -> new ZoneChain(zone, zoneCount, null));
+    return chains.computeIfAbsent(zone, _ -> new ZoneChain(zone, emptyBooks, null));
   }
 
   public Hash getNetworkId() {
     return networkId;
+  }
+
+  /** Returns every zone's books before its first block. */
+  public Books getEmptyBooks() {
+    return emptyBooks;
   }
 
   public IndexKeys getKeys() {

@@ -43,9 +43,9 @@ public final class ZoneChain {
   private long syncedHeight;
   private long unreleasedBytes;
 
-  ZoneChain(int zone, int zoneCount, @Nullable ZoneHead releasedHead) {
+  ZoneChain(int zone, Books emptyBooks, @Nullable ZoneHead releasedHead) {
     this.zone = zone;
-    this.emptyBooks = Books.createEmpty(zoneCount);
+    this.emptyBooks = emptyBooks;
     this.releasedHead = releasedHead;
     if (releasedHead != null) {
       releasedId = BlockId.of(releasedHead.block().header());

@@ -64,8 +64,8 @@ public final class HistoryReader implements ZoneHistory {
   private final SegmentCache segments;
   private final IndexView index;
   private final IndexKeys keys;
+  private final Books emptyBooks;
   private final int zone;
-  private final int zoneCount;
 
   public HistoryReader(BlockReader blocks, StoreContext context) {
     this.loop = context.environment().loop();
@@ -73,7 +73,7 @@ public final class HistoryReader implements ZoneHistory {
     this.index = blocks.index;
     this.keys = blocks.keys;
     this.zone = blocks.zone;
-    this.zoneCount = context.topology().zoneWatchtowers().size();
+    this.emptyBooks = context.store().getEmptyBooks();
     this.segments = context.reads().getSegmentCache();
   }
 
@@ -257,8 +257,7 @@ public final class HistoryReader implements ZoneHistory {
     while (baseHeight > 0 && (base = blocks.findBooks(baseHeight)) == null) {
       baseHeight -= BlockStore.BOOKS_INTERVAL;
     }
-    BooksAccumulator books =
-        new BooksAccumulator(base == null ? Books.createEmpty(zoneCount) : base);
+    BooksAccumulator books = new BooksAccumulator(base == null ? emptyBooks : base);
     for (long next = baseHeight + 1; next <= height; next++) {
       blocks.readBlock(next).getBlock().entries().forEach(books::apply);
     }

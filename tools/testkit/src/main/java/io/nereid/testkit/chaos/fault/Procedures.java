@@ -1,5 +1,6 @@
 package io.nereid.testkit.chaos.fault;
 
+import io.nereid.client.Connection;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.FreePorts;
 import io.nereid.cluster.LocalCluster;
@@ -9,10 +10,18 @@ import io.nereid.cluster.deploy.Placement;
 import io.nereid.cluster.operator.NodeReplacement;
 import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.RollingRestart;
+import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.cluster.operator.ZonePlanner;
+import io.nereid.cluster.operator.ZoneRegistration;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Clients;
 import io.nereid.testkit.chaos.Directories;
 import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Waits;
@@ -23,8 +32,7 @@ import java.util.List;
 public final class Procedures {
   private Procedures() {}
 
-  public static void restartProcesses(Round round) {
-    ChaosRun run = round.run();
+  public static void restartProcesses(ChaosRun run) {
     LocalCluster cluster = run.getCluster();
     Topology topology = getTopology(run);
     try (StatusClient client =
@@ -70,6 +78,83 @@ public final class Procedures {
         run.requireNoMisses();
       }
     };
+  }
+
+  /** Adds a zone on the existing servers. Clients with the first topology then use it. */
+  public static Scenario createZoneAddition() {
+    return new Scenario() {
+      @Override
+      public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
+        return ServerFaults.addProcesses(options, 3, 2);
+      }
+
+      @Override
+      public void run(ChaosRun run) {
+        run.waitUntilHealthy();
+        int zone = getTopology(run).getZoneCount();
+        LocalCluster cluster = run.getCluster();
+        cluster
+            .getDeployment()
+            .addNodes(
+                ZonePlanner.planZone(
+                    getTopology(run), List.of(), List.of(), FreePorts.findRange(6)));
+        cluster.reloadTopology();
+        restartProcesses(run);
+        registerZone(run, zone);
+        exchangePayments(run, zone);
+        run.waitUntilHealthy();
+      }
+
+      @Override
+      public void checkResult(ChaosRun run) {
+        run.requireNoMisses();
+      }
+    };
+  }
+
+  private static void registerZone(ChaosRun run, int zone) {
+    LocalCluster cluster = run.getCluster();
+    ClientConfig network = cluster.getClientConfig();
+    try (var _ = run.beginFault("register-zone", zone);
+        Connection connection = Connection.open(network);
+        StatusClient client = new StatusClient(network, Waits.RECOVERY_TIMEOUT)) {
+      ZoneRegistration registration =
+          new ZoneRegistration(cluster.getDeployment(), connection, zone);
+      ZoneOperator operator =
+          new ZoneOperator(
+              connection.getNetwork(), cluster.getOperatorKey(), zone, run::printProgress);
+      registration.checkPreconditions(client.assessNetwork(), Waits.RECOVERY_TIMEOUT);
+      registration.registerZone(
+          operator,
+          network.genesis().zones().getFirst().bond(),
+          cluster.getTreasuryKey(),
+          Waits.RECOVERY_TIMEOUT);
+      long start = System.nanoTime();
+      connection.await(() -> operator.waitForLeader(0, Waits.RECOVERY_TIMEOUT));
+      run.recordMeasurement("first_leader_ms", Waits.measureMillis(start));
+    }
+  }
+
+  /** Requires final payments within {@code zone}, and to and from every other zone. */
+  private static void exchangePayments(ChaosRun run, int zone) {
+    Clients clients = run.getClients();
+    clients.call(network -> network.fetchZoneCount(Waits.RECOVERY_TIMEOUT));
+    Address member = clients.addFundedChannel(zone, SigningKey.generate(run.getRandom()));
+    for (int peer = 0; peer <= zone; peer++) {
+      Address other = clients.addFundedChannel(peer, SigningKey.generate(run.getRandom()));
+      for (List<Address> pair : List.of(List.of(member, other), List.of(other, member))) {
+        Outcome outcome =
+            clients.call(
+                _ ->
+                    clients
+                        .getProbeContext()
+                        .payOnce(pair.get(0), pair.get(1), Waits.RECOVERY_TIMEOUT));
+        run.require(
+            outcome instanceof Outcome.Final,
+            "NoFailedPayment",
+            "a payment between " + pair + " is " + outcome);
+      }
+    }
   }
 
   private static void moveReplica(ChaosRun run, NodeId replica, String server) {
@@ -118,7 +203,9 @@ public final class Procedures {
 
   private static void replaceGateway(ChaosRun run, NodeId gateway) {
     LocalCluster cluster = run.getCluster();
-    NodeId successor = cluster.getDeployment().addGateway(allocateMachine(run)).name();
+    Topology next = Placement.addGateway(getTopology(run), allocateMachine(run));
+    NodeId successor = next.nodes().getLast().name();
+    cluster.getDeployment().addNodes(next);
     cluster.reloadTopology();
     cluster.start(successor);
     run.waitUntilHealthy();

@@ -1,7 +1,9 @@
 package io.nereid.testkit.check.probe;
 
 import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.ServerGroup;
@@ -17,6 +19,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -27,6 +30,7 @@ import io.nereid.testkit.check.HistoryChecker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,6 +44,41 @@ import java.util.function.Supplier;
 public record ProbeContext(
     NetworkClient network, HistoryChecker checker, Function<Address, SigningKey> keys) {
   private static final long LIFETIME_MILLIS = 20_000;
+
+  /** Pays from {@code sender} once its zone has credited it, and returns the recorded verdict. */
+  public CompletableFuture<Outcome> payOnce(Address sender, Address recipient, Duration timeout) {
+    Deadline deadline = Deadline.after(getLoop(), timeout);
+    LedgerHttpClient ledger = network.getLedger();
+    return ledger
+        .pollUntilFound(
+            remaining ->
+                createReader(sender)
+                    .getView(remaining)
+                    .thenApply(
+                        view ->
+                            Optional.of(view)
+                                .filter(it -> it.balance().isGreaterThan(Int128.of(100)))),
+            deadline)
+        .thenCompose(
+            head -> {
+              Submission submission =
+                  signSuccessor(head.orElseThrow(), recipient, keys.apply(sender));
+              checker.recordSubmission(submission);
+              return ledger.pollUntilFound(
+                  remaining ->
+                      network
+                          .getZone(sender.zone())
+                          .submit(submission, remaining)
+                          .thenApply(
+                              outcome -> {
+                                checker.recordOutcome(submission, outcome);
+                                return Optional.of(outcome)
+                                    .filter(it -> !(it instanceof Outcome.Pending));
+                              }),
+                  deadline);
+            })
+        .thenApply(Optional::orElseThrow);
+  }
 
   EventLoop getLoop() {
     return network.getLoop();

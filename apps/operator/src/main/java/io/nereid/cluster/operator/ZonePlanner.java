@@ -1,0 +1,99 @@
+package io.nereid.cluster.operator;
+
+import io.nereid.cluster.deploy.NetworkSpec;
+import io.nereid.cluster.deploy.Placement;
+import io.nereid.node.ClusterException;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides where an added zone's replicas and watchtowers run. */
+public final class ZonePlanner {
+  private ZonePlanner() {}
+
+  /**
+   * Returns {@code topology} with its next zone.
+   *
+   * @param targets three zone servers or hosts; if empty, the servers with the fewest zones
+   * @param watchtowers three names; if empty, those with the fewest zones on other hosts
+   * @param firstPort the first of six consecutive ports; if null, each host's free ones
+   */
+  public static Topology planZone(
+      Topology topology,
+      List<String> targets,
+      List<NodeId> watchtowers,
+      @Nullable Integer firstPort) {
+    List<String> names = targets.isEmpty() ? chooseServers(topology) : targets;
+    Ranges.require(
+        "the count of --on", names.size(), NodeId.REPLICAS_PER_ZONE, NodeId.REPLICAS_PER_ZONE);
+    List<Placement.ReplicaHost> hosts = new ArrayList<>();
+    for (String name : names) {
+      boolean isServer = name.matches("server-\\d+");
+      if (isServer && Collections.frequency(names, name) > 1) {
+        throw new ClusterException(
+            "--on names " + name + " twice, expected one replica on a server");
+      }
+      Integer port = firstPort == null ? null : firstPort + 2 * hosts.size();
+      String host = isServer ? topology.getProcess(name).getFirst().host() : name;
+      hosts.add(
+          new Placement.ReplicaHost(
+              new NetworkSpec.Machine(host, port, port == null ? null : port + 1, null),
+              isServer ? name : null));
+    }
+    List<NodeId> chosen = watchtowers.isEmpty() ? chooseWatchtowers(topology, hosts) : watchtowers;
+    List<NodeId> pool = topology.listNames(NodeId.Role.WATCHTOWER);
+    if (chosen.size() != Topology.WATCHTOWERS_PER_ZONE
+        || pool.stream().filter(chosen::contains).count() != chosen.size()) {
+      throw new ClusterException("--watchtowers is " + chosen + ", expected three of " + pool);
+    }
+    return Placement.addZone(
+        topology,
+        hosts,
+        chosen,
+        NodeReplacement.chooseIsolation(topology, hosts.getFirst().machine()));
+  }
+
+  private static List<String> chooseServers(Topology topology) {
+    if (topology.listServers().isEmpty()) {
+      throw new ClusterException("the network has no zone server, so name three hosts with --on");
+    }
+    return chooseOnDistinctHosts(
+        topology.listServers().stream()
+            .sorted(Comparator.comparingInt(name -> topology.listHostedNodes(name).size()))
+            .toList(),
+        name -> topology.getProcess(name).getFirst().host(),
+        new HashSet<>());
+  }
+
+  private static List<NodeId> chooseWatchtowers(
+      Topology topology, List<Placement.ReplicaHost> replicas) {
+    return chooseOnDistinctHosts(
+        topology.listNames(NodeId.Role.WATCHTOWER).stream()
+            .sorted(Comparator.comparingInt(node -> topology.listAssignedZones(node).size()))
+            .toList(),
+        node -> topology.getNode(node).host(),
+        replicas.stream()
+            .map(it -> it.machine().host())
+            .collect(Collectors.toCollection(HashSet::new)));
+  }
+
+  /** Returns the first three, preferring unused hosts. {@link Placement} judges a shared one. */
+  private static <T> List<T> chooseOnDistinctHosts(
+      List<T> candidates, Function<T, String> hostOf, Set<String> usedHosts) {
+    List<T> isolated = candidates.stream().filter(it -> usedHosts.add(hostOf.apply(it))).toList();
+    return Stream.concat(isolated.stream(), candidates.stream())
+        .distinct()
+        .limit(NodeId.REPLICAS_PER_ZONE)
+        .toList();
+  }
+}

@@ -1,0 +1,37 @@
+# Adding a zone
+
+## The problem
+
+A seal is permanent, and the zones were those of the genesis, whose hash is the network id. A network could only shrink. About 60 call sites sized
+an array by `genesis.zones()`, and every block signs books with one element per zone.
+
+## Books grow with their first transfer
+
+| Option | Why not |
+| --- | --- |
+| Reserve 256 zones in every block's books | Changes released hashes, and makes a two-zone checkpoint 12 KB |
+| A ledger event that makes each zone append a peer | A new entry type and rules version. A zone cut off from the ledger has the epoch from a peer but not the event, so a cut has books of both lengths anyway |
+| **A missing element is zero, and the first debit or credit appends it** | Chosen. It is a function of the entries, so watchtowers, rebuilds and old logs need nothing new |
+
+A leader refuses payments to a zone until it has a ledger head with it. That head's epoch starts in the same batch or an earlier one, so no checkpoint
+of an earlier cut names the zone.
+
+The new zone must not read years of ledger blocks. Its account starts with `books_ledger_height` at the block before its registration, and its first
+leader consumes everything up to there as one empty update.
+
+## Restart first, register second
+
+Nodes could have grown their links, stores, duties and backends while they run. That is a second way to build each of them, which would run a few times in a
+network's life. Instead the topology lists the zone first, the ordinary rolling restart spreads it, and registration only flips a condition that each
+part reads from the ledger head. The restart also proves that every node runs a release that understands the order. The cost is a restart of every
+process for each added zone; several zones can share one.
+
+A node whose topology lacks a registered zone halts. Carrying on would leave its links to that zone silently stalled.
+
+## The signed topology
+
+The operator signs the topology's JSON text, so that a client needs no second codec and new fields need no new version. Putting it on the ledger would have
+ordered the revisions for free, but moving a gateway would then need the ledger, and the nodes need the file anyway.
+
+A header with the revision in every response was rejected, since it costs every payment something. Clients ask only when a server is unreachable or a
+zone is unknown. A server can withhold a revision, but cannot forge one or roll a client back.

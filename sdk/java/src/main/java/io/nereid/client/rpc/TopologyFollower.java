@@ -1,0 +1,164 @@
+package io.nereid.client.rpc;
+
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.SignedTopology;
+import io.nereid.protocol.core.Backports;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest topology that the operator has signed, or else the configured one. Owned by the event
+ * loop, except for {@link #getTopology}.
+ */
+public final class TopologyFollower {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_PERIOD = Duration.ofMinutes(10);
+
+  /** Bounds the requests that an outage, or a file of wrong addresses, can cause. */
+  private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+  private final EventLoop loop;
+  private final Genesis genesis;
+  private final ServerGroup sources;
+
+  private volatile Topology topology;
+
+  /**
+   * In a random order, so that the clients of a lost gateway spread over all others. Every group
+   * uses this order, so that they share connections.
+   */
+  private List<Topology.Endpoint> gateways;
+
+  private long revision;
+  private @Nullable Consumer<SignedTopology> listener;
+  private CompletableFuture<?> refresh = CompletableFuture.completedFuture(null);
+  private Deadline refreshExpiry;
+
+  TopologyFollower(EventLoop loop, HttpClient http, Genesis genesis, Topology topology) {
+    this.loop = loop;
+    this.genesis = genesis;
+    this.topology = topology;
+    this.gateways = shuffleGateways(topology, loop);
+    this.refreshExpiry = Deadline.after(loop, Duration.ZERO);
+    this.sources =
+        new ServerGroup(
+            loop, http, new ServerSelector("the network", bind(this::listSourceUrls), 0));
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /**
+   * Also asks when a server is unreachable, and periodically. Passes each revision after {@code
+   * knownRevision}, which is the configured topology's, to {@code onChange}.
+   */
+  public void startPolling(long knownRevision, Consumer<SignedTopology> onChange) {
+    revision = knownRevision;
+    listener = onChange;
+    loop.scheduleRepeating(POLL_PERIOD, this::refreshInBackground);
+  }
+
+  /**
+   * Asks for a newer topology if {@code zone} could be an added one. The zone may still be unknown
+   * afterwards. Fails with {@code UNAVAILABLE} if no server answers.
+   */
+  public CompletableFuture<?> discoverZone(int zone, Duration timeout) {
+    return zone < topology.getZoneCount() || zone >= Genesis.MAX_ZONES
+        ? CompletableFuture.completedFuture(null)
+        : Futures.limitWait(loop, refreshTopology(refresh.isCompletedExceptionally()), timeout);
+  }
+
+  /** Returns the gateways, the ledger and the watchtowers, in the order in which to ask them. */
+  ServerGroup getSources() {
+    return sources;
+  }
+
+  List<Topology.Endpoint> getGateways() {
+    return gateways;
+  }
+
+  /** Returns a source that calls {@code listUrls} once for each topology. */
+  UrlSource bind(Supplier<List<String>> listUrls) {
+    return new UrlSource() {
+      private long listedRevision = -1;
+      private List<String> urls = List.of();
+
+      @Override
+      public List<String> getUrls() {
+        if (listedRevision != revision) {
+          listedRevision = revision;
+          urls = listUrls.get();
+        }
+        return urls;
+      }
+
+      @Override
+      public void reportUnreachable() {
+        refreshInBackground();
+      }
+    };
+  }
+
+  private void refreshInBackground() {
+    if (listener != null) {
+      Futures.observe(loop, refreshTopology(false), unused -> {}, unused -> {});
+    }
+  }
+
+  /** Callers share a request in progress, and a recent one unless {@code isForced}. */
+  private CompletableFuture<?> refreshTopology(boolean isForced) {
+    if (refresh.isDone() && (isForced || refreshExpiry.isExpired())) {
+      refreshExpiry = Deadline.after(loop, MIN_REFRESH_INTERVAL);
+      Map<String, String> query = Map.of("after", Long.toString(revision));
+      refresh =
+          Futures.emptyOn(
+                  ErrorCode.NOT_FOUND,
+                  sources.getJson("/v1/topology", query, SignedTopology.class, TIMEOUT))
+              .thenAccept(found -> found.ifPresent(this::adoptTopology));
+    }
+    return refresh;
+  }
+
+  private void adoptTopology(SignedTopology signed) {
+    signed.verify(genesis);
+    if (signed.terms().revision() > revision) {
+      topology = Topology.fromSigned(signed);
+      gateways = shuffleGateways(topology, loop);
+      revision = signed.terms().revision();
+      if (listener != null) {
+        listener.accept(signed);
+      }
+    }
+  }
+
+  private List<String> listSourceUrls() {
+    return Stream.concat(
+            gateways.stream().map(Topology.Endpoint::url),
+            topology.nodes().stream()
+                .filter(
+                    node ->
+                        node.name().role() == NodeId.Role.LEDGER
+                            || node.name().role() == NodeId.Role.WATCHTOWER)
+                .map(Topology.Node::url))
+        .toList();
+  }
+
+  private static List<Topology.Endpoint> shuffleGateways(Topology topology, EventLoop loop) {
+    List<Topology.Endpoint> gateways = new ArrayList<>(topology.listGateways());
+    Backports.shuffle(gateways, loop.getRandom());
+    return gateways;
+  }
+}

@@ -1,0 +1,166 @@
+import { list, optional, parseJson, struct, type ValueOf } from '../encoding/codec.js';
+import { hash, signature, text, u64 } from '../encoding/primitives.js';
+import { InputError, requireEvidence } from '../errors.js';
+import { verifySignature } from '../protocol/ed25519.js';
+import { computeNetworkId } from '../protocol/hashes.js';
+import { Genesis } from '../protocol/ledger-types.js';
+import { encodeMessage, Tag } from '../protocol/messages.js';
+import { runWithDeadline } from './deadline.js';
+import { type Fetch, hasErrorCode } from './http.js';
+import { NodeGroup, type UrlSource } from './node-group.js';
+
+const Topology = struct({
+  nodes: list(struct({ name: text, url: text })),
+  zoneWatchtowers: list(list(text)),
+  gateways: optional(list(struct({ url: text, streamUrl: text }))),
+});
+type Topology = ValueOf<typeof Topology>;
+
+const TopologyTerms = struct({ networkId: hash, revision: u64, json: text });
+const SignedTopology = struct({ terms: TopologyTerms, signature });
+
+/** The content of `client.json`, which `nereid init` and `nereid dev` write. */
+export const ClientConfig = struct({
+  genesis: Genesis,
+  topology: Topology,
+  caCertificate: optional(text),
+  signedTopology: optional(SignedTopology),
+});
+export type ClientConfig = ValueOf<typeof ClientConfig>;
+
+export interface TopologyOptions {
+  /** False calls the nodes directly, although `client.json` lists gateways. */
+  readonly useGateways?: boolean;
+  /** Receives a newer `client.json`, which the operator has signed. Store it for the next start. */
+  readonly onTopologyChange?: (clientJson: unknown) => void;
+}
+
+export const MAX_ZONE_COUNT = 256;
+const REFRESH_TIMEOUT_MILLIS = 10_000;
+/** Bounds the requests that an outage, or a list of wrong addresses, can cause. */
+const MIN_REFRESH_INTERVAL_MILLIS = 5000;
+
+/** The newest topology that the operator has signed, or else the configured one. */
+export class TopologyFollower {
+  /** In a random order. An exit must not depend on one, so the nodes follow them in a group. */
+  gateways: NonNullable<Topology['gateways']> = [];
+  #config: ClientConfig;
+  #refreshedAt = -Infinity;
+  #discovery: Promise<void> | undefined;
+  readonly #sources: NodeGroup;
+
+  constructor(
+    config: ClientConfig,
+    fetch: Fetch,
+    private readonly options: TopologyOptions,
+  ) {
+    this.#config = config;
+    this.#shuffleGateways();
+    if (this.listNodeUrls('ledger').length === 0)
+      throw new InputError('no node is the ledger', 'topology.nodes');
+    for (let zone = 0; zone < Math.max(this.zoneCount, config.genesis.zones.length); zone++) {
+      if (this.listWatchtowerUrls(zone).length === 0)
+        throw new InputError(`no node is a watchtower of zone ${zone}`, 'topology.nodes');
+      if (this.gateways.length === 0 && this.listNodeUrls(`zone-${zone}-`).length === 0)
+        throw new InputError(`no node is a replica of zone ${zone}`, 'topology.nodes');
+    }
+    const listUrls = () => [
+      ...this.listGatewayUrls(),
+      ...this.listNodeUrls('ledger'),
+      ...this.listNodeUrls('watchtower-'),
+    ];
+    this.#sources = new NodeGroup({ listUrls }, fetch);
+  }
+
+  /** Includes a zone that is being added, which the ledger has not registered yet. */
+  get zoneCount(): number {
+    return this.#config.topology.zoneWatchtowers.length;
+  }
+
+  listGatewayUrls(): string[] {
+    return this.gateways.map(({ url }) => url);
+  }
+
+  listNodeUrls(namePrefix: string): string[] {
+    return this.#config.topology.nodes
+      .filter(({ name }) => name.startsWith(namePrefix))
+      .map(({ url }) => url);
+  }
+
+  listWatchtowerUrls(zone: number): string[] {
+    const { nodes, zoneWatchtowers } = this.#config.topology;
+    return nodes.filter(({ name }) => zoneWatchtowers[zone]?.includes(name)).map(({ url }) => url);
+  }
+
+  /** Returns a source that calls `listUrls` once for each topology that has `zone`. */
+  bindUrls(listUrls: () => readonly string[], zone = 0): UrlSource {
+    let cached: { config: ClientConfig; urls: readonly string[] } | undefined;
+    return {
+      listUrls: () => {
+        if (cached?.config !== this.#config)
+          cached = { config: this.#config, urls: zone < this.zoneCount ? listUrls() : [] };
+        return cached.urls;
+      },
+      discover: (signal) => this.requireZone(zone, 'zone', signal),
+      refresh: (signal) => {
+        if (this.#isRefreshDue()) this.#refresh(signal).catch(() => undefined);
+      },
+    };
+  }
+
+  /** Asks for a newer topology if `zone` is unknown, and rejects if the network does not have it. */
+  async requireZone(zone: number, field: string, signal: AbortSignal | undefined): Promise<void> {
+    if (zone >= this.zoneCount && zone < MAX_ZONE_COUNT) {
+      // Concurrent callers share a request, and repeat it if its own caller's deadline ended it.
+      await this.#discovery?.catch(() => undefined);
+      if (zone >= this.zoneCount)
+        await (this.#discovery ??= this.#refresh(signal).finally(() => (this.#discovery = undefined)));
+    }
+    if (zone >= this.zoneCount) throw new InputError(`zone ${zone} does not exist`, field);
+  }
+
+  #isRefreshDue(): boolean {
+    return performance.now() - this.#refreshedAt >= MIN_REFRESH_INTERVAL_MILLIS;
+  }
+
+  #getRevision(): bigint {
+    return this.#config.signedTopology?.terms.revision ?? 0n;
+  }
+
+  async #refresh(callerSignal: AbortSignal | undefined): Promise<void> {
+    this.#refreshedAt = performance.now();
+    const path = `/v1/topology?after=${this.#getRevision()}`;
+    const signed = await runWithDeadline({ signal: callerSignal }, REFRESH_TIMEOUT_MILLIS, (signal) =>
+      this.#sources.fetchJson(SignedTopology, { path, signal }),
+    ).catch((error: unknown) => {
+      if (hasErrorCode(error, 'not_found')) return undefined;
+      throw error;
+    });
+    if (!signed) return;
+    const { genesis } = this.#config;
+    const { terms } = signed;
+    requireEvidence(
+      terms.networkId === computeNetworkId(genesis) &&
+        (await verifySignature(
+          genesis.operatorKey,
+          encodeMessage(Tag.TOPOLOGY, TopologyTerms, terms),
+          signed.signature,
+        )),
+      `revision ${terms.revision} of the topology is not signed by this network's operator`,
+    );
+    if (terms.revision <= this.#getRevision()) return;
+    this.#config = { ...this.#config, topology: parseJson(Topology, terms.json), signedTopology: signed };
+    this.#shuffleGateways();
+    this.options.onTopologyChange?.({
+      ...(ClientConfig.toJson(this.#config) as object),
+      topology: JSON.parse(terms.json) as unknown,
+    });
+  }
+
+  #shuffleGateways(): void {
+    this.gateways = (this.options.useGateways === false ? [] : (this.#config.topology.gateways ?? []))
+      .map((gateway) => ({ gateway, rank: Math.random() }))
+      .sort((first, second) => first.rank - second.rank)
+      .map(({ gateway }) => gateway);
+  }
+}

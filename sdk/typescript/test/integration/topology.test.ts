@@ -1,0 +1,70 @@
+import assert from 'node:assert/strict';
+import { readFile } from 'node:fs/promises';
+import { after, test } from 'node:test';
+import {
+  type Fetch,
+  InputError,
+  MemoryStore,
+  Nereid,
+  SigningKey,
+  VerificationError,
+} from '../../src/index.js';
+import { createFetch } from '../../src/node/index.js';
+import { TestCluster } from '../support/test-cluster.js';
+import { assertStatus, openWallet } from '../support/test-wallets.js';
+
+const cluster = await TestCluster.startDeployment(1);
+after(() => cluster.stop());
+const fetch = createFetch(cluster.clientJson.ca_certificate);
+const runOperator = (...args: string[]) => cluster.runCli('operator', ...args, '--deployment', 'cluster');
+const getHost = (name: string) =>
+  new URL(cluster.nodes.find((node) => node.name === name)?.url ?? '').hostname;
+
+test('a client with the first client.json uses an added zone, and follows its gateway', async () => {
+  const payer = await openWallet(cluster, { balance: 100n });
+  const firstNodes = [...cluster.nodes];
+  await runOperator('add-zone', '1', '--on', [0, 1, 2].map((index) => getHost(`zone-0-${index}`)).join());
+  await cluster.startAddedNodes();
+  for (const node of firstNodes) await cluster.restartNode(node);
+  await runOperator('register-zone', '1', '--bond', '1000', '--fund-from', cluster.treasuryKeyFile);
+
+  let learnedJson: unknown;
+  const client = new Nereid(cluster.clientJson, { fetch, onTopologyChange: (json) => (learnedJson = json) });
+  const [key, store] = [SigningKey.generate(), new MemoryStore()];
+  const shop = await client.openWallet({ key, zone: 1, store });
+  assertStatus(await payer.pay({ recipient: shop.address, amount: 30n }), 'final');
+  assertStatus(await shop.pay({ recipient: payer.address, amount: 5n }), 'final');
+  await shop.close();
+  assert.deepEqual(learnedJson, JSON.parse(await readFile(cluster.clientFile, 'utf8')));
+  assert.equal((await client.getAudit({ epoch: 'next' })).zones.length, 2);
+  await assert.rejects(client.openWallet({ key, zone: 2, store: new MemoryStore() }), InputError);
+
+  const offline = new Nereid(cluster.clientJson, { fetch: () => assert.fail('a request') });
+  await (await offline.openWallet({ key, zone: 1, store })).close();
+  const restored = await new Nereid(cluster.clientJson, { fetch }).restoreWallet({
+    key,
+    store: new MemoryStore(),
+  });
+  assert.equal(restored.address, shop.address);
+
+  const alteringFetch: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!url.includes('/v1/topology')) return response;
+    const { signed_topology: signed } = learnedJson as { signed_topology: { terms: object } };
+    return Response.json({ ...signed, terms: { ...signed.terms, revision: '9' } });
+  };
+  await assert.rejects(
+    new Nereid(cluster.clientJson, { fetch: alteringFetch }).openWallet({
+      key,
+      zone: 1,
+      store: new MemoryStore(),
+    }),
+    VerificationError,
+  );
+
+  await runOperator('add-gateway', getHost('ledger'));
+  await cluster.startAddedNodes();
+  await runOperator('remove-gateway', 'gateway-0');
+  process.kill(firstNodes.find(({ name }) => name === 'gateway-0')?.pid ?? NaN);
+  assertStatus(await payer.pay({ recipient: shop.address, amount: 1n }), 'final');
+});
