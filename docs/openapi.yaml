@@ -305,6 +305,22 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/LedgerHead' } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/support/lookups:
+    post:
+      operationId: lookUpForSupport
+      tags: [watchtower]
+      description: >-
+        Find a transfer or a channel with a support key. The lookup is logged before it is answered. Gateways do not serve it.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/SupportLookup' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/SupportLookup.Answer' } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/topology:
     get:
       operationId: getTopology

@@ -26,7 +26,6 @@
     <dependency>
       <groupId>io.nereid</groupId>
       <artifactId>nereid-operator</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

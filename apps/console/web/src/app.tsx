@@ -13,6 +13,7 @@ import { NodesPage } from './pages/nodes.js';
 import { OverviewPage } from './pages/overview.js';
 import type { PageProps } from './pages/props.js';
 import { SolvencyPage } from './pages/solvency.js';
+import { SupportPage } from './pages/support.js';
 import { WalletPage } from './pages/wallet.js';
 
 type Pages = Record<string, ComponentType<PageProps>>;
@@ -32,8 +33,11 @@ export function App({ network }: { network: Network }) {
   const overview = usePoll(() => fetchOverview(network), 2000);
   const audit = usePoll(() => fetchAudit(network), 4000);
   const hash = useLocationHash();
+  const operatorPages: Pages = network.hasSupport
+    ? { ...OPERATOR_PAGES, Support: SupportPage }
+    : OPERATOR_PAGES;
   const pages = Object.entries(
-    network.hasFaucet ? { ...OPERATOR_PAGES, ...DEVELOPMENT_PAGES } : OPERATOR_PAGES,
+    network.hasFaucet ? { ...operatorPages, ...DEVELOPMENT_PAGES } : operatorPages,
   );
   const [title, Page] = pages.find(([name]) => getHash(name) === hash) ?? ['Overview', OverviewPage];
   const renderLinks = (group: Pages) =>
@@ -53,7 +57,7 @@ export function App({ network }: { network: Network }) {
             <img src="icon.svg" width={26} height={26} alt="" />
             Nereid
           </div>
-          {renderLinks(OPERATOR_PAGES)}
+          {renderLinks(operatorPages)}
           {network.hasFaucet && <small>Development</small>}
           {network.hasFaucet && renderLinks(DEVELOPMENT_PAGES)}
         </nav>

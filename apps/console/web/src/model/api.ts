@@ -21,6 +21,7 @@ export interface Network {
   /** Takes its keys from the heads and proofs that it verifies, and contacts no node. */
   readonly verifier: Verifier;
   readonly hasFaucet: boolean;
+  readonly hasSupport: boolean;
   readonly zoneWatchtowers: readonly (readonly string[])[];
 }
 
@@ -93,12 +94,14 @@ export async function loadNetwork(): Promise<Network> {
   const config = await fetchJson<{
     network: { topology: { zone_watchtowers: string[][] } };
     has_faucet: boolean;
+    has_support: boolean;
   }>('config');
   const client = new Nereid(config.network);
   return {
     client,
     verifier: new Verifier(client.genesis),
     hasFaucet: config.has_faucet,
+    hasSupport: config.has_support,
     zoneWatchtowers: config.network.topology.zone_watchtowers,
   };
 }
@@ -142,6 +145,36 @@ export function fetchExits(
   limit: number,
 ): Promise<{ exits: Exit[]; exit_count: string }> {
   return fetchJson(`zones/${zone}/exits?from=${fromIndex}&limit=${limit}`);
+}
+
+/** What the console's server has found and verified. */
+export interface SupportReport {
+  readonly payments: readonly {
+    readonly id: Hex;
+    readonly time: string;
+    readonly sender?: Address;
+    readonly recipient: Address;
+    readonly amount: string;
+    readonly reference: string;
+    readonly status: string;
+  }[];
+  readonly has_more: boolean;
+  readonly refusal?: { readonly time: string; readonly zone: number; readonly reason: string };
+  readonly channels: readonly {
+    readonly address: Address;
+    readonly balance?: string;
+    readonly exit?: Exit;
+  }[];
+  readonly warnings: readonly string[];
+}
+
+export function searchPayments(subject: string, reference: string): Promise<SupportReport> {
+  return fetchJson('support', {
+    method: 'POST',
+    headers: { 'content-type': 'application/json' },
+    body: JSON.stringify({ subject, reference: reference.trim() === '' ? undefined : reference }),
+    signal: AbortSignal.timeout(LEDGER_BLOCK_TIMEOUT_MILLIS),
+  });
 }
 
 export function requestDeposit(address: Address): Promise<{ id: Hex; amount: string }> {

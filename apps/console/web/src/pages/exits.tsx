@@ -10,7 +10,7 @@ import { sumAmounts } from '../model/netting.js';
 import type { PageProps } from './props.js';
 
 const PAGE_SIZE = 25;
-const PHASES: Record<Exit['phase'], [Tone, string]> = {
+export const PHASES: Record<Exit['phase'], [Tone, string]> = {
   queued: ['neutral', 'Queued'],
   awaiting_acknowledgement: ['warning', 'Awaiting the zone'],
   challenge_window: ['primary', 'Challenge window'],

@@ -141,6 +141,31 @@ test('an expired invoice cannot be paid, and shows no outcome of an earlier one'
   );
 });
 
+test('support finds a payment by its address, its id and its reference', async () => {
+  const find = async (subject: string, reference = '') => {
+    await page.getByLabel('Transfer id or address').fill(subject);
+    await page.getByLabel('Reference').fill(reference);
+    await clickButton('Find');
+  };
+  const payments = page.getByRole('region', { name: 'Payment', exact: true });
+  await openPage('Support');
+  await find(await runWallet('address'));
+  await waitForText('50.00 USD', 'Channel');
+  assert.equal(await payments.count(), 2);
+  const [, , reference = '', , merchant = '', id = ''] = await payments.last().locator('dd').allInnerTexts();
+  for (const [subject, text, channelCount] of [
+    [id, '', 2],
+    [merchant, reference, 1],
+  ] as const) {
+    await find('order 17');
+    await waitForText('is neither a transfer id');
+    await find(subject, text);
+    await waitForText(id, 'Payment');
+    assert.equal(await payments.count(), 1);
+    assert.equal(await page.getByRole('region', { name: 'Channel' }).count(), channelCount);
+  }
+});
+
 test("the wallet survives a reload, and explains each refusal in the shopper's terms", async () => {
   await openPage('Wallet');
   await page.reload();

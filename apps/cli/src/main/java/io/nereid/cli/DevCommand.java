@@ -5,13 +5,16 @@ import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.console.ConsoleServer;
+import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
@@ -166,16 +169,23 @@ public final class DevCommand implements Callable<Integer> {
                 .max()
                 .orElseThrow()
             + 1;
+    SigningKey supportKey = SigningKey.generate(new SecureRandom());
+    Deployment deployment = cluster.getDeployment();
+    deployment.writeSupportAgents(
+        deployment
+            .readSupportAgents()
+            .withAgent(new SupportAgents.Agent("dev-console", supportKey.getPublicKey())));
     try {
       return ConsoleServer.startWithFaucet(
           network,
           Objects.requireNonNullElse(consolePort, nextPort % 65_536),
-          cluster.getTreasuryKey());
+          cluster.getTreasuryKey(),
+          supportKey);
     } catch (UncheckedIOException bindFailure) {
       if (consolePort != null) {
         throw bindFailure;
       }
-      return ConsoleServer.startWithFaucet(network, 0, cluster.getTreasuryKey());
+      return ConsoleServer.startWithFaucet(network, 0, cluster.getTreasuryKey(), supportKey);
     }
   }
 

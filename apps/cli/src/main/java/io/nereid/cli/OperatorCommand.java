@@ -20,6 +20,8 @@ import picocli.CommandLine.Command;
       MoveReplicaCommand.class,
       ReplaceNodeCommand.class,
       RestartCommand.class,
+      GrantSupportCommand.class,
+      RevokeSupportCommand.class,
       DeclareLostCommand.class
     })
 final class OperatorCommand {}

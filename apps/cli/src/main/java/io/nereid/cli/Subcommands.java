@@ -34,6 +34,7 @@ final class Subcommands {
 
     factories.put("console", () -> new ConsoleCommand());
     factories.put("operator", () -> new OperatorCommand());
+    factories.put("support", () -> new SupportCommand());
     // Verification.
     factories.put("audit", () -> new AuditCommand());
     factories.put("simulate", () -> new SimulateCommand());

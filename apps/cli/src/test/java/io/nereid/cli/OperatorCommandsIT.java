@@ -100,6 +100,38 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void findsAPaymentWithASupportKeyUntilItIsRevoked() {
+    List<String> wallets =
+        List.of("--wallet=" + directory.resolve("payer"), "--wallet=" + directory.resolve("shop"));
+    String shop =
+        wallets.stream()
+            .map(it -> runCommand(0, "wallet", "create", it))
+            .toList()
+            .getLast()
+            .get("address")
+            .asString();
+    CommandResult.runCommand("wallet", "deposit", wallets.getFirst(), "5", "--json").readJson(0);
+    CommandResult.runCommand(
+            "wallet", "pay", wallets.getFirst(), shop, "2", "-r", "order-1", "--json")
+        .readJson(0);
+    String key = directory.resolve("sam.key").toString();
+    runCommand(1, "operator", "grant-support", "sam smith", "--output", key);
+    runCommand(0, "operator", "grant-support", "sam", "--output", key);
+
+    JsonNode payments =
+        runCommand(0, "support", shop, "-r", "order-1", "--key", key).get("payments");
+    String id = payments.get(0).get("id").asString();
+    assertThat(payments.get(0).get("amount").asLong()).isEqualTo(200);
+    assertThat(runCommand(0, "support", id, "--key", key).get("payments")).isEqualTo(payments);
+    assertThat(runCommand(1, "support", shop, "-r", "order-2", "--key", key).get("payments"))
+        .isEmpty();
+
+    runCommand(0, "operator", "revoke-support", "sam");
+    assertThat(runCommand(1, "support", id, "--key", key).at("/error/message").asString())
+        .contains("support.json");
+  }
+
+  @Test
   void topsUpABondOncePerNonce() {
     runCommand(1, "operator", "top-up-bond", "--zone", "0", "12.50");
     String funding = "--fund-from=" + cluster.getDeployment().getTreasuryKeyFile();

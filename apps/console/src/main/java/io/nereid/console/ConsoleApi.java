@@ -2,12 +2,14 @@ package io.nereid.console;
 
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ServerGroup;
+import io.nereid.cluster.operator.SupportClient;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
@@ -30,7 +32,10 @@ final class ConsoleApi {
   private static final int MAX_OPEN_REQUESTS = 64;
   private static final int RETRY_AFTER_MILLIS = 1_000;
 
-  private record Configuration(ClientConfig network, boolean hasFaucet) {}
+  private record Configuration(ClientConfig network, boolean hasFaucet, boolean hasSupport) {}
+
+  /** The body of {@code POST /api/support}. */
+  private record Search(String subject, @Nullable String reference) {}
 
   private final SameOriginRouter routes;
   private int openRequestCount;
@@ -44,8 +49,9 @@ final class ConsoleApi {
       ClientConfig config,
       NetworkClient network,
       Monitor monitor,
-      @Nullable Faucet faucet) {
-    Configuration configuration = new Configuration(config, faucet != null);
+      @Nullable Faucet faucet,
+      @Nullable SigningKey supportKey) {
+    Configuration configuration = new Configuration(config, faucet != null, supportKey != null);
     routes.addRoute(
         "GET", "/api/config", (exchange, _) -> Responses.sendJson(exchange, configuration));
     routes.addRoute(
@@ -75,6 +81,16 @@ final class ConsoleApi {
           return ledger.getJson(
               "/v1/zones/" + zone + "/exits", request.query(), JsonNode.class, TIMEOUT);
         });
+    if (supportKey != null) {
+      SupportClient support = new SupportClient(network, supportKey, TIMEOUT);
+      api.addCall(
+          "POST",
+          "/api/support",
+          (request, _) -> {
+            Search search = Json.decode(request.body().array(), Search.class);
+            return support.search(SupportClient.parseQuery(search.subject, search.reference));
+          });
+    }
     if (faucet != null) {
       api.addCall(
           "POST",

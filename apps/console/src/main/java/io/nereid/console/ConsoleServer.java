@@ -29,11 +29,15 @@ public final class ConsoleServer implements AutoCloseable {
   private final NettyEventLoop loop;
   private final String url;
 
-  private ConsoleServer(ClientConfig config, int port, @Nullable SigningKey faucetKey) {
+  private ConsoleServer(
+      ClientConfig config,
+      int port,
+      @Nullable SigningKey faucetKey,
+      @Nullable SigningKey supportKey) {
     Ranges.require("port", port, 0, 65_535);
     loop = NettyEventLoop.start("console", 1, this::recordFailure);
     try {
-      Router router = loop.call(() -> createRouter(config, faucetKey));
+      Router router = loop.call(() -> createRouter(config, faucetKey, supportKey));
       InetSocketAddress address =
           new NettyHttpServer(loop, router, null, HttpLimits.DEFAULT)
               .listen(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
@@ -44,16 +48,20 @@ public final class ConsoleServer implements AutoCloseable {
     }
   }
 
-  /** Starts a read-only console, which holds no key. A {@code port} of 0 picks a free one. */
-  public static ConsoleServer start(ClientConfig config, int port) {
-    return new ConsoleServer(config, port, null);
+  /**
+   * Starts a read-only console, with a Support page if it has that key. Port 0 picks a free one.
+   */
+  public static ConsoleServer start(
+      ClientConfig config, int port, @Nullable SigningKey supportKey) {
+    return new ConsoleServer(config, port, null, supportKey);
   }
 
   /**
    * Starts a development cluster's console, whose faucet spends the account of {@code faucetKey}.
    */
-  public static ConsoleServer startWithFaucet(ClientConfig config, int port, SigningKey faucetKey) {
-    return new ConsoleServer(config, port, faucetKey);
+  public static ConsoleServer startWithFaucet(
+      ClientConfig config, int port, SigningKey faucetKey, @Nullable SigningKey supportKey) {
+    return new ConsoleServer(config, port, faucetKey, supportKey);
   }
 
   public String getUrl() {
@@ -70,7 +78,8 @@ public final class ConsoleServer implements AutoCloseable {
     loop.close();
   }
 
-  private Router createRouter(ClientConfig config, @Nullable SigningKey faucetKey) {
+  private Router createRouter(
+      ClientConfig config, @Nullable SigningKey faucetKey, @Nullable SigningKey supportKey) {
     HttpClient http = new NettyHttpClient(loop, config.caCertificate());
     NetworkClient network = new NetworkClient(loop, http, config.genesis(), config.topology());
     SameOriginRouter routes = new SameOriginRouter();
@@ -82,7 +91,8 @@ public final class ConsoleServer implements AutoCloseable {
         config,
         network,
         Monitor.start(loop, http, config.genesis(), config.topology()),
-        faucetKey == null ? null : new Faucet(network, faucetKey));
+        faucetKey == null ? null : new Faucet(network, faucetKey),
+        supportKey);
     return routes.getRouter();
   }
 

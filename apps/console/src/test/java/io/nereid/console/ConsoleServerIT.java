@@ -38,9 +38,9 @@ class ConsoleServerIT {
     cluster =
         LocalCluster.start(
             directory, ClusterOptions.ofZones(1).withBlockInterval(Duration.ofMillis(200)));
-    readOnly = ConsoleServer.start(cluster.getClientConfig(), 0);
+    readOnly = ConsoleServer.start(cluster.getClientConfig(), 0, null);
     development =
-        ConsoleServer.startWithFaucet(cluster.getClientConfig(), 0, cluster.getTreasuryKey());
+        ConsoleServer.startWithFaucet(cluster.getClientConfig(), 0, cluster.getTreasuryKey(), null);
   }
 
   @AfterAll

@@ -21,6 +21,7 @@ import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.api.SupportLookup;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.audit.AuditProof;
@@ -105,6 +106,8 @@ class JsonSchemaTest {
             LedgerBlockPage.class,
             LedgerStatus.class,
             SignedTopology.class,
+            SupportLookup.class,
+            SupportLookup.Answer.class,
             AccountView.class,
             DepositView.class,
             WithdrawalView.class,

@@ -48,7 +48,8 @@ final class Servers {
             genesis,
             topology,
             settings.resolveStoreOptions(),
-            config.readWatchtowerCredentials());
+            config.readWatchtowerCredentials(),
+            config::readSupportAgents);
         yield Runnable::run;
       }
       // GatewayListeners starts it, with the loops that it needs.

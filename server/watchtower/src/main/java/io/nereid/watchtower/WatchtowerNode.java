@@ -1,6 +1,7 @@
 package io.nereid.watchtower;
 
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
@@ -10,6 +11,7 @@ import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.watchtower.store.WatchtowerStore;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A watchtower: it stores its zones' blocks before their release, and acts on them. */
 public final class WatchtowerNode {
@@ -25,13 +27,15 @@ public final class WatchtowerNode {
       Genesis genesis,
       Topology topology,
       StoreOptions options,
-      WatchtowerCredentials credentials) {
+      WatchtowerCredentials credentials,
+      Supplier<SupportAgents> supportAgents) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
     ledger.followHead(topology::requireZones);
     WatchtowerStore store =
         new WatchtowerStore(
             environment, genesis, topology, ledger, options, credentials.generation());
-    WatchtowerServices.start(environment, genesis, topology, ledger, store, credentials);
+    WatchtowerServices.start(
+        environment, genesis, topology, ledger, store, credentials, supportAgents);
     return new WatchtowerNode(store.listArchives());
   }
 

@@ -6,6 +6,7 @@ import io.nereid.ledger.LedgerNode;
 import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
@@ -125,6 +126,7 @@ public final class SimulatedCluster {
   private final ZoneOptions zoneOptions;
   private final StoreOptions storeOptions;
   private Topology topology;
+  private SupportAgents supportAgents = SupportAgents.NONE;
   private final Host client;
   private final Set<NodeId> upgradedNodes = new HashSet<>();
 
@@ -207,7 +209,8 @@ public final class SimulatedCluster {
                       genesis,
                       topology,
                       storeOptions,
-                      Objects.requireNonNull(watchtowerCredentials.get(node.name())));
+                      Objects.requireNonNull(watchtowerCredentials.get(node.name())),
+                      () -> supportAgents);
               case ZONE ->
                   GroupNode.start(
                       env,
@@ -255,6 +258,11 @@ public final class SimulatedCluster {
   /** Returns the key of a ledger account that holds 2^60 minor units. */
   public SigningKey getTreasuryKey() {
     return treasuryKey;
+  }
+
+  /** Replaces the {@code support.json} of every watchtower. */
+  public void setSupportAgents(SupportAgents agents) {
+    supportAgents = agents;
   }
 
   public SigningKey getOperatorKey() {

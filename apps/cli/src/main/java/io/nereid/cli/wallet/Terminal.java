@@ -26,11 +26,11 @@ public final class Terminal {
   }
 
   /** Replaces the control characters, with which a payer's text could rewrite the screen. */
-  static String sanitize(String text) {
+  public static String sanitize(String text) {
     return text.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069]", "?");
   }
 
-  static String toLowerCase(Enum<?> constant) {
+  public static String toLowerCase(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -3,6 +3,7 @@ package io.nereid.cluster.deploy;
 import io.nereid.node.ClusterException;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.node.config.ServerDirectory;
+import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
@@ -229,6 +230,19 @@ public record Deployment(Path path) {
    */
   public @Nullable ReplicaKey findZoneKey(int zone, int generation) {
     return getNodeDirectory(NodeId.ofReplica(zone, 0)).findZoneKey(zone, generation);
+  }
+
+  /** Reads the first watchtower's copy, which is written last, so a change can be repeated. */
+  public SupportAgents readSupportAgents() {
+    return getNodeDirectory(NodeId.ofWatchtower(0)).readSupportAgents();
+  }
+
+  public void writeSupportAgents(SupportAgents agents) {
+    Topology topology = readNetwork().topology();
+    topology
+        .listNames(NodeId.Role.WATCHTOWER)
+        .reversed()
+        .forEach(node -> getNodeDirectory(topology, node).writeSupportAgents(agents));
   }
 
   public SigningKey readOperatorKey() {

@@ -58,7 +58,8 @@ public enum Domain {
   INVOICE(0x32, 1),
   REVOCATION(0x33, 1),
 
-  TOPOLOGY(0x70, 1);
+  TOPOLOGY(0x70, 1),
+  SUPPORT_LOOKUP(0x71, 1);
 
   private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
 

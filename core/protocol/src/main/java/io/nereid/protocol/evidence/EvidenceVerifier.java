@@ -138,6 +138,11 @@ public final class EvidenceVerifier {
         inclusion, transfer.terms().sender(), Leaves.hashRefusal(transfer.id(), reason));
   }
 
+  /** Verifies a refusal by any zone, for a reader who has only the transfer's id. */
+  public void verifyRefusal(Hash transferId, RefusalReason reason, Inclusion inclusion) {
+    verifyInclusion(inclusion, inclusion.header().zone(), Leaves.hashRefusal(transferId, reason));
+  }
+
   /** Verifies that {@code winner} holds the position in the chain that {@code loser} names. */
   public void verifyConflict(SignedTransfer loser, DebitEvidence winner) {
     verifyDebit(winner);
@@ -276,9 +281,13 @@ public final class EvidenceVerifier {
   }
 
   private void verifyInclusion(Inclusion inclusion, Address channel, Hash leaf) {
-    if (inclusion.header().zone() != channel.zone()) {
+    verifyInclusion(inclusion, channel.zone(), leaf);
+  }
+
+  private void verifyInclusion(Inclusion inclusion, int zone, Hash leaf) {
+    if (inclusion.header().zone() != zone) {
       throw new VerificationException(
-          "zone " + inclusion.header().zone() + " signed for a channel of zone " + channel.zone());
+          "zone " + inclusion.header().zone() + " signed for a channel of zone " + zone);
     }
     inclusion.requireLeaf(leaf);
     verifyHeader(inclusion.block());

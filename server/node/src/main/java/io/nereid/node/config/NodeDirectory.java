@@ -2,6 +2,7 @@ package io.nereid.node.config;
 
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.node.ClusterException;
+import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.ClientConfig;
@@ -163,6 +164,15 @@ public record NodeDirectory(Path path) {
           getWatchtowerKeyFile() + " is missing; create it with 'nereid init upgrade'");
     }
     return credentials;
+  }
+
+  public SupportAgents readSupportAgents() {
+    Path file = path.resolve(SupportAgents.FILE_NAME);
+    return Files.exists(file) ? JsonFiles.read(file, SupportAgents.class) : SupportAgents.NONE;
+  }
+
+  public void writeSupportAgents(SupportAgents agents) {
+    JsonFiles.write(path.resolve(SupportAgents.FILE_NAME), agents);
   }
 
   public Path getWatchtowerKeyFile() {

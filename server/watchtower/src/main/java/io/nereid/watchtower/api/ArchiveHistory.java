@@ -85,11 +85,15 @@ final class ArchiveHistory implements ChannelHistory {
         reply.continueWith(evidence -> resolveEvidence(evidence, reply)));
   }
 
+  Collection<PublicReader> listReaders() {
+    return readers.values();
+  }
+
   ZoneArchive getArchive(int zone) {
     return getReader(zone).getArchive();
   }
 
-  private PublicReader getReader(int zone) {
+  PublicReader getReader(int zone) {
     PublicReader reader = readers.get(zone);
     if (reader == null) {
       throw new ApiException(
@@ -112,7 +116,7 @@ final class ArchiveHistory implements ChannelHistory {
     }
   }
 
-  private void resolvePage(StatePage page, Reply<StatePage> reply) {
+  void resolvePage(StatePage page, Reply<StatePage> reply) {
     if (!allowsStale) {
       resolver.resolvePage(page, ReadPriority.HISTORY, reply);
       return;
@@ -155,7 +159,7 @@ final class ArchiveHistory implements ChannelHistory {
         });
   }
 
-  private static ApiError createUnavailableError(String message) {
+  static ApiError createUnavailableError(String message) {
     return ApiError.ofRetryable(ErrorCode.UNAVAILABLE, message, RETRY_AFTER_MILLIS);
   }
 }

@@ -3,6 +3,7 @@ package io.nereid.watchtower.api;
 import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.FinalityResolver;
+import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
@@ -13,6 +14,7 @@ import io.nereid.watchtower.duty.Duties;
 import io.nereid.watchtower.store.WatchtowerStore;
 import io.nereid.watchtower.store.ZoneArchive;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Starts everything that a watchtower does with its archives: duties, the audit and HTTP. */
 public final class WatchtowerServices {
@@ -24,7 +26,8 @@ public final class WatchtowerServices {
       Topology topology,
       LedgerClient ledger,
       WatchtowerStore store,
-      WatchtowerCredentials credentials) {
+      WatchtowerCredentials credentials,
+      Supplier<SupportAgents> supportAgents) {
     List<ZoneArchive> archives = store.listArchives();
     Duties duties = new Duties(env, genesis, topology, ledger, archives, credentials);
     AuditService audit =
@@ -37,5 +40,10 @@ public final class WatchtowerServices {
             store.listReaders(), new FinalityResolver(store.getWatchtowers()), false);
     new ChannelReads(env, genesis.computeNetworkId(), history);
     env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));
+    env.router()
+        .addRoute(
+            "POST",
+            "/v1/support/lookups",
+            new SupportRoute(env, genesis.computeNetworkId(), supportAgents, history));
   }
 }

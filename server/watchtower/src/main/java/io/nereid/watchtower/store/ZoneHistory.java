@@ -5,8 +5,10 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.api.SupportLookup;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CheckpointEvidence;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditSegment;
@@ -23,6 +25,15 @@ import org.jspecify.annotations.Nullable;
  * or list is bounded in bytes and work, and is empty only if nothing matches.
  */
 public interface ZoneHistory {
+  /** An entry of a zone's chain. */
+  record Position(int zone, long height, int entryIndex) {}
+
+  /** Returns the debit or refusal of transfer {@code id}, in any zone of this watchtower. */
+  @Nullable Position findTransfer(Hash id);
+
+  /** Returns the {@link StateRecord} or the refusal at a position of {@link #findTransfer}. */
+  SupportLookup.Answer readTransfer(Position position);
+
   StatePage readStates(PageQuery query);
 
   CreditPage readCredits(PageQuery query);

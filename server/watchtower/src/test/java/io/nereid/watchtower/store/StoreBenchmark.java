@@ -8,6 +8,7 @@ import io.nereid.peer.watchtower.KnownHead;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.peer.watchtower.WatchtowerClient;
+import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.core.Genesis;
@@ -157,7 +158,8 @@ final class StoreBenchmark {
                       ledgerKey,
                       topology.getSlots(node),
                       1,
-                      new SplittableRandom(node.index()))));
+                      new SplittableRandom(node.index())),
+                  () -> SupportAgents.NONE));
     }
     for (int index = 0; index < load.zoneCount; index++) {
       NodeId node = NodeId.ofReplica(index, 0);

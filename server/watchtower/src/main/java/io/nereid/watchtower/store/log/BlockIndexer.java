@@ -48,6 +48,7 @@ final class BlockIndexer {
         Transfer terms = debit.transfer().terms();
         addChainElement(Kind.STATES, terms.sender(), terms.reference(), terms.sequence(), offset);
         addPaymentLookups(terms, offset);
+        records.add(keys.getTransferKey(debit.transfer().id()), zone, height, offset);
         if (debit.linkSequence() > 0) {
           lastDebits.put(terms.recipient().zone(), debit.linkSequence());
         }
@@ -84,6 +85,8 @@ final class BlockIndexer {
           addLink(Kind.DELIVERIES, delivered.recipientZone(), delivered.linkSequence(), offset);
       case Entry.DelegateRevoked(Revocation revocation) ->
           records.add(keys.getRevocationKey(revocation.terms()), height, height, offset);
+      case Entry.Refusal refusal ->
+          records.add(keys.getTransferKey(refusal.transferId()), zone, height, offset);
       case Entry.Checkpoint checkpoint ->
           records.add(
               keys.getZoneKey(Kind.CHECKPOINTS, zone), checkpoint.nextEpoch() - 1, height, offset);

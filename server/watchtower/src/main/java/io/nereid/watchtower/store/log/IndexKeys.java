@@ -41,6 +41,8 @@ public final class IndexKeys {
     DEPOSITS(31),
     /** By channel and the id of the refunded payment: sequence, to height and entry. */
     REFUNDS(32),
+    /** By transfer id alone: the zone, to the height and entry of its debit or refusal. */
+    TRANSFERS(40),
     /** By channel and delegate: present if the owner has revoked it. */
     REVOCATIONS(33);
 
@@ -95,6 +97,11 @@ public final class IndexKeys {
 
   public IndexKey getRevocationKey(Revocation.Terms terms) {
     return getSourceKey(Kind.REVOCATIONS, terms.channel(), terms.delegate().value());
+  }
+
+  /** It names no zone, so that one lookup searches all zones of the store. */
+  public IndexKey getTransferKey(Hash id) {
+    return IndexKey.of(Domain.hashUntagged(out -> id.writeTo(writePrefix(out, Kind.TRANSFERS, 0))));
   }
 
   public IndexKey getZoneKey(Kind kind, int zone, long... qualifiers) {

@@ -6,12 +6,14 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.api.SupportLookup;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.BooksAccumulator;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CheckpointEvidence;
 import io.nereid.protocol.evidence.Countersignature;
@@ -75,6 +77,33 @@ public final class HistoryReader implements ZoneHistory {
     this.zone = blocks.zone;
     this.emptyBooks = context.store().getEmptyBooks();
     this.segments = context.reads().getSegmentCache();
+  }
+
+  @Override
+  public @Nullable Position findTransfer(Hash id) {
+    IndexEntry entry = index.findLast(keys.getTransferKey(id));
+    return entry == null
+        ? null
+        : new Position((int) entry.sequence(), entry.location(), entry.offset());
+  }
+
+  @Override
+  public SupportLookup.Answer readTransfer(Position position) {
+    int entryIndex = position.entryIndex();
+    Optional<SupportLookup.Refusal> refusal =
+        blocks.readEvidence(
+            position.height(),
+            block ->
+                block.getEntry(entryIndex) instanceof Entry.Refusal refused
+                    ? Optional.of(
+                        new SupportLookup.Refusal(refused.reason(), block.getInclusion(entryIndex)))
+                    : Optional.empty());
+    List<StateRecord> states =
+        refusal.isPresent()
+            ? List.of()
+            : List.of(readState(new IndexEntry(0, position.height(), entryIndex)));
+    return new SupportLookup.Answer(
+        null, states, List.of(), false, refusal.orElse(null), List.of());
   }
 
   @Override

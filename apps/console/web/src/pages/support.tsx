@@ -1,0 +1,91 @@
+import { useState } from 'preact/hooks';
+import { ActionButton, Badge, Card, Details, ErrorNotice, Notice, TextField } from '../components/basic.js';
+import { formatDateTime, formatMoney } from '../format.js';
+import { useAction } from '../hooks.js';
+import { searchPayments, type SupportReport } from '../model/api.js';
+import { PHASES } from './exits.js';
+import type { PageProps } from './props.js';
+
+export function SupportPage({ network }: PageProps) {
+  const [subject, setSubject] = useState('');
+  const [reference, setReference] = useState('');
+  const search = useAction(() => searchPayments(subject, reference));
+  const formatAmount = (amount: string) => formatMoney(BigInt(amount), network.client.genesis.currency);
+  return (
+    <>
+      <Card title="Find a payment" aside={<span class="muted">Each lookup is logged</span>}>
+        <form onSubmit={(event) => event.preventDefault()}>
+          <TextField label="Transfer id or address" value={subject} onChange={setSubject} />
+          <TextField
+            label="Reference (optional; with an address)"
+            value={reference}
+            onChange={setReference}
+          />
+          <ActionButton action={search} isPrimary isDisabled={subject.trim() === ''}>
+            Find
+          </ActionButton>
+        </form>
+        <ErrorNotice error={search.error} />
+      </Card>
+      {search.value && <Report report={search.value} formatAmount={formatAmount} />}
+    </>
+  );
+}
+
+function Report({
+  report,
+  formatAmount,
+}: {
+  report: SupportReport;
+  formatAmount: (amount: string) => string;
+}) {
+  const { payments, refusal, channels, warnings } = report;
+  return (
+    <>
+      {warnings.map((warning) => (
+        <Notice tone="warning" title="The result may be incomplete:">
+          {warning}
+        </Notice>
+      ))}
+      {refusal && (
+        <Notice tone="warning" title="No money moved.">
+          Zone {refusal.zone} refused the transfer with {refusal.reason} on{' '}
+          {formatDateTime(new Date(refusal.time))}.
+        </Notice>
+      )}
+      {payments.length === 0 && !refusal && <Notice tone="neutral" title="No payment matches." />}
+      {channels.map(({ address, balance, exit }) => (
+        <Card title="Channel">
+          <Details
+            entries={{
+              Address: <code>{address}</code>,
+              Balance: balance === undefined ? 'Unknown' : formatAmount(balance),
+              ...(exit && {
+                Exit: <Badge tone={PHASES[exit.phase][0]}>{PHASES[exit.phase][1]}</Badge>,
+                'Exit payout': `${formatAmount(exit.paid_total)} of ${formatAmount(exit.balance)}`,
+              }),
+            }}
+          />
+        </Card>
+      ))}
+      {payments.map(({ id, time, sender, recipient, amount, reference, status }) => (
+        <Card
+          title={sender === undefined ? 'Deposit' : 'Payment'}
+          aside={<Badge tone={status === 'pending' ? 'warning' : 'good'}>{status}</Badge>}
+        >
+          <Details
+            entries={{
+              Amount: formatAmount(amount),
+              Time: formatDateTime(new Date(time)),
+              ...(reference !== '' && { Reference: reference }),
+              From: sender === undefined ? 'The ledger' : <code>{sender}</code>,
+              To: <code>{recipient}</code>,
+              Id: <code>{id}</code>,
+            }}
+          />
+        </Card>
+      ))}
+      {report.has_more && <p class="muted">Further payments are not shown.</p>}
+    </>
+  );
+}

@@ -1,0 +1,69 @@
+package io.nereid.cluster.operator;
+
+import io.nereid.client.HistoryEntry;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.StateRecord;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a support lookup found. Its payments and refusal are verified. Amounts are in minor units.
+ *
+ * @param payments newest first
+ * @param hasMore whether further payments match
+ * @param warnings what could not be read, so that the rest may be incomplete
+ */
+public record SupportReport(
+    List<Payment> payments,
+    boolean hasMore,
+    @Nullable Refusal refusal,
+    List<Channel> channels,
+    List<String> warnings) {
+
+  /** A transfer, or a deposit if it has no {@code sender}. {@code time} is in ISO 8601. */
+  public record Payment(
+      Hash id,
+      String time,
+      @Nullable Address sender,
+      Address recipient,
+      long amount,
+      String reference,
+      StateRecord.Status status) {
+    static Payment fromEntry(Address channel, HistoryEntry entry) {
+      boolean isOutgoing = entry.amount() < 0;
+      return new Payment(
+          entry.id(),
+          entry.time(),
+          isOutgoing ? channel : entry.counterparty(),
+          isOutgoing ? Objects.requireNonNull(entry.counterparty()) : channel,
+          Math.abs(entry.amount()),
+          entry.reference(),
+          entry.status());
+    }
+  }
+
+  /** A transfer that {@code zone} refused, so no money moved. */
+  public record Refusal(Hash id, String time, int zone, RefusalReason reason) {}
+
+  /**
+   * A channel that has been credited or has an exit.
+   *
+   * @param balance after exit payouts; absent if the watchtowers or the ledger did not answer
+   */
+  public record Channel(
+      Address address,
+      @Nullable Int128 balance,
+      @Nullable Totals totals,
+      @Nullable ExitView exit) {}
+
+  /** Returns whether the thing that was asked for exists. */
+  public boolean hasMatch(boolean needsPayment) {
+    return !payments.isEmpty() || refusal != null || (!needsPayment && !channels.isEmpty());
+  }
+}
