@@ -17,6 +17,7 @@ import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,10 +109,17 @@ class RevocationTest extends ZoneFixture {
   }
 
   /** A lookup that overlaps the revocation must not leave its old answer in the leader's cache. */
-  @Test
-  void winsOverAConcurrentFirstRead() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void winsOverAConcurrentFirstRead(int slowWatchtower) {
     NodeId leader = cluster.waitForLeader(0);
-    for (int offsetMillis = -20; offsetMillis <= 20; offsetMillis++) {
+    // The other two release the revocation while this one's answer is in transit.
+    Duration delay = Duration.ofMillis(50);
+    network.setConditions(
+        watchtowers.get(slowWatchtower),
+        simulation.getHost(leader),
+        NetworkConditions.RELIABLE.withDelay(delay, delay));
+    for (int offsetMillis = -30; offsetMillis <= 10; offsetMillis += 2) {
       SigningKey key = SigningKey.generate(simulation.getRandom());
       HttpRequest read = createRead("", Map.of(), key);
       HttpRequest revocation = createRevocation(merchant.address, key, merchant.key);
