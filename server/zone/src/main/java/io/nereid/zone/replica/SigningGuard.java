@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class SigningGuard {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-  private final ZoneContext context;
+  private static final Duration RELEASE_NOTICE_PERIOD = Duration.ofMillis(500);
+
+ private final ZoneContext context;
   private final ScopedLoop loop;
 
   /** Ends as soon as either the heads or the continuity check decide. */
@@ -42,6 +44,7 @@ final class SigningGuard {
   private final Consumer<String> onConflict;
 
   private long resentLedgerHeight;
+ private boolean isReplaying;
 
   SigningGuard(
       ZoneContext context,
@@ -104,16 +107,29 @@ final class SigningGuard {
       onPassed.run();
     } else {
       // No digest has been signed yet, so only a replay can verify a state of the first release.
-      new Rebuilder(
-              context, loop, generation, getReleasedBlock(), this::compareWithReplay, onConflict)
+      isReplaying = true;
+ announceReleaseWhileReplaying();
+ new Rebuilder(context, loop, generation, getReleasedBlock(), this::compareWithReplay, onConflict)
           .start();
+    }
+  }
+
+  /** The replay reads only released blocks, and restored watchtowers have forgotten the release. */
+  private void announceReleaseWhileReplaying() {
+    if (isReplaying) {
+      announceReleasedHeight();
+      sendNotice(new ReleaseTopics.Released(getReleasedBlock()));
+      loop.schedule(RELEASE_NOTICE_PERIOD, this::announceReleaseWhileReplaying);
     }
   }
 
   /** Older heads cannot be compared. This makes restored watchtowers fetch what they have lost. */
   private void announceReleasedHeight() {
     long height = machine.getReleasedHeight();
-    ReleaseTopics.Notice notice = new ReleaseTopics.Probe(0, height, height);
+    sendNotice(new ReleaseTopics.Probe(0, height, height));
+}
+
+ private void sendNotice(ReleaseTopics.Notice notice) {
     for (NodeId watchtower : context.topology().getWatchtowers(context.getZone())) {
       context.env().network().send(watchtower, ReleaseTopics.NOTICES, notice);
     }
@@ -150,6 +166,7 @@ final class SigningGuard {
   }
 
   private void compareWithReplay(ZoneStateMachine replayed) {
+ isReplaying = false;
     try {
       for (Block block : machine.getUnreleasedBlocks()) {
         replayed.replay(block.header(), block.entries());
