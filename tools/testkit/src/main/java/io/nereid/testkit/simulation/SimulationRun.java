@@ -1,5 +1,6 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.runtime.net.NodeId;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -39,6 +40,9 @@ public final class SimulationRun {
   private static final Duration READ_PERIOD = Duration.ofMillis(40);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_ROUNDS = 12;
+  /** A fallback begins after 100 blocks, and the ledger may run only in the gaps between rounds. */
+  private static final int MAX_ROUNDS_UNTIL_FALLBACK = 24;
+
   private static final int MAX_FINAL_READS = 5;
 
   private final RunContext context;
@@ -138,7 +142,7 @@ public final class SimulationRun {
               () ->
                   supervisor
                       .findLeader(fundedZone)
-                      .flatMap(leader -> context.cluster().findStatus(leader.getNodeId()))
+                      .map(leader -> NodeId.ofReplica(fundedZone, leader.getNodeId().index())).flatMap(context.cluster()::findStatus)
                       .filter(it -> it.channelCount() > 0 && it.releasedHeight() == it.height()));
     }
   }
@@ -176,6 +180,8 @@ public final class SimulationRun {
   }
 
   private void runRounds(Duration roundLength) {
+    boolean awaitsFallback = context.scenario().incidents().stream().anyMatch(Scenario.Incident::losesWatchtowerQuorum);
+    int maxRoundCount = awaitsFallback ? MAX_ROUNDS_UNTIL_FALLBACK : MAX_ROUNDS;
     for (int round = 1; !hasViolation(); round++) {
       faults.startRound(roundLength);
       simulation.runFor(roundLength);
@@ -184,7 +190,7 @@ public final class SimulationRun {
           () -> mayEnd && incidents.stream().noneMatch(ZoneIncident::isActive), ROUND_GAP)) {
         return;
       }
-      if (round == MAX_ROUNDS) {
+      if (round == maxRoundCount) {
         context.reportViolation(
             "P4", "Progress", "an incident has not ended after " + round + " rounds");
       }
