@@ -264,3 +264,16 @@ The first 200 such runs found two bugs.
 ## The read overload
 
 The first check required every wallet to pay during the overload. It failed, because a wallet that must first read its history has the lowest priority, as designed. The check now submits transfers directly.
+
+## The next two sweeps
+
+With the new scenarios, 5 of 31,600 seeds failed, and after those fixes 5 of 103,093.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 1 | A wallet's exit from a lost zone sent its covered credit once, and ignored the result. The ledger never included it, and two payees lacked their deliveries | `exit` succeeds only once the ledger has its proofs. `LostCreditsTest.exitReturnsOnlyOnceTheLedgerHasStoredItsProofs` |
+| 1 | A gateway answered for the ledger with a watchtower's old head, and the SDK called evidence under a new key forged | The SDK asks for `consistency=current`. `GatewayWalletTest.watchtowersOldHeadDoesNotMakeEvidenceForged` |
+| 3 | `two_watchtowers_lost` also lost the third watchtower, which is the documented overpayment of the fallback | The scenario loses one of the other two |
+| 3 | Under the first rules a new leader replays the watchtowers' blocks. They were restored from backups meanwhile, and nothing told them what they had lost | The leader announces its released height during the replay. `FirstRulesTest` |
+| 1 | The start waited only for the first zone of a group. The second then lost all its disks before any watchtower had its first block, and signed that height again. No node can tell that from a first start | The start waits for every zone |
+| 1 | Faults stopped the ledger so often that the fallback needed more than 12 rounds | Such runs get 24, which suffices if the ledger runs only between rounds |
