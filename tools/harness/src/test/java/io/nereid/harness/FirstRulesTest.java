@@ -1,12 +1,10 @@
 package io.nereid.harness;
 
 import io.nereid.peer.ledger.LedgerTopics;
-import io.nereid.simulator.SentMessage;
-import io.nereid.runtime.net.NodeId;
-import java.util.stream.Stream;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SentMessage;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.state.ExecutionRules;
 import java.time.Duration;
@@ -29,9 +27,12 @@ class FirstRulesTest extends ZoneFixture {
     pay(alice, bob, 700);
     ledger.runForBlocks(4);
     network.dropMessages(
-        message -> isClaim(message) || message.decode(QueryTopics.REQUESTS)
-                .filter(it -> it.query() instanceof QueryTopics.Blocks)
-                .isPresent());
+        message ->
+            isClaim(message)
+                || message
+                    .decode(QueryTopics.REQUESTS)
+                    .filter(it -> it.query() instanceof QueryTopics.Blocks)
+                    .isPresent());
     replicas.forEach(Host::restart);
     simulation.runFor(Duration.ofSeconds(2));
 

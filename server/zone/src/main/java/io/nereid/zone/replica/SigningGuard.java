@@ -31,7 +31,7 @@ final class SigningGuard {
 
   private static final Duration RELEASE_NOTICE_PERIOD = Duration.ofMillis(500);
 
- private final ZoneContext context;
+  private final ZoneContext context;
   private final ScopedLoop loop;
 
   /** Ends as soon as either the heads or the continuity check decide. */
@@ -44,7 +44,7 @@ final class SigningGuard {
   private final Consumer<String> onConflict;
 
   private long resentLedgerHeight;
- private boolean isReplaying;
+  private boolean isReplaying;
 
   SigningGuard(
       ZoneContext context,
@@ -108,8 +108,9 @@ final class SigningGuard {
     } else {
       // No digest has been signed yet, so only a replay can verify a state of the first release.
       isReplaying = true;
- announceReleaseWhileReplaying();
- new Rebuilder(context, loop, generation, getReleasedBlock(), this::compareWithReplay, onConflict)
+      announceReleaseWhileReplaying();
+      new Rebuilder(
+              context, loop, generation, getReleasedBlock(), this::compareWithReplay, onConflict)
           .start();
     }
   }
@@ -127,9 +128,9 @@ final class SigningGuard {
   private void announceReleasedHeight() {
     long height = machine.getReleasedHeight();
     sendNotice(new ReleaseTopics.Probe(0, height, height));
-}
+  }
 
- private void sendNotice(ReleaseTopics.Notice notice) {
+  private void sendNotice(ReleaseTopics.Notice notice) {
     for (NodeId watchtower : context.topology().getWatchtowers(context.getZone())) {
       context.env().network().send(watchtower, ReleaseTopics.NOTICES, notice);
     }
@@ -166,7 +167,7 @@ final class SigningGuard {
   }
 
   private void compareWithReplay(ZoneStateMachine replayed) {
- isReplaying = false;
+    isReplaying = false;
     try {
       for (Block block : machine.getUnreleasedBlocks()) {
         replayed.replay(block.header(), block.entries());

@@ -1,6 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.runtime.net.NodeId;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -12,6 +11,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.SimulationFailure;
@@ -40,6 +40,7 @@ public final class SimulationRun {
   private static final Duration READ_PERIOD = Duration.ofMillis(40);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_ROUNDS = 12;
+
   /** A fallback begins after 100 blocks, and the ledger may run only in the gaps between rounds. */
   private static final int MAX_ROUNDS_UNTIL_FALLBACK = 24;
 
@@ -142,7 +143,8 @@ public final class SimulationRun {
               () ->
                   supervisor
                       .findLeader(fundedZone)
-                      .map(leader -> NodeId.ofReplica(fundedZone, leader.getNodeId().index())).flatMap(context.cluster()::findStatus)
+                      .map(leader -> NodeId.ofReplica(fundedZone, leader.getNodeId().index()))
+                      .flatMap(context.cluster()::findStatus)
                       .filter(it -> it.channelCount() > 0 && it.releasedHeight() == it.height()));
     }
   }
@@ -180,7 +182,8 @@ public final class SimulationRun {
   }
 
   private void runRounds(Duration roundLength) {
-    boolean awaitsFallback = context.scenario().incidents().stream().anyMatch(Scenario.Incident::losesWatchtowerQuorum);
+    boolean awaitsFallback =
+        context.scenario().incidents().stream().anyMatch(Scenario.Incident::losesWatchtowerQuorum);
     int maxRoundCount = awaitsFallback ? MAX_ROUNDS_UNTIL_FALLBACK : MAX_ROUNDS;
     for (int round = 1; !hasViolation(); round++) {
       faults.startRound(roundLength);

@@ -9,10 +9,14 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that the simulation's checks can fail. */
+@Execution(ExecutionMode.CONCURRENT)
 class DefectTest {
   /**
    * Any change to the servers changes what a seed does, so later seeds stand in for the known one.
@@ -32,14 +36,10 @@ class DefectTest {
     "APPROVAL_WITHOUT_TOTALS,              ExactExits,        58",
     "RETIRED_KEY_TRUSTED,                  ExactExits|Settlement|ValidEvidence.*overpaid, 1",
     "NO_ACKNOWLEDGEMENT,                   NoAvoidableSeal,   58",
-    "SILENCE_PAYS,                         ExactExits|Settlement|ValidEvidence.*overpaid, 2204",
     "NO_FALLBACK,                          Settlement|Progress, 77",
-    "NO_LAST_BOOKS,                        Settlement,        2265",
     "PROVEN_DEBIT_NOT_NETTED,              Settlement,        77",
     "NO_DELIVERY,                          Settlement|Progress, 77",
     "DELIVERY_COUNTED_TWICE,               Settlement,        77",
-    "DELIVERY_BEFORE_LINK_CLOSE,           Finality,          1452",
-    "STALE_WATCHTOWER_READ,                ReadYourWrites|LinearizableReads, 452",
     "RULES_CHANGE_BEFORE_LAST_UPGRADE,     RollingUpgrade,    125",
     "NO_READ_PRIORITIES,                   OverloadProgress,  158"
   })
@@ -58,6 +58,19 @@ class DefectTest {
     assertThat(SimulationRun.runSeed(catchingSeed, _ -> {}).violations())
         .as("seed %d without the defect", catchingSeed)
         .isEmpty();
+  }
+
+  /** About one selected seed in 25 catches each of these, which takes too long for every build. */
+  @ParameterizedTest
+  @EnabledIfSystemProperty(named = "nereid.rareDefects", matches = "true")
+  @CsvSource({
+    "SILENCE_PAYS,                         ExactExits|Settlement|ValidEvidence.*overpaid, 2204",
+    "NO_LAST_BOOKS,                        Settlement,        2265",
+    "DELIVERY_BEFORE_LINK_CLOSE,           Finality,          1452",
+    "STALE_WATCHTOWER_READ,                ReadYourWrites|LinearizableReads, 452"
+  })
+  void catchesTheRareDefect(Defect defect, String violationRegex, long knownSeed) throws Exception {
+    catchesTheDefect(defect, violationRegex, knownSeed);
   }
 
   @Test
