@@ -38,6 +38,9 @@ final class HttpConnectionPool {
   /** Below the server's idle timeout, so that a request rarely races with the server's close. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A server that accepts more slowly is overloaded, and further handshakes would add to that. */
+  private static final Duration SLOW_CONNECT_TIME = Duration.ofSeconds(1);
+
   private record IdleConnection(HttpClientConnection connection, long expiryNanoTime) {}
 
   private final NettyEventLoop loop;
@@ -52,6 +55,9 @@ final class HttpConnectionPool {
   private boolean isClosed;
   private int connectionCount;
   private int connectingCount;
+
+  /** When {@link #connectingCount} last rose from 0. */
+  private long connectStartTime;
 
   HttpConnectionPool(
       NettyEventLoop loop, URI base, @Nullable SslContext tlsContext, @Nullable URI proxy) {
@@ -112,6 +118,11 @@ final class HttpConnectionPool {
   private void connectIfNeeded() {
     // Grows with the pool, so that a client that needs thousands still gets them soon.
     int limit = Backports.clamp(connectionCount / 8, MIN_CONNECTING, MAX_CONNECTING);
+    if (connectingCount == 0) {
+      connectStartTime = loop.nanoTime();
+    } else if (isFirstConnectionSlow()) {
+      return;
+    }
     while (connectingCount < Math.min(waitingCalls.size(), limit)
         && connectionCount < MAX_CONNECTIONS) {
       connectingCount++;
@@ -169,9 +180,19 @@ final class HttpConnectionPool {
   }
 
   private void onEstablished(HttpClientConnection connection) {
+    boolean wasSlow = isFirstConnectionSlow();
     connectingCount--;
     release(connection);
-    connectIfNeeded();
+    if (wasSlow) {
+      loop.schedule(SLOW_CONNECT_TIME, this::connectIfNeeded);
+    } else {
+      connectIfNeeded();
+    }
+  }
+
+  private boolean isFirstConnectionSlow() {
+    return connectingCount == connectionCount
+        && loop.nanoTime() - connectStartTime > SLOW_CONNECT_TIME.toNanos();
   }
 
   private void onConnectFailure(IOException cause) {

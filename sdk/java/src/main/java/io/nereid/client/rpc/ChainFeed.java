@@ -1,6 +1,8 @@
 package io.nereid.client.rpc;
 
 import io.nereid.client.rpc.Chain.Page;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.Cancellable;
@@ -30,6 +32,13 @@ public final class ChainFeed<R> implements AutoCloseable {
    */
   private static final long MAX_STREAM_LAG_MILLIS = 500;
 
+  private static final long FIRST_RESUME_DELAY_MILLIS = 2_000;
+  private static final long MAX_RESUME_DELAY_MILLIS = 5_000;
+  private static final Duration MIN_REPORTED_OUTAGE = Duration.ofSeconds(4);
+
+  /** After this, a page tells whether the zone was sealed. */
+  private static final Duration MAX_RESUMED_OUTAGE = Duration.ofSeconds(30);
+
   private final EventLoop loop;
   private final ChannelReader reader;
   private final Chain<R> chain;
@@ -49,6 +58,10 @@ public final class ChainFeed<R> implements AutoCloseable {
   private @Nullable Throwable failure;
 
   private boolean isFailureReported;
+
+  /** When a gateway's open stream last ended. */
+  private @Nullable Long lossTime;
+
   private int emptyStreamCount;
   private int laggingRecordCount;
   private boolean isBusy;
@@ -219,22 +232,55 @@ public final class ChainFeed<R> implements AutoCloseable {
   }
 
   private void reconnectLater() {
-    if (stream instanceof StreamCall ended && ended.isRenewable() && reader.usesGateways()) {
+    if (!(stream instanceof StreamCall ended && reader.usesGateways() && tryResume(ended))) {
+      headSequence = Long.MAX_VALUE;
+      scheduleRead(RECONNECT_BACKOFF.computeDelay(emptyStreamCount, 0, loop.getRandom()));
+    }
+  }
+
+  /**
+   * Reopens a gateway's stream, or returns false if a page must find out why it ended. All of a
+   * gateway's merchants come back at once. Pages would double their handshakes, and take them to
+   * the payers' listener (journal/gateways.md).
+   */
+  private boolean tryResume(StreamCall ended) {
+    if (ended.wasOpened()) {
+      failure = null;
+      lossTime = loop.nanoTime();
+    }
+    if (ended.getEndReason() == StreamCall.EndReason.EXPIRED) {
       stream = null;
       emptyStreamCount = 0;
       fillBuffer();
-      return;
+      return true;
     }
-    if (stream instanceof StreamCall ended && ended.isLost() && reader.usesGateways()) {
-      // All of a gateway's merchants come back at once. A page would double their handshakes, and
-      // take them to the payers' listener.
-      ended.reportFailure();
-    } else {
-      headSequence = Long.MAX_VALUE;
+    if (lossTime == null || ended.getEndReason() == StreamCall.EndReason.OTHER) {
+      return false;
     }
+    Duration outage = Duration.ofNanos(loop.nanoTime() - lossTime);
+    if (ended.getEndReason() == StreamCall.EndReason.UNAVAILABLE
+        && outage.compareTo(MAX_RESUMED_OUTAGE) > 0) {
+      return false;
+    }
+    ended.reportFailure();
+    long maxDelayMillis = ended.wasOpened() ? FIRST_RESUME_DELAY_MILLIS : MAX_RESUME_DELAY_MILLIS;
+    scheduleRead(Duration.ofMillis(loop.getRandom().nextLong(maxDelayMillis)));
+    if (outage.compareTo(MIN_REPORTED_OUTAGE) >= 0) {
+      failure =
+          new ApiException(
+              ErrorCode.UNAVAILABLE,
+              "no gateway has served the stream of %s for %d ms"
+                  .formatted(reader.getChannel(), outage.toMillis()));
+      isFailureReported = false;
+      reportFailure(failure);
+    }
+    return true;
+  }
+
+  private void scheduleRead(Duration delay) {
     stream =
         loop.schedule(
-            RECONNECT_BACKOFF.computeDelay(emptyStreamCount, 0, loop.getRandom()),
+            delay,
             () -> {
               stream = null;
               fillBuffer();
@@ -251,7 +297,7 @@ public final class ChainFeed<R> implements AutoCloseable {
   }
 
   private void endWait(CompletableFuture<List<R>> expired) {
-    if (failure == null) {
+    if (failure == null || (stream instanceof StreamCall call && call.wasOpened())) {
       expired.complete(List.of());
     } else {
       expired.completeExceptionally(failure);

@@ -11,6 +11,9 @@ import java.util.stream.Stream;
  * replace them. Owned by the event loop.
  */
 final class GatewaySelector extends ServerSelector {
+  /** A gateway holds requests during an election, so a failure means an outage or an overload. */
+  private static final Backoff BACKOFF = new Backoff(50, 2_000);
+
   private final TopologyFollower topology;
 
   GatewaySelector(String name, TopologyFollower topology, Supplier<List<String>> fallbackUrls) {
@@ -39,6 +42,12 @@ final class GatewaySelector extends ServerSelector {
   @Override
   public Duration getKeepAliveInterval() {
     return Duration.ofSeconds(20);
+  }
+
+  /** An exit must reach the fallback nodes soon, past any number of failed gateways. */
+  @Override
+  Backoff getBackoff() {
+    return getUrls().size() > topology.getGateways().size() ? Backoff.DEFAULT : BACKOFF;
   }
 
   /** A slow answer is the node's or the link's, so only a failure selects another server. */

@@ -137,7 +137,7 @@ final class RetryingCall<T> {
     setTimer(
         hasOtherServer && excessFailures <= 0
             ? Duration.ZERO
-            : Backoff.DEFAULT.computeDelay(excessFailures, retryAfterMillis, loop.getRandom()),
+            : servers.getBackoff().computeDelay(excessFailures, retryAfterMillis, loop.getRandom()),
         this::sendAttempt);
   }
 

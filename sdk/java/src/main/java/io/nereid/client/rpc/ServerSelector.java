@@ -50,6 +50,11 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
     return Duration.ofSeconds(5);
   }
 
+  /** Returns the delays between the attempts of a call. */
+  Backoff getBackoff() {
+    return Backoff.DEFAULT;
+  }
+
   /** Selects {@code url}. A URL outside the group is ignored: a hint cannot add a server. */
   public final boolean select(@Nullable String url) {
     int found = url == null ? -1 : getUrls().indexOf(url);

@@ -19,6 +19,17 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MAX_DURATION = Duration.ofDays(1);
 
+  /** Why a stream ended. */
+  enum EndReason {
+    /** The server ended a working stream, as it does when the token expires. */
+    EXPIRED,
+    /** The connection broke, or could not be opened. */
+    DISCONNECTED,
+    /** The server is overloaded, or cannot reach the zone. */
+    UNAVAILABLE,
+    OTHER
+  }
+
   private final EventLoop loop;
   private final ServerSelector servers;
   private final String url;
@@ -28,9 +39,8 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private final Cancellable timer;
   private final long startTime;
   private long lastActivityTime;
-  private boolean isOpen;
-  private boolean isRenewable;
-  private boolean isLost;
+  private boolean wasOpened;
+  private EndReason endReason = EndReason.OTHER;
   private boolean isClosed;
 
   /** {@code onClose} runs once, unless the call is cancelled. */
@@ -49,9 +59,9 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
 
   @Override
   public void onHeaders(int status, Map<String, String> headers) {
-    isOpen = status == 200;
-    if (!isOpen) {
-      close();
+    wasOpened = status == 200;
+    if (!wasOpened) {
+      close(status == 429 || status >= 500 ? EndReason.UNAVAILABLE : EndReason.OTHER);
     }
   }
 
@@ -61,20 +71,19 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     try {
       lines.accept(data);
     } catch (MalformedException unused) {
-      close();
+      close(EndReason.OTHER);
     }
   }
 
   @Override
   public void onEnd() {
-    isRenewable = loop.nanoTime() - startTime > CHECK_INTERVAL.toNanos();
-    close();
+    boolean hasLasted = loop.nanoTime() - startTime > CHECK_INTERVAL.toNanos();
+    close(hasLasted ? EndReason.EXPIRED : EndReason.OTHER);
   }
 
   @Override
   public void onFailure(IOException cause) {
-    isLost = isOpen;
-    close();
+    close(EndReason.DISCONNECTED);
   }
 
   @Override
@@ -84,14 +93,13 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     timer.cancel();
   }
 
-  /** Returns true if the server ended a working stream, as it does when the token expires. */
-  boolean isRenewable() {
-    return isRenewable;
+  /** Returns true if the server has accepted the request, even if the stream has ended since. */
+  boolean wasOpened() {
+    return wasOpened;
   }
 
-  /** Returns true if the connection of an open stream broke, or went silent. */
-  boolean isLost() {
-    return isLost;
+  EndReason getEndReason() {
+    return endReason;
   }
 
   /** Makes the next request go to another server. */
@@ -99,8 +107,9 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     servers.reportFailure(url);
   }
 
-  private void close() {
+  private void close(EndReason reason) {
     if (!isClosed) {
+      endReason = reason;
       cancel();
       onClose.run();
     }
@@ -112,10 +121,10 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
       return;
     }
     if (!url.equals(servers.getUrl())) {
-      close();
+      close(EndReason.OTHER);
     } else if (silence > servers.getKeepAliveInterval().multipliedBy(9).dividedBy(4).toNanos()) {
-      isLost = isOpen;
-      close();
+      reportFailure();
+      close(EndReason.OTHER);
     } else {
       servers.reportSlow(url);
     }

@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import java.util.stream.Stream;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,15 +59,7 @@ class GatewayWalletTest {
 
   @Test
   void paysAndListensThroughAnyGatewayAndIsSilentWhileIdle() {
-    List<SentResponse> responses = new ArrayList<>();
-    simulation
-        .getNetwork()
-        .addResponseObserver(
-            response -> {
-              if (response.client() == alice.getHost() || response.client() == shop.getHost()) {
-                responses.add(response);
-              }
-            });
+    List<SentResponse> responses = recordResponses(alice, shop);
     ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
     assertThat(credits.poll(Duration.ofSeconds(100))).isEmpty();
     assertThat(
@@ -87,15 +80,7 @@ class GatewayWalletTest {
 
   @Test
   void reopensLostStreamWithoutAnyOtherRequest() {
-    List<SentResponse> responses = new ArrayList<>();
-    simulation
-        .getNetwork()
-        .addResponseObserver(
-            response -> {
-              if (response.client() == shop.getHost()) {
-                responses.add(response);
-              }
-            });
+    List<SentResponse> responses = recordResponses(shop);
     ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
     for (Host gateway : gateways) {
       assertThat(credits.poll(Duration.ofSeconds(10))).isEmpty();
@@ -134,6 +119,37 @@ class GatewayWalletTest {
       gateway.resume();
       simulation.runFor(Duration.ofSeconds(5));
     }
+  }
+
+  @Test
+  void reportsAnOutageOfAllGatewaysAndResumesWithoutAnyOtherRequest() {
+    ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
+    assertThat(credits.poll(Duration.ofSeconds(10))).isEmpty();
+    List<SentResponse> responses = recordResponses(shop);
+
+    gateways.forEach(Host::crash);
+    for (int i = 0; i < 10; i++) {
+      assertThatThrownBy(() -> credits.poll(Duration.ofSeconds(10))).hasMessageContaining("no gateway");
+    }
+    gateways.forEach(Host::start);
+
+    assertThat(credits.poll(Duration.ofSeconds(10))).isEmpty();
+    alice.pay(shop, 1, "order");
+    assertThat(credits.poll(TIMEOUT)).hasSize(1);
+    assertThat(responses).allMatch(response -> response.request().path().endsWith("/stream"));
+  }
+
+  private List<SentResponse> recordResponses(TestWallet... wallets) {
+    List<SentResponse> responses = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addResponseObserver(
+            response -> {
+              if (Stream.of(wallets).anyMatch(wallet -> wallet.getHost() == response.client())) {
+                responses.add(response);
+              }
+            });
+    return responses;
   }
 
   @Test
