@@ -11,15 +11,47 @@ A visit is one full handshake, one payment, 2.2 reads and one credit on a stream
 | --- | --- | --- |
 | 8 loops on a shared 8-core machine, 1,000 a second | 1,942 µs | Netty compressed the certificate at each handshake, for 3.9%. Now off |
 | Its own 4 cores, 12,000 streams, 1,500 a second | 1,090 and 1,230 µs | p50 18 ms, p99 44 to 48 ms, with one zone |
-| The same with X25519 alone and 3 loops | 930 µs | p99 104 ms. Not kept: it also gives up the post-quantum key exchange |
+| The same with X25519 alone and 3 loops | 930 µs | p99 104 ms. It gives up the post-quantum key exchange; see below |
 | 8 cores, one process for payers and four for 50,000 streams | 2.5 to 2.7 cores | At 3,750 visits a second offered, in a run that the generators overloaded |
 
 The profile is flat. BoringSSL takes 33%, system calls 23%, and Jackson 9%. Warm, Jackson decodes a submission in 10 µs and encodes a
 receipt in 9 µs, so a transcoder between the binary form and JSON was not written. io_uring, and BoringSSL without `SslHandler`, were not tried.
-The comparison with nginx was not run.
 
 Wake-ups and context switches were about 10%, and each request was its own packet to a leader. Above 2,000 requests a second the core loop
 therefore polls every 2 ms. **Its gain is not measured**: in both runs of the comparison one generator missed its start.
+
+## The roofline of a visit
+
+| Work, on a warm core | µs |
+| --- | --- |
+| The handshake with P-256, measured in memory | 110 to 150 |
+| 17 packets to the payer, 2 to the merchant, and the socket; the prototype's figure for the kernel | about 100 |
+| JSON for a submission, a receipt, a credit and two views, from the figures above | about 35 |
+
+That is under 300 µs. A gateway that serves 1,000 visits a second on a busy 32-core VM takes 1,400, and each part of its profile is inflated alike: writing one
+credit to a stream costs 190 µs on a loop that wakes for it alone. One saturated core serves about 1,050 visits a second. The likely cause is cold caches and shared
+cores, but the VM has no performance counters to confirm it.
+
+## Each change by itself
+
+Five gateways with different settings shared one run of 5,000 visits a second and 66,667 streams on a quiet 32-core VM, so they saw the same noise. Each row is one run.
+
+| Change | µs a visit, before and after | Verdict |
+| --- | --- | --- |
+| P-256 instead of X25519MLKEM768, in memory on a busy machine | Server 272-292 to 109-151, client 464-529 to 151-211; 3,250 bytes to 1,000 | Kept, for the Java SDK only. X25519 took 154-170 and 222-229 |
+| As few loops as the load needs, instead of four | 1,631 to 1,452 | Kept |
+| Sleeping between polls for 1 ms, or for 2 ms | 1,452 to 1,426; 1,399 to 1,314 | Deleted: a payment crosses these loops four times |
+| The JVM's default inlining | 1,399 to 1,328 | Not kept: it triples the compiler's work at a cold start |
+| G1 with 288 MB young instead of 96 | The same. Pauses of 15-18 ms every 3 s instead of 12-14 ms every second | Not kept |
+| ZGC | 1,399 to 1,497, with no such pauses | Kept, for the p99 |
+
+P-256 gives up secrecy against a future quantum computer for the SDK's own traffic. Browsers keep the hybrid, and a system property restores it.
+
+A visit now has 17.4 packets on its own connection. The client's first data acknowledges the SYN, its first request travels with the end of the handshake, and its
+`close_notify` with the FIN. These changes were not timed by themselves. `SslHandler`'s own code is about 12% of the profile, which did not justify calling BoringSSL
+directly.
+
+The generator spent 30% of its CPU in ZGC, because each TLS engine had a finalizer. With reference-counted engines its collector takes 35 µs a visit instead of 440.
 
 ## Collapse at 30,000 visits a second
 

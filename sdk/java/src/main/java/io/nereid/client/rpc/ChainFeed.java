@@ -1,8 +1,8 @@
 package io.nereid.client.rpc;
 
 import io.nereid.client.rpc.Chain.Page;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.Cancellable;

@@ -1,6 +1,5 @@
 package io.nereid.client.wallet;
 
-import java.util.stream.Stream;
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GatewayWalletTest {
@@ -129,7 +129,8 @@ class GatewayWalletTest {
 
     gateways.forEach(Host::crash);
     for (int i = 0; i < 10; i++) {
-      assertThatThrownBy(() -> credits.poll(Duration.ofSeconds(10))).hasMessageContaining("no gateway");
+      assertThatThrownBy(() -> credits.poll(Duration.ofSeconds(10)))
+          .hasMessageContaining("no gateway");
     }
     gateways.forEach(Host::start);
 
