@@ -49,6 +49,24 @@ reproduced it: 10,000 paid for a title of 9,000. The zone acknowledges the exit 
 notices of release were lost too, no two active watchtowers remain to release the later debit. The window runs, and no seal ever comes to let
 one act alone. A watchtower now acts on every stored block up to the zone's books on the ledger, which no cut can void.
 
+## 250,000 stale exits under approvals
+
+All three runs used 50 ms blocks, so each delay below costs 40 times as many blocks as it would in production.
+
+| Finding | Change | Result |
+| --- | --- | --- |
+| With 120 ms reads, a batch of 128 challenges held a read thread for minutes. A simulated withdrawal of another zone was not filed | A read of claims ends after 250 ms, and returns its other keys to the queue | The withdrawal is paid |
+| Every cut looked its checkpoints up in the index, missed its 500 ms round, and proved no zone | Each zone's last 32 checkpoints stay in memory | A fresh audit verifies |
+| The audit compared each payout by a lookup, which is hours for a whole zone | 16 or more payouts are compared from the totals table | The same |
+| Each attestation of 1,024 exits scanned the table and fetched a page of exits. The last payout came 1,204 blocks after the windows' end | One scan serves 32 claims | 125 blocks. The second run also had a higher scheduling priority, so it does not isolate the gain |
+
+Wrong guess: the 250 ms slices were expected to let the pending transfers be delivered within the scenarios' 120 s too. They were not, since each takes
+several reads and a page ends after 100 ms. `exit-slow-history` therefore applies that timeout to each delivery. It also leaves challenges almost
+idle, one watchtower filing 18, so there the attestations alone correct the exits.
+
+A live zone paid 250,000 exactly in `exit-flood`, and corrected each within 60 blocks. That was before the scenario cut the replicas off from the ledger.
+Closing totals had made its stale challenges moot at small sizes, so it no longer required a full block of them.
+
 ## Drain
 
 The bond is 25 blocks of a shopper zone's outflow, and the flow is at least three bonds, so the run cannot pass without netting. Blocking
