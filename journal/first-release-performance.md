@@ -4,7 +4,7 @@ These runs had one process for each replica, batching clients and no gateways. [
 
 Every figure comes from [`nereid bench`](../docs/benchmark.md): open-loop load, latency from the scheduled send to a verified receipt, and every
 balance read back. Syncs, TLS between nodes, watchtowers, netting, audits and snapshots are on. Unless a run is called overloaded, all payments
-became final and every check held. [Call latency](../docs/call-latency.md) covers the other calls.
+became final and every check held. [Call latency](first-release-call-latency.md) covers the other calls.
 
 All machines are AMD EPYC (Zen 5) virtual machines on hosts with other tenants. Their speed varies by up to a factor of 2.
 
@@ -94,7 +94,7 @@ older commit 9a1dcc1 had a p99 of 128, 120 and 126 ms at 124, 115 and 116 µs, a
 first pair the virtual CPUs waited 24 and 74 s for the host's.
 
 The latency is mostly spent in the zones: a cross-zone payment waits for a batch, verification (6 ms), commit (4 ms) and release (7 ms) in each
-of two. [Call latency](../docs/call-latency.md) has the restart time.
+of two. [Call latency](first-release-call-latency.md) has the restart time.
 
 ### An idle cluster
 
