@@ -20,6 +20,14 @@
       <artifactId>nereid-peer</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.davidmoten</groupId>
+      <artifactId>aws-lightweight-client-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.nereid</groupId>
       <artifactId>nereid-ledger</artifactId>
       <scope>test</scope>

@@ -47,7 +47,7 @@ final class Servers {
             environment,
             genesis,
             topology,
-            settings.resolveStoreOptions(),
+            config.readStoreOptions(),
             config.readWatchtowerCredentials(),
             config::readSupportAgents);
         yield Runnable::run;

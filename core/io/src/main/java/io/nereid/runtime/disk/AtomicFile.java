@@ -51,7 +51,8 @@ public final class AtomicFile {
     replaceFile(directory, name, envelope.wrap(Envelope.VERSION, content));
   }
 
-  static void replaceFile(Disk directory, String name, byte[] bytes) {
+  /** Atomically and durably replaces {@code name} with {@code bytes}, adding no checksum. */
+  public static void replaceFile(Disk directory, String name, byte[] bytes) {
     String temporaryName = name + TEMPORARY_SUFFIX;
     directory.delete(temporaryName);
     try (DiskFile file = directory.open(temporaryName)) {

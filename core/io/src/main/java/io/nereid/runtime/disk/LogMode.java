@@ -6,6 +6,8 @@ enum LogMode {
   STANDALONE,
   /** The newest records, after every start, since it cannot tell an old disk from a current one. */
   REPLICATED,
-  /** Also any other record. The log is never truncated or trimmed. */
+  /**
+   * Also any other record. The log is never truncated, and a deleted segment reads like a lost one.
+   */
   TOLERANT
 }

@@ -121,6 +121,10 @@ final class LogSegments {
     damagedSegments.add(tail.getStartPosition());
   }
 
+  List<Long> listSegmentStarts() {
+    return List.copyOf(segments.keySet());
+  }
+
   List<Long> listDamagedSegments() {
     return List.copyOf(damagedSegments);
   }

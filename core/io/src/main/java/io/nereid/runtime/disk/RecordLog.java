@@ -107,9 +107,8 @@ public final class RecordLog implements AutoCloseable {
   }
 
   /**
-   * Opens a replicated log that is never truncated or trimmed, and whose owner can fetch lost
-   * records again. Damaged and missing segments are left as they are, and only reads of their lost
-   * records fail.
+   * Opens a replicated log that is never truncated, and whose owner can fetch lost records again.
+   * Damaged and missing segments are left as they are, and only reads of their lost records fail.
    *
    * @throws ForeignDataException if a segment belongs to another network
    */
@@ -136,6 +135,10 @@ public final class RecordLog implements AutoCloseable {
    */
   public List<Long> listDamagedSegments() {
     return segments.listDamagedSegments();
+  }
+
+  public List<Long> listSegmentStarts() {
+    return segments.listSegmentStarts();
   }
 
   /** Returns the first position of the segment that holds, or precedes, {@code position}. */

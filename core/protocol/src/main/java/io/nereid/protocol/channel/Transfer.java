@@ -95,7 +95,8 @@ public record Transfer(
     return sender.zone() == recipient.zone();
   }
 
-  private Hash computeStateHash(StateOpening opening) {
+  /** Returns the hash of the state with these terms and {@code opening}. */
+  public Hash computeStateHash(StateOpening opening) {
     return Domain.STATE.hash(
         new State(
             networkId,

@@ -14,6 +14,8 @@ public enum HealthCheck {
   LAGGING(true),
   /** The node's state or chain differs from its peers' or from a signed one. */
   DIVERGED(true),
+  /** A watchtower cannot read its archive, or cannot move an old segment there. */
+  ARCHIVE_FAILING(false),
   CERTIFICATE_EXPIRED(true),
   DESCRIPTORS_EXHAUSTED(true),
   /** Standard error accepts no more lines, so they are dropped. */

@@ -12,6 +12,7 @@ import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
+import io.nereid.watchtower.archive.S3ObjectStore;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReplicaKey;
@@ -77,6 +78,19 @@ public record NodeDirectory(Path path) {
 
   public Settings readSettings() {
     return JsonFiles.readStrictly(getSettingsFile(), Settings.class);
+  }
+
+  /**
+   * Returns a watchtower's options, with the bucket that {@code archive.json} names, if it exists.
+   */
+  public StoreOptions readStoreOptions() {
+    Path file = path.resolve("archive.json");
+    return readSettings()
+        .resolveStoreOptions()
+        .withSharedArchive(
+            Files.notExists(file)
+                ? null
+                : new S3ObjectStore(JsonFiles.readSecret(file, S3ObjectStore.Settings.class)));
   }
 
   public ClientConfig readNetwork() {

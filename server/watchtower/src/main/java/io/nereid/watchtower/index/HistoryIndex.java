@@ -4,13 +4,16 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
-import io.nereid.runtime.disk.Disk;
+import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,34 +29,36 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryIndex {
   static final int MERGE_WIDTH = 8;
 
-  /** Runs of this level, about 100 GiB each, are not merged, which bounds a merge's disk space. */
-  private static final int MAX_LEVEL = 4;
-
   /**
-   * A local run takes at most this fraction of the local space. The runs of its level then fill
-   * half of that space at most, which leaves room for the newer ones.
+   * A merge takes at most this fraction of the local space, or of the local runs if they exceed it.
+   * A larger run would be archived too late.
    */
-  private static final int LOCAL_RUN_DIVISOR = 2 * MERGE_WIDTH;
+  private static final int LOCAL_RUN_DIVISOR = 4;
 
   private final EventLoop loop;
   private final IndexStorage storage;
 
   private final Hash salt;
 
-  /** Oldest first, so levels descend. */
-  private final List<SortedRun> runs = new ArrayList<>();
+  /** Oldest first, so the archived runs precede the local ones, and levels descend in each tier. */
+  private final List<Run> runs = new ArrayList<>();
 
-  private final List<SortedRun> obsoleteRuns = new ArrayList<>();
-  private final Set<SortedRun> mergingRuns = new HashSet<>();
+  private final List<Run> obsoleteRuns = new ArrayList<>();
+  private final Set<Run> lockedRuns = new HashSet<>();
+
+  /** The archived runs that are not in use, but that a view or the stored manifest may name. */
+  private final List<Run> replacedArchivedRuns = new ArrayList<>();
+
+  /** See {@link SummaryFilter}. */
+  private @Nullable Run summary;
+
   private Bytes checkpoint;
+  private Bytes durableBoundary = Bytes.EMPTY;
   private MemoryTable activeTable = new MemoryTable(0);
   private @Nullable MemoryTable frozenTable;
   private long manifestSequence;
   private boolean rebuilding;
   private long rebuiltCount;
-
-  /** Counts a local run from before it is written until it is deleted. */
-  private long localBytes;
 
   private boolean manifestChanged;
   private boolean writingManifest;
@@ -68,28 +73,34 @@ public final class HistoryIndex {
     Manifest manifest =
         Manifest.readNewest(storage)
             .orElseGet(
-                () -> new Manifest(0, Hash.generate(loop.getRandom()), List.of(), Bytes.EMPTY));
+                () ->
+                    new Manifest(0, Hash.generate(loop.getRandom()), List.of(), null, Bytes.EMPTY));
     this.salt = manifest.salt();
     this.checkpoint = manifest.checkpoint();
+
     this.manifestSequence = manifest.sequence();
-    for (SortedRun.Descriptor descriptor : manifest.runs()) {
-      runs.add(new SortedRun(storage.getDirectory(descriptor.isArchived()), descriptor));
-      localBytes += descriptor.countLocalBytes();
-    }
-    createManifest().write(storage); // Repairs a copy that is old, damaged or missing.
-    deleteUnusedFiles(manifest, false);
-    deleteUnusedFiles(manifest, true);
+    manifest.runs().forEach(descriptor -> runs.add(storage.openRun(descriptor)));
+    this.summary = manifest.summary() == null ? null : storage.openRun(manifest.summary());
+    writeManifestBlocking(); // Repairs a copy that is old, damaged or missing.
+    deleteUnusedFiles();
   }
 
-  private void deleteUnusedFiles(Manifest manifest, boolean isArchived) {
-    Set<String> liveNames = new HashSet<>(List.of(Manifest.FILE_NAME));
-    manifest.runs().stream()
-        .filter(descriptor -> descriptor.isArchived() == isArchived)
-        .forEach(descriptor -> liveNames.add(descriptor.getFileName()));
-    Disk directory = storage.getDirectory(isArchived);
-    directory.listFiles().stream()
+  private void deleteUnusedFiles() {
+    Set<String> liveNames = new HashSet<>(Manifest.FILE_NAMES);
+    streamAllRuns()
+        .filter(run -> !run.getDescriptor().isArchived())
+        .forEach(run -> liveNames.add(LocalRun.formatFileName(run.getDescriptor())));
+    storage.local().listFiles().stream()
         .filter(name -> !liveNames.contains(name))
-        .forEach(directory::delete);
+        .forEach(storage.local()::delete);
+  }
+
+  /** Removes every run and the checkpoint. Only for a start, before any background work. Blocks. */
+  public void clear() {
+    close();
+    checkpoint = Bytes.EMPTY;
+    writeManifestBlocking();
+    deleteUnusedFiles();
   }
 
   /** Returns the secret to hash into every key, so that nobody can choose colliding keys. */
@@ -102,6 +113,11 @@ public final class HistoryIndex {
     return checkpoint;
   }
 
+  /** Returns the boundary of the last flush that a restart would find; empty if there is none. */
+  public Bytes getDurableBoundary() {
+    return durableBoundary;
+  }
+
   public void addAll(RecordArray records) {
     activeTable.addAll(records);
   }
@@ -111,18 +127,22 @@ public final class HistoryIndex {
   }
 
   public int getRunCount() {
-    return runs.size();
+    return (int) streamAllRuns().count();
   }
 
-  public long getLocalBytes() {
-    return localBytes;
-  }
-
-  public long countArchivedBytes() {
-    return runs.stream()
-        .filter(run -> run.getDescriptor().isArchived())
-        .mapToLong(run -> run.getPageCount() * SortedRun.PAGE_BYTES)
+  /** Returns the size of the archived runs, or of the local ones and the summary. */
+  public long countBytes(boolean isArchived) {
+    return streamAllRuns()
+        .map(Run::getDescriptor)
+        .filter(descriptor -> descriptor.isArchived() == isArchived)
+        .mapToLong(Run.Descriptor::byteCount)
         .sum();
+  }
+
+  /** Returns the boundary of the newest archived run; empty if there is none. */
+  public Bytes getArchivedBoundary() {
+    List<Run> archived = listRuns(true);
+    return archived.isEmpty() ? Bytes.EMPTY : archived.getLast().getDescriptor().boundary();
   }
 
   public boolean isFlushing() {
@@ -131,7 +151,10 @@ public final class HistoryIndex {
 
   public IndexView openView() {
     return new IndexView(
-        frozenTable == null ? List.of(activeTable) : List.of(activeTable, frozenTable), runs);
+        frozenTable == null ? List.of(activeTable) : List.of(activeTable, frozenTable),
+        runs,
+        findSummary(),
+        storage.archive());
   }
 
   /**
@@ -145,7 +168,7 @@ public final class HistoryIndex {
     barrier.accept(
         () ->
             startRun(
-                allocateRun(0, table.size(), boundary),
+                describeRun(0, false, boundary),
                 table::writeSorted,
                 run -> {
                   runs.add(Objects.requireNonNull(run));
@@ -160,32 +183,48 @@ public final class HistoryIndex {
    * @param isComplete if false, records are missing, so the run gets no file and opens as damaged
    */
   public void flushBlocking(Bytes newCheckpoint, Bytes boundary, boolean isComplete) {
-    SortedRun.Descriptor descriptor = allocateRun(0, Math.max(1, activeTable.size()), boundary);
+    Run.Descriptor descriptor = describeRun(0, false, boundary);
     runs.add(
         isComplete
-            ? RunWriter.writeRun(storage, descriptor, activeTable::writeSorted)
-            : new SortedRun(storage.getDirectory(descriptor.isArchived()), descriptor));
+            ? storage.writeRun(descriptor, activeTable::writeSorted)
+            : storage.openRun(descriptor.withSize(1, 0)));
     activeTable = new MemoryTable(activeTable.size());
     checkpoint = newCheckpoint;
-    createManifest().write(storage);
+    writeManifestBlocking();
+  }
+
+  /**
+   * Replaces the content with one damaged archived run, whose rebuild supplies the records up to
+   * {@code boundary}. Only for a start, before any background work. Blocks.
+   */
+  public void resetToArchive(Bytes newCheckpoint, Bytes boundary) {
+    clear();
+    runs.add(storage.openRun(describeRun(IndexArchiver.MAX_LEVEL, true, boundary).withSize(1, 0)));
+    runs.getFirst().markDamaged("the index of the archived blocks is lost");
+    checkpoint = newCheckpoint;
+    writeManifestBlocking();
   }
 
   /** Makes {@link #verifyPages} start over. No verification may be in flight. */
   public void resetVerification() {
-    runs.forEach(SortedRun::resetVerification);
+    streamAllRuns().forEach(Run::resetVerification);
   }
 
   /** Reads up to {@code maxPageCount} unverified pages in the background, to find damaged runs. */
   public void verifyPages(int maxPageCount, Runnable onDone) {
-    SortedRun run =
-        runs.reversed().stream().filter(it -> !it.isVerified()).findFirst().orElse(null);
+    Run run =
+        streamAllRuns().toList().reversed().stream()
+            .filter(it -> !it.isVerified())
+            .findFirst()
+            .orElse(null);
     if (run == null) {
       onDone.run();
       return;
     }
     run.retain();
     loop.runBlocking(
-        () -> run.verifyPages(maxPageCount),
+        // Each page of the archive is a request.
+        () -> run.verifyPages(run.getDescriptor().isArchived() ? 1 : maxPageCount),
         () -> {
           run.release();
           onDone.run();
@@ -194,11 +233,7 @@ public final class HistoryIndex {
 
   /** Returns the path of a run that awaits its rebuild, if any. */
   public @Nullable String findDamagedFile() {
-    return runs.stream()
-        .filter(SortedRun::isDamaged)
-        .map(SortedRun::getPath)
-        .findFirst()
-        .orElse(null);
+    return streamAllRuns().filter(Run::isDamaged).map(Run::getPath).findFirst().orElse(null);
   }
 
   public long getRebuiltCount() {
@@ -211,8 +246,8 @@ public final class HistoryIndex {
    */
   public @Nullable RunBuilder startRebuild(int maxTableRecords) {
     for (int i = runs.size() - 1; i >= 0 && !rebuilding; i--) {
-      SortedRun run = runs.get(i);
-      if (run.isDamaged() && !mergingRuns.contains(run)) {
+      Run run = runs.get(i);
+      if (run.isDamaged() && !lockedRuns.contains(run)) {
         rebuilding = true;
         Bytes startBoundary = i == 0 ? Bytes.EMPTY : runs.get(i - 1).getDescriptor().boundary();
         return new RunBuilder(
@@ -228,104 +263,153 @@ public final class HistoryIndex {
 
   /** Replaces the damaged run in the background. */
   public void finishRebuild(RunBuilder builder) {
-    List<@Nullable SortedRun> result = new ArrayList<>(1);
+    List<@Nullable Run> result = new ArrayList<>(1);
     loop.runBlocking(
         () -> {
           try {
             result.add(builder.finishRun());
-          } catch (CorruptDataException e) {
+          } catch (CorruptDataException | ArchiveUnavailableException e) {
             builder.discard(); // The run stays damaged, so another rebuild starts.
           }
         },
         () -> {
           rebuilding = false;
           if (!result.isEmpty()) {
-            SortedRun run = result.getFirst();
-            localBytes += run == null ? 0 : run.getDescriptor().countLocalBytes();
+
             rebuiltCount++;
-            replaceRuns(List.of(builder.getDamagedRun()), run);
+            replaceRuns(List.of(builder.getDamagedRun()), result.getFirst());
             commitRuns();
           }
         });
   }
 
-  private void replaceRuns(List<SortedRun> inputs, @Nullable SortedRun output) {
+  void replaceRuns(List<Run> inputs, @Nullable Run output) {
     if (output != null) {
       runs.add(runs.indexOf(inputs.getFirst()), output);
     }
     runs.removeAll(inputs);
     obsoleteRuns.addAll(inputs);
+    inputs.stream()
+        .filter(run -> run.getDescriptor().isArchived())
+        .forEach(replacedArchivedRuns::add);
   }
 
-  private void commitRuns() {
+  void replaceSummary(Run newSummary) {
+    if (summary != null) {
+      obsoleteRuns.add(summary);
+    }
+    summary = newSummary;
+  }
+
+  /** Returns the summary, unless it is damaged or does not cover exactly the archived runs. */
+  @Nullable Run findSummary() {
+    return summary == null
+            || summary.isDamaged()
+            || !summary.getDescriptor().boundary().equals(getArchivedBoundary())
+        ? null
+        : summary;
+  }
+
+  /** Returns the runs of one tier, oldest first. */
+  List<Run> listRuns(boolean isArchived) {
+    return runs.stream().filter(run -> run.getDescriptor().isArchived() == isArchived).toList();
+  }
+
+  /**
+   * Returns the ids of the archived runs that may still be read, or null while a rebuild adds more.
+   */
+  @Nullable Set<String> listUsedArchivedIds() {
+    replacedArchivedRuns.removeIf(run -> !run.isReferenced());
+    return rebuilding
+        ? null
+        : Stream.concat(listRuns(true).stream(), replacedArchivedRuns.stream())
+            .map(run -> run.getDescriptor().formatId())
+            .collect(Collectors.toSet());
+  }
+
+  /** Keeps merges and rebuilds from {@code inputs}, unless one is damaged or already locked. */
+  boolean tryLockRuns(List<Run> inputs) {
+    if (inputs.stream().anyMatch(run -> run.isDamaged() || lockedRuns.contains(run))) {
+      return false;
+    }
+    lockedRuns.addAll(inputs);
+    return true;
+  }
+
+  void unlockRuns(List<Run> inputs) {
+    inputs.forEach(lockedRuns::remove);
+  }
+
+  IndexStorage getStorage() {
+    return storage;
+  }
+
+  private Stream<Run> streamAllRuns() {
+    return Stream.concat(runs.stream(), Stream.ofNullable(summary));
+  }
+
+  void commitRuns() {
     manifestChanged = true;
     writeManifest();
     startMerges();
   }
 
-  /** Merges the oldest runs of each level that has enough of them. */
+  /** Merges the oldest local runs of each level that has enough of them. */
   public void startMerges() {
-    for (int level = 0; level < MAX_LEVEL; level++) {
-      startMerge(level);
+    for (List<Run> inputs : listMergeCandidates(false)) {
+      if (LocalRun.computeBytes(Run.countRecords(inputs))
+              <= Math.max(storage.maxLocalBytes(), countBytes(false)) / LOCAL_RUN_DIVISOR
+          && tryLockRuns(inputs)) {
+        startRun(
+            describeMerge(inputs),
+            writer -> writer.mergeRuns(inputs),
+            run -> {
+              unlockRuns(inputs);
+              if (run != null) {
+                replaceRuns(inputs, run);
+              }
+            });
+      }
     }
   }
 
-  private void startMerge(int level) {
-    List<SortedRun> inputs =
-        runs.stream()
-            .filter(run -> run.getDescriptor().level() == level)
-            .limit(MERGE_WIDTH)
-            .toList();
-    if (inputs.size() < MERGE_WIDTH
-        || inputs.stream().anyMatch(run -> run.isDamaged() || mergingRuns.contains(run))) {
-      return;
-    }
-    mergingRuns.addAll(inputs);
-    startRun(
-        allocateRun(
-            level + 1, SortedRun.countRecords(inputs), inputs.getLast().getDescriptor().boundary()),
-        writer -> writer.mergeRuns(inputs),
-        run -> {
-          inputs.forEach(mergingRuns::remove);
-          if (run != null) {
-            replaceRuns(inputs, run);
-          }
-        });
+  /** Returns the oldest {@link #MERGE_WIDTH} runs of each level of a tier, lowest level first. */
+  List<List<Run>> listMergeCandidates(boolean isArchived) {
+    return listRuns(isArchived).stream()
+        .collect(
+            Collectors.groupingBy(
+                run -> run.getDescriptor().level(), TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .filter(level -> level.size() >= MERGE_WIDTH)
+        .map(level -> level.subList(0, MERGE_WIDTH))
+        .toList();
   }
 
-  /**
-   * Names a new run, and reserves its local space or assigns it to the archive. No run ever moves:
-   * merges replace the local ones, so only those that are never merged must be archived.
-   */
-  private SortedRun.Descriptor allocateRun(int level, long recordCount, Bytes boundary) {
-    long byteCount = SortedRun.computeBytes(recordCount);
-    boolean isArchived =
-        level == MAX_LEVEL
-            || byteCount > storage.maxLocalBytes() / LOCAL_RUN_DIVISOR
-            || byteCount > storage.maxLocalBytes() - localBytes;
-    SortedRun.Descriptor descriptor =
-        new SortedRun.Descriptor(
-            loop.getRandom().nextLong(Long.MAX_VALUE), level, recordCount, isArchived, boundary);
-    localBytes += descriptor.countLocalBytes();
-    return descriptor;
+  Run.Descriptor describeMerge(List<Run> inputs) {
+    Run.Descriptor last = inputs.getLast().getDescriptor();
+    return describeRun(last.level() + 1, last.isArchived(), last.boundary());
+  }
+
+  /** Names a new run, whose size is known once it is written. */
+  Run.Descriptor describeRun(int level, boolean isArchived, Bytes boundary) {
+    return new Run.Descriptor(
+        loop.getRandom().nextLong(Long.MAX_VALUE), level, 0, 0, isArchived, boundary);
   }
 
   /** {@code installer} receives null if an input turned out to be damaged. */
   private void startRun(
-      SortedRun.Descriptor descriptor,
-      Consumer<RunWriter> producer,
-      Consumer<@Nullable SortedRun> installer) {
-    List<@Nullable SortedRun> result = new ArrayList<>(1);
+      Run.Descriptor descriptor, Consumer<RecordSink> producer, Consumer<@Nullable Run> installer) {
+    List<@Nullable Run> result = new ArrayList<>(1);
     loop.runBlocking(
         () -> {
           try {
-            result.add(RunWriter.writeRun(storage, descriptor, producer));
+            result.add(storage.writeRun(descriptor, producer));
           } catch (CorruptDataException e) {
             result.add(null);
           }
         },
         () -> {
-          localBytes -= result.getFirst() == null ? descriptor.countLocalBytes() : 0;
           installer.accept(result.getFirst());
           commitRuns();
         });
@@ -338,7 +422,7 @@ public final class HistoryIndex {
     writingManifest = true;
     manifestChanged = false;
     Manifest manifest = createManifest();
-    List<SortedRun> deletions = List.copyOf(obsoleteRuns);
+    List<Run> deletions = List.copyOf(obsoleteRuns);
     obsoleteRuns.clear();
     loop.runBlocking(
         () -> {
@@ -346,23 +430,32 @@ public final class HistoryIndex {
           deletions.forEach(run -> storage.deleteRun(run.getDescriptor()));
         },
         () -> {
-          for (SortedRun run : deletions) {
-            run.release();
-            localBytes -= run.getDescriptor().countLocalBytes();
-          }
+          deletions.forEach(Run::release);
+          durableBoundary = manifest.getLastBoundary();
           writingManifest = false;
           writeManifest();
         });
   }
 
+  private void writeManifestBlocking() {
+    Manifest manifest = createManifest();
+    manifest.write(storage);
+    durableBoundary = manifest.getLastBoundary();
+  }
+
   private Manifest createManifest() {
     return new Manifest(
-        ++manifestSequence, salt, runs.stream().map(SortedRun::getDescriptor).toList(), checkpoint);
+        ++manifestSequence,
+        salt,
+        runs.stream().map(Run::getDescriptor).toList(),
+        summary == null ? null : summary.getDescriptor(),
+        checkpoint);
   }
 
   /** Closes the files. No background work may be in flight. */
   public void close() {
-    runs.forEach(SortedRun::release);
+    streamAllRuns().forEach(Run::release);
     runs.clear();
+    summary = null;
   }
 }

@@ -3,7 +3,7 @@ package io.nereid.watchtower.index;
 import java.nio.ByteBuffer;
 
 /**
- * A page of a {@link SortedRun}, searched without copying. Records have the layout of {@link
+ * A page of a {@link Run}, searched without copying. Records have the layout of {@link
  * RecordArray}.
  */
 record IndexPage(ByteBuffer bytes, int recordCount) {
@@ -33,10 +33,8 @@ record IndexPage(ByteBuffer bytes, int recordCount) {
   }
 
   private int compareKey(int index, IndexKey key) {
-    int order = Long.compare(getWord(index, 0), key.high());
-    return order != 0
-        ? order
-        : Integer.compare((int) (getWord(index, 1) >> Integer.SIZE), key.low());
+    return IndexKey.compareKeys(
+        getWord(index, 0), (int) (getWord(index, 1) >> Integer.SIZE), key.high(), key.low());
   }
 
   private long getWord(int index, int wordIndex) {

@@ -1,34 +1,67 @@
 package io.nereid.watchtower.index;
 
+import io.nereid.watchtower.archive.ObjectStore;
+import io.nereid.watchtower.index.IndexKey.Retention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * At least the entries that the index held when the view was opened. Any thread may read it; the
- * event loop closes it. Reads block.
+ * event loop closes it. Reads block, and use the archive only if the local runs and the summary
+ * cannot answer.
  */
 public final class IndexView implements AutoCloseable {
   /** Newest first. A key's sequences ascend with time, so sources do not overlap. */
-  private final List<EntrySource> sources = new ArrayList<>();
+  private final List<EntrySource> localSources = new ArrayList<>();
 
-  private final List<SortedRun> runs;
+  /** Newest first. */
+  private final List<EntrySource> archivedSources = new ArrayList<>();
 
-  IndexView(List<MemoryTable> tables, List<SortedRun> runs) {
-    this.runs = List.copyOf(runs);
-    this.runs.forEach(SortedRun::retain);
-    sources.addAll(tables);
-    sources.addAll(this.runs.reversed());
+  private final List<Run> runs;
+  private final @Nullable Run summary;
+  private final ObjectStore archive;
+
+  /**
+   * {@code summary} has a suffix of each key of {@link Retention#LAST_IS_LOCAL} in the archived
+   * runs.
+   */
+  IndexView(List<MemoryTable> tables, List<Run> runs, @Nullable Run summary, ObjectStore archive) {
+    this.runs = Stream.concat(runs.stream(), Stream.ofNullable(summary)).toList();
+    this.summary = summary;
+    this.archive = archive;
+    this.runs.forEach(Run::retain);
+    localSources.addAll(tables);
+    for (Run run : runs.reversed()) {
+      (run.getDescriptor().isArchived() ? archivedSources : localSources).add(run);
+    }
   }
 
   /** Returns up to {@code limit} entries of {@code key}, ascending from {@code fromSequence}. */
   public List<IndexEntry> listEntries(IndexKey key, long fromSequence, int limit) {
-    int start = 0;
-    while (start < sources.size() - 1 && sources.get(start).findFloor(key, fromSequence) == null) {
-      start++;
+    return listEntries(key, key, fromSequence, limit);
+  }
+
+  /**
+   * Like {@link #listEntries(IndexKey, long, int)}, for a key whose entries are also entries of
+   * {@code parentKey}. That can show that the archive has none.
+   */
+  public List<IndexEntry> listEntries(
+      IndexKey key, IndexKey parentKey, long fromSequence, int limit) {
+    List<EntrySource> sources = new ArrayList<>();
+    boolean hasFloor = false;
+    for (int i = 0; i < localSources.size() && !hasFloor; i++) {
+      sources.add(localSources.get(i));
+      hasFloor =
+          (i < localSources.size() - 1 || !archivedSources.isEmpty())
+              && localSources.get(i).findFloor(key, fromSequence) != null;
+    }
+    if (!hasFloor && !isAboveArchive(parentKey, fromSequence)) {
+      sources.addAll(selectOldSources(key, fromSequence));
     }
     List<IndexEntry> entries = new ArrayList<>();
-    for (int i = start; i >= 0 && entries.size() < limit; i--) {
+    for (int i = sources.size() - 1; i >= 0 && entries.size() < limit; i--) {
       sources.get(i).collectEntries(key, fromSequence, limit, entries);
     }
     return entries;
@@ -38,6 +71,10 @@ public final class IndexView implements AutoCloseable {
    * Returns entries of {@code key} at {@code sequence}: at least two if it was added repeatedly.
    */
   public List<IndexEntry> listEntriesAt(IndexKey key, long sequence) {
+    List<EntrySource> sources = new ArrayList<>(localSources);
+    if (!isAboveArchive(key, sequence)) {
+      sources.addAll(archivedSources);
+    }
     List<IndexEntry> entries = new ArrayList<>();
     for (EntrySource source : sources) {
       source.collectEntries(key, sequence, entries.size() + 2, entries);
@@ -58,21 +95,55 @@ public final class IndexView implements AutoCloseable {
 
   /** Returns the last entry of {@code key} whose sequence is at most {@code sequence}. */
   public @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
-    for (EntrySource source : sources) {
+    for (EntrySource source : localSources) {
       IndexEntry entry = source.findFloor(key, sequence);
       if (entry != null) {
         return entry;
       }
     }
-    return null;
+    List<EntrySource> sources = selectOldSources(key, sequence);
+    return sources.isEmpty() ? null : sources.getLast().findFloor(key, sequence);
   }
 
   public @Nullable IndexEntry findLast(IndexKey key) {
     return findFloor(key, Long.MAX_VALUE);
   }
 
+  /**
+   * Returns whether the archived runs are known to have no entry of {@code key} from {@code
+   * sequence} on.
+   */
+  private boolean isAboveArchive(IndexKey key, long sequence) {
+    if (archivedSources.isEmpty() || key.hasRetention(Retention.NONE)) {
+      return true;
+    }
+    if (summary == null || !key.hasRetention(Retention.LAST_IS_LOCAL)) {
+      return false;
+    }
+    IndexEntry last = summary.findFloor(key, Long.MAX_VALUE);
+    return last == null || last.sequence() < sequence;
+  }
+
+  /**
+   * Returns the sources behind the local runs, newest first, up to the one with the floor of {@code
+   * sequence}.
+   */
+  private List<EntrySource> selectOldSources(IndexKey key, long sequence) {
+    if (summary != null && summary.findFloor(key, sequence) != null) {
+      return List.of(summary);
+    }
+    if (isAboveArchive(key, Long.MIN_VALUE)) {
+      return List.of();
+    }
+    int floorIndex =
+        archive
+            .readAll(archivedSources, source -> source.findFloor(key, sequence) != null)
+            .indexOf(true);
+    return floorIndex < 0 ? archivedSources : archivedSources.subList(0, floorIndex + 1);
+  }
+
   @Override
   public void close() {
-    runs.forEach(SortedRun::release);
+    runs.forEach(Run::release);
   }
 }

@@ -12,44 +12,54 @@ import io.nereid.runtime.disk.FileIdentity;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The runs of an index, oldest first. Each tier holds a copy, since the loss of the only one would
- * cost a pass over the whole log.
+ * The runs of an index, oldest first. It has two copies, since the loss of the only one would cost
+ * a pass over the whole history.
  *
  * @param sequence rises with each write, so that the newer copy wins
+ * @param summary the local part of the archived runs
  */
-record Manifest(long sequence, Hash salt, List<SortedRun.Descriptor> runs, Bytes checkpoint) {
-  static final String FILE_NAME = "manifest";
+record Manifest(
+    long sequence,
+    Hash salt,
+    List<Run.Descriptor> runs,
+    Run.@Nullable Descriptor summary,
+    Bytes checkpoint) {
+  static final List<String> FILE_NAMES = List.of("manifest", "manifest-copy");
 
   private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
 
   /** Version 1 has no reader: its index lacks keys and boundaries, so it is built again. */
-  private static final Codec<Manifest> CODEC = Codec.of(Manifest.class).withVersion(2);
+  private static final Codec<Manifest> CODEC = Codec.of(Manifest.class).withVersion(3);
 
   static Optional<Manifest> readNewest(IndexStorage storage) {
-    return Stream.of(storage.local(), storage.archive())
-        .flatMap(directory -> readCopy(directory, storage.identity()).stream())
+    return FILE_NAMES.stream()
+        .flatMap(name -> readCopy(storage.local(), name, storage.identity()).stream())
         .max(Comparator.comparingLong(Manifest::sequence));
   }
 
-  private static Optional<Manifest> readCopy(Disk directory, FileIdentity identity) {
+  private static Optional<Manifest> readCopy(Disk directory, String name, FileIdentity identity) {
     try {
-      return new AtomicFile(directory, FILE_NAME, identity).read().map(CODEC::decode);
+      return new AtomicFile(directory, name, identity).read().map(CODEC::decode);
     } catch (NewerVersionException e) {
-      throw e.withField(directory + "/" + FILE_NAME);
+      throw e.withField(directory + "/" + name);
     } catch (CorruptDataException | MalformedException e) {
-      LOG.warn("Ignored {}/{}: {}", directory, FILE_NAME, e.getMessage());
+      LOG.warn("Ignored {}/{}: {}", directory, name, e.getMessage());
       return Optional.empty();
     }
   }
 
+  Bytes getLastBoundary() {
+    return runs.isEmpty() ? Bytes.EMPTY : runs.getLast().boundary();
+  }
+
   void write(IndexStorage storage) {
     byte[] content = CODEC.encode(this);
-    new AtomicFile(storage.local(), FILE_NAME, storage.identity()).write(content);
-    new AtomicFile(storage.archive(), FILE_NAME, storage.identity()).write(content);
+    FILE_NAMES.forEach(
+        name -> new AtomicFile(storage.local(), name, storage.identity()).write(content));
   }
 }

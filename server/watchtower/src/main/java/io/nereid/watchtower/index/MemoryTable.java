@@ -93,7 +93,7 @@ final class MemoryTable implements EntrySource {
   /**
    * Writes the records in order. The table must no longer change, so readers are not locked out.
    */
-  void writeSorted(RunWriter writer) {
+  void writeSorted(RecordSink writer) {
     // A primitive sort of key prefixes with record indices keeps each key's records in order.
     long[] order = new long[records.size()];
     Arrays.setAll(order, index -> (records.getKeyHigh(index) & -MAX_RECORDS) | index);

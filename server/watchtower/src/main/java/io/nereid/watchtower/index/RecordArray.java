@@ -43,6 +43,10 @@ public final class RecordArray {
     return (int) (words[index * RECORD_WORDS + 1] >> Integer.SIZE);
   }
 
+  IndexKey getKey(int index) {
+    return new IndexKey(getKeyHigh(index), getKeyLow(index));
+  }
+
   long getSequence(int index) {
     return words[index * RECORD_WORDS + 2];
   }
@@ -54,8 +58,7 @@ public final class RecordArray {
 
   /** Orders records by key, then by sequence. */
   int compareRecord(int index, long keyHigh, int keyLow, long sequence) {
-    int order = Long.compare(getKeyHigh(index), keyHigh);
-    order = order != 0 ? order : Integer.compare(getKeyLow(index), keyLow);
+    int order = IndexKey.compareKeys(getKeyHigh(index), getKeyLow(index), keyHigh, keyLow);
     return order != 0 ? order : Long.compare(getSequence(index), sequence);
   }
 
@@ -70,6 +73,13 @@ public final class RecordArray {
   /** Writes the records at the position of {@code buffer}, which stays unchanged. */
   void writeTo(ByteBuffer buffer) {
     buffer.asLongBuffer().put(words, 0, size * RECORD_WORDS);
+  }
+
+  /** Returns a copy of the records, which must be sorted. */
+  IndexPage toPage() {
+    ByteBuffer bytes = ByteBuffer.allocate(size * RECORD_BYTES);
+    writeTo(bytes);
+    return new IndexPage(bytes, size);
   }
 
   static RecordArray readFrom(ByteBuffer buffer, int recordCount) {

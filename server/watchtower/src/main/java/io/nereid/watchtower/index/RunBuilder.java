@@ -13,22 +13,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunBuilder {
   private final IndexStorage storage;
-  private final SortedRun damagedRun;
+  private final Run damagedRun;
   private final Bytes startBoundary;
   private final int maxTableRecords;
   private final RandomGenerator random;
 
   /** Oldest first, so levels descend. */
-  private final List<SortedRun> parts = new ArrayList<>();
+  private final List<Run> parts = new ArrayList<>();
 
   private MemoryTable table = new MemoryTable(0);
 
   RunBuilder(
-      IndexStorage storage,
-      SortedRun damagedRun,
-      Bytes startBoundary,
-      int maxTableRecords,
-      long seed) {
+      IndexStorage storage, Run damagedRun, Bytes startBoundary, int maxTableRecords, long seed) {
     this.storage = storage;
     this.damagedRun = damagedRun;
     this.startBoundary = startBoundary;
@@ -45,7 +41,7 @@ public final class RunBuilder {
     return damagedRun.getDescriptor().boundary();
   }
 
-  SortedRun getDamagedRun() {
+  Run getDamagedRun() {
     return damagedRun;
   }
 
@@ -63,7 +59,7 @@ public final class RunBuilder {
   }
 
   /** Returns the new run, or null if it has no record. */
-  @Nullable SortedRun finishRun() {
+  @Nullable Run finishRun() {
     if (table.size() > 0) {
       writeTable();
     }
@@ -84,34 +80,31 @@ public final class RunBuilder {
   }
 
   private void writeTable() {
-    parts.add(RunWriter.writeRun(storage, describePart(0, table.size()), table::writeSorted));
+    parts.add(storage.writeRun(describePart(0), table::writeSorted));
     table = new MemoryTable(0);
   }
 
   private void mergeParts(int fromIndex, int level) {
-    List<SortedRun> inputs = parts.subList(fromIndex, parts.size());
-    SortedRun merged =
-        RunWriter.writeRun(
-            storage,
-            describePart(level, SortedRun.countRecords(inputs)),
-            writer -> writer.mergeRuns(inputs));
+    List<Run> inputs = parts.subList(fromIndex, parts.size());
+    Run merged = storage.writeRun(describePart(level), writer -> writer.mergeRuns(inputs));
     deleteParts(inputs);
     parts.add(merged);
   }
 
-  private void deleteParts(List<SortedRun> obsolete) {
-    for (SortedRun part : obsolete) {
+  private void deleteParts(List<Run> obsolete) {
+    for (Run part : obsolete) {
       storage.deleteRun(part.getDescriptor());
       part.release();
     }
     obsolete.clear();
   }
 
-  private SortedRun.Descriptor describePart(int level, long recordCount) {
-    return new SortedRun.Descriptor(
+  private Run.Descriptor describePart(int level) {
+    return new Run.Descriptor(
         random.nextLong(Long.MAX_VALUE),
         level,
-        recordCount,
+        0,
+        0,
         damagedRun.getDescriptor().isArchived(),
         getEndBoundary());
   }

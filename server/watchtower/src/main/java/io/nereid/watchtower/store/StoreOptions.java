@@ -1,6 +1,8 @@
 package io.nereid.watchtower.store;
 
 import io.nereid.protocol.core.Ranges;
+import io.nereid.watchtower.archive.ObjectStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sizes of a watchtower's buffers and files.
@@ -9,8 +11,11 @@ import io.nereid.protocol.core.Ranges;
  * @param flushLogBytes log growth that also starts a flush, which bounds the replay at a start
  * @param cacheBytes heap for decoded blocks
  * @param segmentBytes the size of one file of the block log
- * @param localSegments how many of those files stay out of the archive directory
- * @param localIndexBytes how much of the history index may stay out of the archive directory
+ * @param localSegments how many of those files are kept; the blocks of older ones are archived
+ * @param localIndexBytes index runs are archived, once their blocks are, while the local ones
+ *     exceed this
+ * @param sharedArchive where all watchtowers archive their blocks, or null for each one's own
+ *     archive directory
  */
 public record StoreOptions(
     int flushRecords,
@@ -18,7 +23,8 @@ public record StoreOptions(
     long cacheBytes,
     int segmentBytes,
     int localSegments,
-    long localIndexBytes) {
+    long localIndexBytes,
+    @Nullable ObjectStore sharedArchive) {
   public static final StoreOptions DEFAULT =
       new StoreOptions(1 << 20, 128 << 20, 192 << 20, 1 << 30, 256, 80L << 30);
 
@@ -28,5 +34,33 @@ public record StoreOptions(
     Ranges.requireNonNegative("cacheBytes", cacheBytes);
     Ranges.requirePositive("localSegments", localSegments);
     Ranges.requireNonNegative("localIndexBytes", localIndexBytes);
+  }
+
+  public StoreOptions(
+      int flushRecords,
+      long flushLogBytes,
+      long cacheBytes,
+      int segmentBytes,
+      int localSegments,
+      long localIndexBytes) {
+    this(
+        flushRecords,
+        flushLogBytes,
+        cacheBytes,
+        segmentBytes,
+        localSegments,
+        localIndexBytes,
+        null);
+  }
+
+  public StoreOptions withSharedArchive(@Nullable ObjectStore archive) {
+    return new StoreOptions(
+        flushRecords,
+        flushLogBytes,
+        cacheBytes,
+        segmentBytes,
+        localSegments,
+        localIndexBytes,
+        archive);
   }
 }

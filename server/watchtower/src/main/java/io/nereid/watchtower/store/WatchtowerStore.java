@@ -16,7 +16,6 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
@@ -29,7 +28,6 @@ import io.nereid.watchtower.store.endpoint.ReadBarrier;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.BlockVerifier;
 import io.nereid.watchtower.store.log.DecodedBlock;
-import io.nereid.watchtower.store.log.TieredDirectory;
 import io.nereid.watchtower.store.quorum.BlockInbox;
 import io.nereid.watchtower.store.quorum.Incarnations;
 import io.nereid.watchtower.store.quorum.LastBlockExchange;
@@ -45,6 +43,7 @@ import io.nereid.watchtower.store.read.ReadPool;
 import io.nereid.watchtower.store.repair.BlockFetcher;
 import io.nereid.watchtower.store.repair.StoreRepair;
 import io.nereid.watchtower.store.repair.ZoneRepair;
+import io.nereid.watchtower.store.trim.LogTrimmer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -60,7 +59,6 @@ import org.jspecify.annotations.Nullable;
 public final class WatchtowerStore {
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
-  private static final Duration ARCHIVE_PERIOD = Duration.ofSeconds(2);
 
   private record AssignedZone(
       ZoneStore store,
@@ -88,18 +86,8 @@ public final class WatchtowerStore {
     EventLoop loop = environment.loop();
     this.network = environment.network();
     this.watchtowers = new WatchtowerClient(environment, topology);
-    Disk disk = environment.disk();
-    Disk archive = disk.openDirectory("archive");
-    TieredDirectory logDirectory = new TieredDirectory(disk.openDirectory("blocks"), archive);
     BlockStore store =
-        new BlockStore(
-            loop,
-            logDirectory,
-            disk.openDirectory("index"),
-            archive.openDirectory("index"),
-            genesis,
-            options);
-    scheduleArchiving(loop, logDirectory, options.localSegments());
+        new BlockStore(loop, environment.disk(), network.getLocalNode(), genesis, options);
     this.context =
         new StoreContext(
             environment,
@@ -116,6 +104,7 @@ public final class WatchtowerStore {
       addZone(zone, fetcher, inboxBudget, ledger);
     }
     subscribeTopics();
+    startTrimming(options);
     registerStoreMetrics(environment.metrics());
     loop.scheduleRepeating(TICK_PERIOD, this::tick);
     tick();
@@ -140,14 +129,35 @@ public final class WatchtowerStore {
     return watchtowers;
   }
 
-  private static void scheduleArchiving(
-      EventLoop loop, TieredDirectory directory, int localSegments) {
-    loop.schedule(
-        ARCHIVE_PERIOD,
-        () ->
-            loop.runBlocking(
-                () -> directory.archiveSegments(localSegments),
-                () -> scheduleArchiving(loop, directory, localSegments)));
+  private void startTrimming(StoreOptions options) {
+    // A zone's watchtowers reach a segment in turn, so the later ones find its blocks archived.
+    int slot =
+        options.sharedArchive() == null || zones.isEmpty()
+            ? 0
+            : context
+                .topology()
+                .getWatchtowers(zones.keySet().iterator().next())
+                .indexOf(network.getLocalNode());
+    new LogTrimmer(context, options.localSegments() + slot, this::findRetainedHeights).start();
+  }
+
+  /**
+   * A rebuild replays from the snapshot, and a sealed zone is settled from its books on the ledger.
+   */
+  private @Nullable Map<Integer, Long> findRetainedHeights() {
+    Map<Integer, Long> heights = new TreeMap<>();
+    for (AssignedZone zone : zones.values()) {
+      ArchiveStatus status = zone.store.getTracker().getStatus();
+      if (!status.ledgerFresh()) {
+        return null;
+      }
+      heights.put(
+          status.zone(),
+          Math.min(
+              zone.queries.getSnapshotHeight() + 1,
+              status.sealed() ? status.booksHeight() : Long.MAX_VALUE));
+    }
+    return heights;
   }
 
   private void addZone(
@@ -258,6 +268,7 @@ public final class WatchtowerStore {
       }
     }
     KeyRegistry registry = head.toRegistry();
+    context.store().getArchive().setRegistry(registry);
     for (int zone : registeredZones) {
       Objects.requireNonNull(zones.get(zone))
           .store
@@ -289,16 +300,19 @@ public final class WatchtowerStore {
   private void registerStoreMetrics(Metrics metrics) {
     BlockStore store = context.store();
     metrics.registerGauge(
-        "nereid_watchtower_log_bytes", "Size of the block log.", store.getLog()::getEndPosition);
+        "nereid_watchtower_log_bytes",
+        "Bytes ever appended to the block log.",
+        store.getLog()::getEndPosition);
     metrics.registerGauge(
         "nereid_watchtower_index_runs",
         "Files of the history index.",
         store.getIndex()::getRunCount);
     String indexBytes = "nereid_watchtower_index_bytes";
     String indexHelp = "Size of the history index, by tier.";
-    metrics.registerGauge(indexBytes, indexHelp, store.getIndex()::getLocalBytes, "tier", "local");
     metrics.registerGauge(
-        indexBytes, indexHelp, store.getIndex()::countArchivedBytes, "tier", "archive");
+        indexBytes, indexHelp, () -> store.getIndex().countBytes(false), "tier", "local");
+    metrics.registerGauge(
+        indexBytes, indexHelp, () -> store.getIndex().countBytes(true), "tier", "archive");
     context.reads().registerMetrics(metrics);
   }
 

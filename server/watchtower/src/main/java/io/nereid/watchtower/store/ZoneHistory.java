@@ -90,7 +90,4 @@ public interface ZoneHistory {
 
   /** Returns the first of the actionable blocks {@code fromHeight} to {@code toHeight}. */
   List<ProvenBlock> readBlocks(long fromHeight, long toHeight);
-
-  /** Returns the header and the books of block {@code height}, if it is actionable. */
-  @Nullable ZoneHead readHead(long height);
 }

@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
+import io.nereid.watchtower.archive.DirectoryObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,17 +32,20 @@ class HistoryIndexTest {
   private record Insertion(IndexKey key, IndexEntry entry) {}
 
   @ParameterizedTest
-  @CsvSource({"1, 1000000000", "2, 0", "3, 200000", "4, 400000", "5, 3000000"})
+  @CsvSource({"1, 1000000000", "2, 0", "3, 200000", "4, 400000", "5, 1000000"})
   void agreesWithSortedMapWithinItsLocalSpace(long seed, long maxLocalBytes) {
     Simulation simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
     List<HistoryIndex> opened = new ArrayList<>();
     Host host =
         simulation.addClient("index", started -> opened.add(openIndex(started, maxLocalBytes)));
-    // Keys share prefixes and hash slots, and the first one is far busier than the rest.
+    // Keys share prefixes and hash slots, and the first one is far busier than the rest. Every
+    // other one has a local suffix.
     List<IndexKey> keys =
         IntStream.range(0, 300)
-            .mapToObj(i -> new IndexKey((i % 50 - 25L) << 50 | i % 4, (i / 100 - 1) << 20))
+            .mapToObj(
+                i ->
+                    new IndexKey((i % 50 - 25L) << 50 | i % 4, (i / 100) << 20 | (i + 1) % 2 << 30))
             .toList();
     List<Insertion> insertions = new ArrayList<>();
     for (int round = 0; round < 200; round++) {
@@ -67,64 +73,83 @@ class HistoryIndexTest {
                 insertions.size())
             .clear();
       }
-      assertThat(measureRuns(host.getDisk())).isLessThanOrEqualTo(maxLocalBytes);
+      simulation.runFor(Duration.ofMillis(random.nextInt(8) == 0 ? 1_000 : 0));
       try (IndexView view = opened.getLast().openView()) {
         assertKey(view, keys.getFirst(), insertions, random);
         assertKey(view, keys.get(random.nextInt(keys.size())), insertions, random);
       }
     }
-    simulation.runFor(Duration.ofSeconds(1));
-    assertThat(opened.getLast().getRunCount()).isLessThan(24);
+    simulation.runFor(Duration.ofSeconds(5));
     HistoryIndex index = opened.getLast();
     Disk archive = host.getDisk().openDirectory("archive");
+    assertThat(index.getRunCount()).isLessThan(maxLocalBytes == 0 ? 24 : 64);
     assertThat(host.getDisk().listFiles().size() + archive.listFiles().size())
         .isEqualTo(index.getRunCount() + 2);
-    assertThat(index.getLocalBytes()).isEqualTo(measureRuns(host.getDisk()));
-    assertThat(index.countArchivedBytes()).isEqualTo(measureRuns(archive));
-    assertThat(index.countArchivedBytes() > 0).isEqualTo(maxLocalBytes < 1_000_000_000);
+    assertThat(index.countBytes(false))
+        .isEqualTo(measureRuns(host.getDisk()))
+        .isLessThanOrEqualTo(Math.max(maxLocalBytes, 2 * LocalRun.PAGE_BYTES));
+    assertThat(index.countBytes(true)).isEqualTo(measureRuns(archive));
+    assertThat(index.countBytes(true) > 0).isEqualTo(maxLocalBytes < 1_000_000_000);
   }
 
-  /** A rebuild writes all its runs before the first merge. */
   @Test
-  void rebuildStaysWithinTheLocalSpaceAndMergesFreeIt() {
-    long maxLocalBytes = 20 * SortedRun.PAGE_BYTES;
+  void archivedRunOfSeveralObjectsIsSearchedAndItsLastEntriesStayLocal() {
     Simulation simulation = new Simulation(1);
+    RandomGenerator random = simulation.getRandom();
     Host host = simulation.addClient("index", _ -> {});
-    HistoryIndex index = openIndex(host, maxLocalBytes);
-    IndexKey key = new IndexKey(1, 1);
-    for (int sequence = 1; sequence <= 6_400; sequence++) {
-      RecordArray batch = new RecordArray(1);
-      batch.add(key, sequence, sequence, 0);
-      index.addAll(batch);
-      if (sequence % 100 == 0) {
-        index.flushBlocking(Bytes.EMPTY, Bytes.EMPTY, true);
+    HistoryIndex index = openIndex(host, 0);
+    List<IndexKey> keys =
+        Stream.generate(() -> IndexKey.of(Hash.generate(random), IndexKey.Retention.LAST_IS_LOCAL))
+            .limit(7)
+            .toList();
+    IndexKey droppedKey = IndexKey.of(Hash.generate(random), IndexKey.Retention.NONE);
+    int lastSequence = 2 * ArchivedRun.PART_PAGES * ArchivedRun.PAGE_RECORDS / keys.size() + 1;
+    RecordArray records = new RecordArray(1);
+    records.add(droppedKey, 1, 1, 0);
+    for (int sequence = 1; sequence <= lastSequence; sequence++) {
+      for (IndexKey key : keys) {
+        records.add(key, sequence, key.high() + sequence, sequence % 100);
       }
     }
-    assertThat(measureRuns(host.getDisk())).isEqualTo(maxLocalBytes);
+    index.addAll(records);
+    index.flushBlocking(Bytes.EMPTY, Bytes.EMPTY, true);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(host.getDisk().openDirectory("archive").listFiles()).hasSize(4);
 
-    index.startMerges();
-    simulation.runFor(Duration.ofSeconds(10));
-
-    assertThat(measureRuns(host.getDisk())).isZero();
     try (IndexView view = index.openView()) {
-      assertThat(view.listEntries(key, 1, 10_000))
-          .extracting(IndexEntry::location)
-          .isEqualTo(LongStream.rangeClosed(1, 6_400).boxed().toList());
+      host.getDrive().setOutOfDescriptors(true);
+      assertThat(view.findLast(droppedKey)).isNull();
+      assertThat(keys)
+          .allMatch(key -> Objects.requireNonNull(view.findLast(key)).sequence() == lastSequence);
+      host.getDrive().setOutOfDescriptors(false);
+      for (IndexKey key : keys) {
+        int from = random.nextInt(1, lastSequence / 2);
+        assertThat(view.listEntries(key, from, lastSequence))
+            .isEqualTo(
+                IntStream.rangeClosed(from, lastSequence)
+                    .mapToObj(
+                        sequence -> new IndexEntry(sequence, key.high() + sequence, sequence % 100))
+                    .toList());
+      }
     }
   }
 
   private static HistoryIndex openIndex(Host host, long maxLocalBytes) {
     Disk disk = host.getDisk();
-    return new HistoryIndex(
-        host.getLoop(),
-        new IndexStorage(disk, disk.openDirectory("archive"), maxLocalBytes, FileIdentity.NONE));
+    HistoryIndex index =
+        new HistoryIndex(
+            host.getLoop(),
+            new IndexStorage(
+                disk, maxLocalBytes, new DirectoryObjectStore(disk), "archive", FileIdentity.NONE));
+    var _ = new IndexArchiver(host.getLoop(), index, _ -> true, _ -> Map.of());
+    return index;
   }
 
   private static long measureRuns(Disk directory) {
     long byteCount = 0;
     for (String name : directory.listFiles()) {
       try (DiskFile file = directory.open(name)) {
-        byteCount += name.endsWith(".run") ? file.size() : 0;
+        byteCount += name.startsWith("manifest") ? 0 : file.size();
       }
     }
     return byteCount;

@@ -4,6 +4,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.netty.NettyEventLoop;
+import io.nereid.watchtower.archive.DirectoryObjectStore;
 import io.nereid.watchtower.store.StoreOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,8 +31,9 @@ final class IndexBenchmark {
       IndexStorage storage =
           new IndexStorage(
               disk,
-              disk.openDirectory("archive"),
               StoreOptions.DEFAULT.localIndexBytes(),
+              new DirectoryObjectStore(disk),
+              "archive",
               FileIdentity.NONE);
       HistoryIndex index = loop.call(() -> new HistoryIndex(loop, storage));
       Duration startCpu = measureCpu();

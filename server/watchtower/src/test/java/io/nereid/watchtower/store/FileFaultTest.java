@@ -33,19 +33,23 @@ import org.junit.jupiter.params.provider.MethodSource;
  * itself.
  */
 class FileFaultTest {
-  private static final String ARCHIVED_SEGMENT = "/archive/N.log";
+  private static final String PACK = "/archive/network-N/zone-N/N/N-N-N-N.pack";
   private static final String LOCAL_SEGMENT = "/blocks/N.log";
   private static final String INDEX_RUN = "/index/N.run";
-  private static final String FIRST_SEGMENT_PATH = "/archive/0000000000000000.log";
+
+  private static final String INDEX_PART = "/archive/network-N/index/watchtower-N/N-N.part";
   private static final List<String> KINDS =
       List.of(
-          ARCHIVED_SEGMENT,
-          "/archive/index/N.run",
-          "/archive/index/manifest",
+          PACK,
+          INDEX_PART,
           "/archive/mounted",
+          "/archive/mounted-copy",
           LOCAL_SEGMENT,
+          "/blocks/trim-point",
+          "/blocks/trim-point-copy",
           INDEX_RUN,
           "/index/manifest",
+          "/index/manifest-copy",
           "/snapshots/zone-N/N-N-N",
           "/snapshots/zone-N/manifest");
   private static final Duration REPAIR_TIME = Duration.ofSeconds(5);
@@ -60,6 +64,7 @@ class FileFaultTest {
   private ZoneSnapshot snapshot = ZoneSnapshot.NONE;
 
   FileFaultTest() {
+    fixture.zones.getFirst().paysOtherZones = false;
     extendHistory(7);
     earlierImage = drive.copyImage();
     extendHistory(7);
@@ -109,9 +114,8 @@ class FileFaultTest {
 
   @Test
   void readErrorIsRepairedWithoutARestart() {
-    drive.makeUnreadable(FIRST_SEGMENT_PATH, 600);
-    drive.corruptByte(FIRST_SEGMENT_PATH, 20_000);
-    assertThat(fixture.read(0, 0, history -> history.readHead(20))).isEmpty();
+    drive.makeUnreadable(getFirstPackPath(), 600);
+    assertThat(fixture.read(0, 0, history -> history.readBlocks(1, 1))).isEmpty();
     simulation.runFor(REPAIR_TIME);
 
     assertServesEverythingAlone();
@@ -121,7 +125,7 @@ class FileFaultTest {
   void lackOfDescriptorsFailsAReadAndIsNotTakenForDamage() {
     long logBytes = getLogBytes();
     drive.setOutOfDescriptors(true);
-    assertThat(fixture.read(0, 0, history -> history.readHead(20))).isEmpty();
+    assertThat(fixture.read(0, 0, history -> history.readBlocks(1, 1))).isEmpty();
     simulation.runFor(REPAIR_TIME);
     drive.setOutOfDescriptors(false);
 
@@ -142,22 +146,23 @@ class FileFaultTest {
   void indexRunOfAnEarlierIndexIsRebuilt() {
     DiskImage beforeRebuild = drive.copyImage();
     restartWithoutIndex();
-    String path = listPaths("/archive/index/N.run").getFirst();
+    long rebuiltCount = host.getMetrics().getValue("nereid_watchtower_rebuilt_index_runs_total");
+    String path = listPaths(INDEX_PART).getFirst();
     drive.injectFault(FileFault.OLD, path, beforeRebuild, beforeRebuild);
 
     assertNoWrongAnswer();
     simulation.runFor(REPAIR_TIME);
 
     assertThat(host.getMetrics().getValue("nereid_watchtower_rebuilt_index_runs_total"))
-        .isEqualTo(1);
+        .isEqualTo(rebuiltCount + 1);
     assertServesEverythingAlone();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"FLIPPED", "MISSING"})
-  void damagedSegmentAndLostIndexCostOnlyTheLostBlocks(FileFault fault) {
+  void damagedPackAndLostIndexCostOnlyTheLostBlocks(FileFault fault) {
     long logBytes = getLogBytes();
-    drive.injectFault(fault, FIRST_SEGMENT_PATH, earlierImage, earlierImage);
+    drive.injectFault(fault, getFirstPackPath(), earlierImage, earlierImage);
 
     restartWithoutIndex();
 
@@ -173,7 +178,7 @@ class FileFaultTest {
             .filter(it -> !it.getNodeId().equals(NodeId.LEDGER))
             .toList();
     simulation.getNetwork().partition(List.of(host), sources);
-    drive.deleteFile(FIRST_SEGMENT_PATH);
+    drive.deleteFile(getFirstPackPath());
     host.restart();
     simulation.runFor(Duration.ofSeconds(15));
     assertThat(getDamageCheck()).isEqualTo(1);
@@ -194,7 +199,7 @@ class FileFaultTest {
     DiskImage unmounted = drive.copyImage();
 
     assertThatThrownBy(host::start)
-        .hasStackTraceContaining("/archive is empty, but must hold the segments before");
+        .hasStackTraceContaining("/archive is empty, but must hold the blocks before");
     assertThat(drive.copyImage()).isEqualTo(unmounted);
 
     host.crash();
@@ -220,29 +225,28 @@ class FileFaultTest {
   void segmentOfAnotherNetworkIsRefusedByName() {
     Host foreign = new StoreFixture(Long.MAX_VALUE).watchtowers.getFirst();
     host.crash();
+    String path = listPaths(LOCAL_SEGMENT).getFirst();
     drive.writeFile(
-        FIRST_SEGMENT_PATH,
+        path,
         Objects.requireNonNull(
             foreign.getDrive().copyImage().files().get("/blocks/0000000000000000.log")));
 
-    assertThatThrownBy(host::start)
-        .hasStackTraceContaining("0000000000000000.log belongs to network");
+    assertThatThrownBy(host::start).hasStackTraceContaining(path + " belongs to network");
   }
 
   @Test
-  void archivedSegmentsHoldNoDescriptor() {
+  void packsHoldNoDescriptor() {
     host.restart();
     simulation.runFor(REPAIR_TIME);
 
-    assertThat(listPaths(ARCHIVED_SEGMENT)).hasSizeGreaterThan(3);
+    assertThat(listPaths(PACK)).hasSizeGreaterThan(3);
     assertThat(drive.getOpenFileCount())
-        .isEqualTo(
-            listPaths(LOCAL_SEGMENT).size()
-                + host.getMetrics().getValue("nereid_watchtower_index_runs"));
+        .isEqualTo(listPaths(LOCAL_SEGMENT).size() + listPaths(INDEX_RUN).size());
   }
 
   private void extendHistory(int roundCount) {
     for (int round = 0; round < roundCount; round++) {
+      leaders.forEach(Leader::uploadSnapshot);
       leaders.forEach(leader -> leader.releaseBlocks(10));
     }
     byte[] chunk = new byte[2_000];
@@ -261,7 +265,9 @@ class FileFaultTest {
 
   private void restartWithoutIndex() {
     host.crash();
-    drive.listPaths().stream().filter(path -> path.contains("/index/")).forEach(drive::deleteFile);
+    drive.listPaths().stream()
+        .filter(path -> path.startsWith("/index/"))
+        .forEach(drive::deleteFile);
     host.start();
     simulation.runFor(REPAIR_TIME);
   }
@@ -313,6 +319,10 @@ class FileFaultTest {
 
   private List<String> listPaths(String kind) {
     return drive.listPaths().stream().filter(path -> FileFault.getKind(path).equals(kind)).toList();
+  }
+
+  private String getFirstPackPath() {
+    return listPaths(PACK).getFirst();
   }
 
   private long getLogBytes() {

@@ -49,7 +49,7 @@ class HistoryTest {
   /** The first debit that the peer does not credit. */
   private static final long DELIVERED_LINK_SEQUENCE = 2 * (ROUND_COUNT - 2) + 1;
 
-  private final StoreFixture fixture = new StoreFixture(2);
+  private final StoreFixture fixture = new StoreFixture(2, StoreFixture.UNTRIMMED_OPTIONS);
   private final Simulation simulation = fixture.simulation;
   private final ScriptedZone zone = fixture.zones.getFirst();
   private final WatchtowerClient client = fixture.getClient(0, 1);
@@ -204,7 +204,7 @@ class HistoryTest {
   }
 
   @Test
-  void checkpointsAndBooksAreFoundAtAnyEpochAndHeight() {
+  void checkpointsAreFoundAtAnyEpoch() {
     for (long epoch : new long[] {0, 1, 2, 2 * ROUND_COUNT - 1}) {
       assertThat(
               fixture
@@ -215,10 +215,6 @@ class HistoryTest {
           .isEqualTo(epoch - epoch % 2 + 2);
     }
     assertThat(fixture.read(0, 0, history -> history.readCheckpoint(2 * ROUND_COUNT))).isEmpty();
-    for (int height : new int[] {1, 63, 64, 65, zone.blocks.size()}) {
-      assertThat(fixture.read(0, 0, history -> history.readHead(height)))
-          .contains(new ZoneHead(zone.getBlock(height).signedHeader(), zone.books.get(height - 1)));
-    }
   }
 
   @Test
@@ -279,28 +275,13 @@ class HistoryTest {
                 .orElseThrow(),
             200);
     host.start();
-    assertThat(fixture.read(0, 0, history -> history.readHead(1))).isEmpty();
+    assertThat(fixture.read(0, 0, history -> history.readBlocks(1, 1))).isEmpty();
 
     simulation.runFor(Duration.ofSeconds(2));
     fixture.watchtowers.subList(1, 3).forEach(Host::crash);
     host.restart();
 
     assertThat(queryBlocks()).contains(zone.blocks.stream().map(ProvenBlock::getBlock).toList());
-  }
-
-  @Test
-  void archivedSegmentsStayReadable() {
-    Host host = fixture.watchtowers.getFirst();
-    simulation.runFor(Duration.ofSeconds(3));
-    fixture.watchtowers.subList(1, 3).forEach(Host::crash);
-    List<SignedBlock> expected = zone.blocks.stream().map(ProvenBlock::getBlock).toList();
-
-    assertThat(host.getDrive().listPaths()).filteredOn(path -> path.contains("blocks/")).hasSize(2);
-    assertThat(host.getDrive().listPaths()).anyMatch(path -> path.matches(".*archive/[^/]*\\.log"));
-    assertThat(queryBlocks()).contains(expected);
-    host.losePower();
-    host.start();
-    assertThat(queryBlocks()).contains(expected);
   }
 
   @Test

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeBlockTest {
   private static final int PAYMENT_COUNT = 151;
 
-  private final StoreFixture fixture = new StoreFixture(3);
+  private final StoreFixture fixture = new StoreFixture(3, StoreFixture.UNTRIMMED_OPTIONS);
   private final ScriptedZone zone = fixture.zones.getFirst();
   private final ScriptedZone peer = fixture.zones.get(1);
   private final Host host = fixture.watchtowers.getFirst();

@@ -54,7 +54,12 @@ class ReleaseTest {
     assertThat(leader.releasedHeight).isEqualTo(8);
     assertThat(fixture.getStatus(0).stored().height()).isEqualTo(9);
     assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(8);
-    assertThat(fixture.read(0, 0, history -> history.readHead(9))).isEmpty();
+    assertThat(
+            fixture
+                .<List<SignedBlock>>waitForResult(
+                    callback -> fixture.getClient(0, 1).queryBlocks(0, 1, callback))
+                .orElseThrow())
+        .hasSize(8);
   }
 
   /** The peers never meet the successor, so only the leader knows that the key was replaced. */

@@ -37,6 +37,9 @@ final class ScriptedZone {
   final List<ProvenBlock> blocks = new ArrayList<>();
   final List<Books> books = new ArrayList<>();
 
+  /** Nothing confirms such a payment, so its block stays in the watchtowers' logs. */
+  boolean paysOtherZones = true;
+
   private final Hash networkId;
   private final int zoneCount;
   private final int channelCount;
@@ -179,7 +182,7 @@ final class ScriptedZone {
   /** Signs a block of {@code paymentCount} payments to random zones. */
   ProvenBlock signPayments(int paymentCount) {
     for (int i = 0; i < paymentCount; i++) {
-      addPayment(random.nextInt(zoneCount), "");
+      addPayment(!paysOtherZones ? zone : random.nextInt(zoneCount), "");
     }
     return signBlock();
   }

@@ -175,14 +175,19 @@ class StoreFaultTest {
     private void assertHistory(int watchtower, ScriptedZone zone) {
       for (int index = 0; index < StoreFixture.CHANNEL_COUNT; index++) {
         Address channel = ScriptedZone.getChannel(zone.zone, index);
-        assertThat(readStates(watchtower, zone, channel))
-            .isEqualTo(zone.listStates(channel, zone.getHeight()));
+        List<StateRecord> states = new ArrayList<>();
+        // A page ends after 100 ms of reads.
+        while (states.addAll(readStates(watchtower, zone, channel, states.size() + 1L))) {
+          assertThat(states.getLast().terms().sequence()).isEqualTo(states.size());
+        }
+        assertThat(states).isEqualTo(zone.listStates(channel, zone.getHeight()));
       }
     }
 
     /** A read that meets corruption fails, and starts the repair of a block or of the index. */
-    private List<StateRecord> readStates(int watchtower, ScriptedZone zone, Address channel) {
-      PageQuery query = new PageQuery(channel, 1, PageQuery.MAX_LIMIT, null);
+    private List<StateRecord> readStates(
+        int watchtower, ScriptedZone zone, Address channel, long from) {
+      PageQuery query = new PageQuery(channel, from, PageQuery.MAX_LIMIT, null);
       List<StatePage> pages = new ArrayList<>();
       for (int attempt = 0; attempt < 2 * FAULT_COUNT && pages.isEmpty(); attempt++) {
         fixture

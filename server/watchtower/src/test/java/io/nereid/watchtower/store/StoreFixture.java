@@ -36,8 +36,11 @@ final class StoreFixture {
   static final Duration CHALLENGE_WINDOW = Duration.ofSeconds(15);
   static final int CHANNEL_COUNT = 6;
 
-  private static final StoreOptions OPTIONS =
+  static final StoreOptions OPTIONS =
       new StoreOptions(48, 64 << 10, 96 << 10, 32 << 10, 2, 64 << 10);
+
+  static final StoreOptions UNTRIMMED_OPTIONS =
+      new StoreOptions(48, 64 << 10, 96 << 10, 32 << 10, 1_000, 64 << 10);
 
   /** One leadership. */
   final class Leader {
@@ -80,6 +83,18 @@ final class StoreFixture {
       simulation.runUntil(() -> releasedHeight == zone.getHeight(), TIMEOUT);
     }
 
+    /** Lets the watchtowers drop the released blocks from their logs. */
+    void uploadSnapshot() {
+      waitForResult(
+          callback ->
+              getClient(zone.zone, 0)
+                  .uploadSnapshot(
+                      zone.zone,
+                      releasedHeight,
+                      List.of(new byte[1]),
+                      () -> callback.accept(true)));
+    }
+
     /** Returns whether a read would be confirmed within a second. */
     boolean tryConfirm() {
       boolean[] confirmed = {false};
@@ -98,12 +113,20 @@ final class StoreFixture {
   final List<Host> watchtowers = new ArrayList<>();
   final List<List<SignedHeader>> equivocations = new ArrayList<>();
 
+  /** For the next start of a watchtower. */
+  StoreOptions options;
+
   private final SigningKey operatorKey;
   private final Map<NodeId, WatchtowerClient> clients = new HashMap<>();
   private final Map<NodeId, List<ZoneArchive>> archives = new HashMap<>();
   private final LedgerClient operatorClient;
 
   StoreFixture(long seed) {
+    this(seed, OPTIONS);
+  }
+
+  StoreFixture(long seed, StoreOptions options) {
+    this.options = options;
     simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
     SigningKey ledgerKey = SigningKey.generate(random);
@@ -154,7 +177,7 @@ final class StoreFixture {
                     genesis,
                     topology,
                     ledger,
-                    OPTIONS,
+                    options,
                     keyGenerations.getOrDefault(node, 1))
                 .listArchives();
         opened

@@ -2,10 +2,9 @@ package io.nereid.watchtower.index;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.Disk;
-import io.nereid.runtime.disk.FileIdentity;
 import java.util.ArrayList;
 
-/** Gives the fuzz targets access to {@link SortedRun}. */
+/** Gives the fuzz targets access to {@link LocalRun}. */
 public final class RunFileParser {
   private static final IndexKey KEY = new IndexKey(1, 2);
 
@@ -14,14 +13,14 @@ public final class RunFileParser {
   public static void writeFile(Disk disk) {
     RecordArray records = new RecordArray(1);
     records.add(KEY, 3, 4, 5);
-    RunWriter.writeRun(
-        new IndexStorage(disk, disk, 0, FileIdentity.NONE),
-        new SortedRun.Descriptor(1, 0, 1, false, Bytes.EMPTY),
+    LocalRunWriter.writeRun(
+        disk,
+        new Run.Descriptor(1, 0, 1, LocalRun.PAGE_BYTES, false, Bytes.EMPTY),
         writer -> writer.addRecord(records, 0));
   }
 
   public static void readFile(Disk disk) {
-    new SortedRun(disk, new SortedRun.Descriptor(1, 0, 1, false, Bytes.EMPTY))
+    new LocalRun(disk, new Run.Descriptor(1, 0, 1, LocalRun.PAGE_BYTES, false, Bytes.EMPTY))
         .collectEntries(KEY, 1, 10, new ArrayList<>());
   }
 }

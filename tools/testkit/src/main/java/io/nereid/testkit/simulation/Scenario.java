@@ -186,6 +186,6 @@ public record Scenario(
         hasCache ? Draws.drawElement(random, List.of(16 << 10, 4 << 20)) : 0,
         random.nextInt(16 << 10, 128 << 10),
         random.nextInt(1, 4),
-        flushRecords % 3 * (128L << 10));
+        flushRecords % 3 == 2 ? 256L << 10 : flushRecords % 3 * (16L << 10));
   }
 }

@@ -66,7 +66,10 @@ public final class SimulationRun {
     trace.accept(scenario.toString());
     SimulatedCluster cluster =
         new SimulatedCluster(
-            simulation, scenario.cluster(), scenario.zoneOptions(), scenario.storeOptions());
+            simulation,
+            scenario.cluster(),
+            scenario.zoneOptions(),
+            SharedBucket.configureStore(simulation, scenario.storeOptions(), () -> isHealed));
     HistoryChecker checker =
         new HistoryChecker(cluster.getGenesis(), () -> simulation.getElapsedTime().toMillis());
     context = new RunContext(scenario, cluster, checker, new Coverage(), trace);

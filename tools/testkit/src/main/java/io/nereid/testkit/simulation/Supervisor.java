@@ -89,6 +89,9 @@ final class Supervisor {
         coverage.add(
             "watchtower.index_runs_rebuilt",
             metrics.getValue("nereid_watchtower_rebuilt_index_runs_total"));
+        coverage.add(
+            "watchtower.log_bytes_archived",
+            metrics.getValue("nereid_watchtower_trimmed_log_bytes"));
         coverage.add("watchtower.index_runs", metrics.getValue("nereid_watchtower_index_runs"));
         coverage.add(
             "watchtower.index_bytes_archived",

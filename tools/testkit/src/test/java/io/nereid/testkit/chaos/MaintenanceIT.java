@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The operator's routine procedures, on real processes under load. No payment may fail. */
 @Timeout(600)
-class MaintenanceIT {
+public class MaintenanceIT {
   @TempDir private Path directory;
 
   @Test
@@ -157,7 +157,8 @@ class MaintenanceIT {
 
   @Test
   void boundsTheLocalDiskUseOfWatchtowersAndServesTheArchivedHistory() {
-    int segmentBytes = 128 << 10;
+    // The last state and credit of the 210 channels stay in the log, and take about one segment.
+    int segmentBytes = 512 << 10;
     long localIndexBytes = 128 << 10;
     Map<String, Number> store =
         Map.of(
@@ -175,16 +176,21 @@ class MaintenanceIT {
           LocalCluster cluster = run.getCluster();
           List<NodeId> watchtowers = cluster.getClientConfig().topology().getWatchtowers(0);
           watchtowers.forEach(node -> NodeSettings.restartWithSettings(run, node, "store", store));
+          NodeId.listReplicas(0)
+              .forEach(
+                  node ->
+                      NodeSettings.restartWithSettings(
+                          run, node, "zone", Map.of("entries_per_upload", 50)));
           run.getClients().setSpeed(10);
           for (NodeId node : watchtowers) {
-            Path state = cluster.getDataDirectory(node).resolve("state");
+
             Waits.waitUntil(
-                "the archived index of " + node + " is twice the local limit",
-                () -> {
-                  assertThat(measureFiles(state.resolve("index"), ".run"))
-                      .isLessThanOrEqualTo(localIndexBytes);
-                  return measureFiles(state.resolve("archive/index"), ".run") > 2 * localIndexBytes;
-                });
+                "the archived index of " + node + " is half of the local limit",
+                () ->
+                    findValue(
+                            fetchMetrics(cluster, node),
+                            "nereid_watchtower_index_bytes{tier=\"archive\"}")
+                        > localIndexBytes / 2);
           }
           run.getClients().setSpeed(1);
           for (NodeId node : watchtowers) {
@@ -193,7 +199,10 @@ class MaintenanceIT {
             Waits.waitUntil(
                 node + " has archived its old segments",
                 () -> measureFiles(blocks, ".log") <= 3L * segmentBytes);
-            assertThat(readLog(cluster, node)).doesNotContain("corrupt", "Rebuilding");
+            Waits.waitUntil(
+                node + " has archived its old index runs",
+                () -> measureFiles(blocks.resolveSibling("index"), ".run") <= localIndexBytes);
+            assertThat(readLog(cluster, node)).doesNotContain("corrupt", "rebuilt");
             assertOldestCreditsAreServed(run, node);
           }
         });
@@ -273,7 +282,7 @@ class MaintenanceIT {
     assertThat(payments.getFinalCount()).isPositive().isEqualTo(payments.getOfferedCount());
   }
 
-  private static long findValue(String metrics, String name) {
+  public static long findValue(String metrics, String name) {
     return metrics
         .lines()
         .filter(line -> line.startsWith(name))
@@ -281,7 +290,7 @@ class MaintenanceIT {
         .sum();
   }
 
-  private static String fetchMetrics(LocalCluster cluster, NodeId node) {
+  public static String fetchMetrics(LocalCluster cluster, NodeId node) {
     return readText(URI.create(cluster.getNode(node).url() + "/metrics"));
   }
 

@@ -57,6 +57,10 @@ public final class QueryEndpoint {
             new FileIdentity(context.store().getNetworkId(), "watchtower/snapshots/zone-" + zone));
   }
 
+  public long getSnapshotHeight() {
+    return snapshots.getHeight();
+  }
+
   /** Passes the encoded answer to {@code responder}, or null if there is none now. */
   public void answerQuery(
       NodeId sender, QueryTopics.Request request, Consumer<@Nullable Bytes> responder) {

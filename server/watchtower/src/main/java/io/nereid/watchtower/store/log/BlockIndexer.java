@@ -50,6 +50,7 @@ final class BlockIndexer {
         addPaymentLookups(terms, offset);
         records.add(keys.getTransferKey(debit.transfer().id()), zone, height, offset);
         if (debit.linkSequence() > 0) {
+          addLinkOrigin(Kind.LINK_DEBITS, terms.recipient().zone(), debit.linkSequence());
           lastDebits.put(terms.recipient().zone(), debit.linkSequence());
         }
       }
@@ -58,6 +59,7 @@ final class BlockIndexer {
         long sequence = credit.opening().creditSequence();
         addChainElement(Kind.CREDITS, terms.recipient(), terms.reference(), sequence, offset);
         if (credit.linkSequence() > 0) {
+          addLinkOrigin(Kind.LINK_CREDITS, terms.sender().zone(), credit.linkSequence());
           lastCredits.put(terms.sender().zone(), credit.linkSequence());
         }
       }
@@ -111,6 +113,13 @@ final class BlockIndexer {
     RefundReference.parse(terms.reference())
         .map(refund -> keys.getSourceKey(Kind.REFUNDS, terms.sender(), refund.paymentId()))
         .ifPresent(refundKey -> records.add(refundKey, terms.sequence(), height, offset));
+  }
+
+  /** An entry at sequence 0 shows a lookup that the archived runs hold nothing earlier. */
+  private void addLinkOrigin(Kind kind, int peerZone, long linkSequence) {
+    if (linkSequence == 1) {
+      addLink(kind, peerZone, 0, 0);
+    }
   }
 
   private void addLink(Kind kind, int peerZone, long lastLinkSequence, int offset) {

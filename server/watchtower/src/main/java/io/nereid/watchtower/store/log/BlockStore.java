@@ -16,6 +16,11 @@ import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.archive.BlockArchive;
+import io.nereid.watchtower.archive.DirectoryObjectStore;
+import io.nereid.watchtower.archive.GuardedObjectStore;
+import io.nereid.watchtower.archive.ObjectStore;
 import io.nereid.watchtower.index.HistoryIndex;
 import io.nereid.watchtower.index.IndexStorage;
 import io.nereid.watchtower.store.StoreOptions;
@@ -37,8 +42,8 @@ import org.slf4j.LoggerFactory;
  * The blocks of all zones in one log, so that they share each sync, and the index of the released
  * ones. Owned by the event loop.
  *
- * <p>The log is never truncated: a block supersedes the unreleased ones from its height on. Only
- * released blocks are indexed, so the index never deletes either.
+ * <p>The log is never truncated: a block supersedes the unreleased ones from its height on, unless
+ * it is a copy of one. Only released blocks are indexed, so the index never deletes either.
  */
 public final class BlockStore {
   /** The books are stored at multiples of this height. */
@@ -56,11 +61,16 @@ public final class BlockStore {
 
   private record ChainState(int zone, @Nullable ZoneHead released, List<Long> unreleased) {}
 
+  private final EventLoop loop;
   private final Hash networkId;
   private final Books emptyBooks;
   private final StoreOptions options;
   private final RecordLog log;
-  private final Disk logDirectory;
+  private final TieredDirectory logDirectory;
+  private final GuardedObjectStore objects;
+  private final String archiveName;
+  private final BlockArchive archive;
+  private final FileIdentity trimIdentity;
   private final HistoryIndex index;
   private final IndexKeys keys;
   private final Map<Integer, ZoneChain> chains = new TreeMap<>();
@@ -69,39 +79,89 @@ public final class BlockStore {
   private final Set<Integer> changedZones = new TreeSet<>();
 
   private long checkpointPosition;
+  private volatile TrimPoint trimPoint;
 
   // Only for the replay at a start.
   private final Map<Integer, DetachedBlocks> detachedBlocks = new HashMap<>();
   private boolean hasUnindexedGap;
 
   /** Opens the store and replays the end of the log. Damaged files stay where they are. Blocks. */
-  public BlockStore(
-      EventLoop loop,
-      Disk logDirectory,
-      Disk indexDirectory,
-      Disk indexArchive,
-      Genesis genesis,
-      StoreOptions options) {
+  public BlockStore(EventLoop loop, Disk disk, NodeId node, Genesis genesis, StoreOptions options) {
+    this.loop = loop;
     this.networkId = genesis.computeNetworkId();
     this.emptyBooks = Books.createEmpty(genesis.zones().size());
     this.options = options;
-    this.logDirectory = logDirectory;
+    Disk archiveDirectory = disk.openDirectory("archive");
+    this.logDirectory = new TieredDirectory(disk.openDirectory("blocks"), archiveDirectory);
+    ObjectStore bucket = options.sharedArchive();
+    this.objects =
+        new GuardedObjectStore(
+            bucket == null ? new DirectoryObjectStore(archiveDirectory) : bucket, networkId);
+    this.archiveName = bucket == null ? "the archive directory" : bucket.toString();
+    this.archive = new BlockArchive(objects, options.cacheBytes() / 4);
     FileIdentity identity = WatchtowerStore.getLogIdentity(networkId);
     this.log = RecordLog.openTolerant(loop, logDirectory, identity, options.segmentBytes());
+    this.trimIdentity = identity.resolve("trim-of-" + Long.toHexString(log.getId()));
+    this.trimPoint = TrimPoint.readNewest(logDirectory, trimIdentity);
+    requireSameArchive();
     this.index =
         new HistoryIndex(
             loop,
             new IndexStorage(
-                indexDirectory,
-                indexArchive,
+                disk.openDirectory("index"),
                 options.localIndexBytes(),
+                objects,
+                "index/" + node,
                 identity.resolve("index-of-" + Long.toHexString(log.getId()))));
     this.keys = new IndexKeys(index.getSalt());
-    if (index.getCheckpoint().size() > 0) {
+    if (index.getCheckpoint().size() == 0) {
+      // The first release kept a part of its index there.
+      Disk oldIndex = archiveDirectory.openDirectory("index");
+      oldIndex.listFiles().forEach(oldIndex::delete);
+    } else if (IndexBoundary.decode(index.getArchivedBoundary()).position()
+        > trimPoint.position()) {
+      LOG.error("{} is older than its index, which is built again", logDirectory);
+      index.clear();
+    } else {
       restoreCheckpoint(CHECKPOINT_CODEC.decode(index.getCheckpoint().array()));
     }
+    if (checkpointPosition < trimPoint.position()) {
+      skipArchivedBlocks();
+    }
+    if (trimPoint.position() > 0) {
+      trimPoint.writeCopies(logDirectory, trimIdentity); // Repairs a lost copy.
+      log.deleteBefore(trimPoint.position());
+    }
     replayLog();
+    chains.values().forEach(this::finishInterruptedMove);
     index.startMerges();
+  }
+
+  /** Refuses a start with another archive, unless the old one has been copied there. */
+  private void requireSameArchive() {
+    for (ZoneHead head : trimPoint.heads()) {
+      int zone = head.block().header().zone();
+      if (!trimPoint.archiveName().equals(archiveName)
+          && !archive.hasPack(zone, head.getHeight())) {
+        throw new IllegalStateException(
+            "%s lacks block %d of zone %d, which this node stored in %s. Copy the objects there, or restore archive.json"
+                .formatted(archiveName, head.getHeight(), zone, trimPoint.archiveName()));
+      }
+    }
+  }
+
+  /** The index is lost or older than the log's start. Its repair reads the gap from the archive. */
+  private void skipArchivedBlocks() {
+    long position = trimPoint.position();
+    if (position > log.getEndPosition()) {
+      log.skipTo(position);
+    }
+    chains.clear();
+    for (ZoneHead head : trimPoint.heads()) {
+      int zone = head.block().header().zone();
+      chains.put(zone, new ZoneChain(zone, emptyBooks, head));
+    }
+    index.resetToArchive(takeCheckpoint(position), createBoundary(position));
   }
 
   private void restoreCheckpoint(Checkpoint checkpoint) {
@@ -173,6 +233,10 @@ public final class BlockStore {
     }
     ZoneChain chain = getChain(header.zone());
     if (header.height() <= chain.getReleasedHeight()) {
+      return;
+    }
+    if (header.height() <= chain.getLastHeight() && chain.containsRecent(BlockId.of(header))) {
+      chain.moveUnreleased(header.height(), position);
       return;
     }
     chain.truncateAbove(header.height() - 1);
@@ -248,6 +312,65 @@ public final class BlockStore {
     return log;
   }
 
+  public GuardedObjectStore getObjects() {
+    return objects;
+  }
+
+  public BlockArchive getArchive() {
+    return archive;
+  }
+
+  /** Thread-safe. It changes before the segments below it are deleted. */
+  public TrimPoint getTrimPoint() {
+    return trimPoint;
+  }
+
+  /** Returns the zones that may have blocks in the log, whether or not they are still assigned. */
+  public List<Integer> listZones() {
+    return List.copyOf(chains.keySet());
+  }
+
+  /**
+   * Appends again the unreleased blocks of each chain that has one below {@code position}, so that
+   * a dead zone does not hold the log's start back.
+   */
+  public void moveUnreleasedBlocks(long position) {
+    for (ZoneChain chain : chains.values()) {
+      if (chain.listUnreleased(0).stream().anyMatch(stored -> stored.position() < position)) {
+        moveBlocks(chain);
+      }
+    }
+  }
+
+  /** A chain's positions must ascend with its heights. */
+  private void finishInterruptedMove(ZoneChain chain) {
+    List<Long> positions = chain.listUnreleased(0).stream().map(StoredBlock::position).toList();
+    if (!positions.equals(positions.stream().sorted().toList())) {
+      moveBlocks(chain);
+    }
+  }
+
+  private void moveBlocks(ZoneChain chain) {
+    for (StoredBlock stored : List.copyOf(chain.listUnreleased(0))) {
+      chain.moveUnreleased(stored.block().id().height(), appendRecords(stored.block()));
+    }
+  }
+
+  /** Deletes the segments below {@code position}, whose blocks are archived up to {@code heads}. */
+  public void trimLog(long position, List<ZoneHead> heads, Runnable onDone) {
+    TrimPoint point = new TrimPoint(position, heads, archiveName);
+    loop.runBlocking(
+        () -> {
+          logDirectory.markArchiveUsed();
+          point.writeCopies(logDirectory, trimIdentity);
+        },
+        () -> {
+          trimPoint = point;
+          log.deleteBefore(point.position());
+          onDone.run();
+        });
+  }
+
   public HistoryIndex getIndex() {
     return index;
   }
@@ -265,10 +388,15 @@ public final class BlockStore {
    */
   public void appendBlock(ZoneChain chain, DecodedBlock block) {
     Books books = chain.computeBooks(block.proven().getBlock());
-    chain.append(new StoredBlock(block, books, log.append(block.payload().array())));
+    chain.append(new StoredBlock(block, books, appendRecords(block)));
+  }
+
+  private long appendRecords(DecodedBlock block) {
+    long position = log.append(block.payload().array());
     if (block.outlineNote() != null) {
       log.append(block.outlineNote().array());
     }
+    return position;
   }
 
   /** Releases and indexes the oldest unreleased block of {@code chain}. */
@@ -308,7 +436,8 @@ public final class BlockStore {
     changedZones.clear();
   }
 
-  private void appendNote(LogNote note) {
+  /** Appends and indexes {@code note}. It is durable after the log's next flush. */
+  public void appendNote(LogNote note) {
     index.addAll(note.indexAt(keys, log.append(note.encode())));
   }
 

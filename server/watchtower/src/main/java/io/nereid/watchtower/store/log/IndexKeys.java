@@ -6,7 +6,9 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.watchtower.index.IndexKey;
+import io.nereid.watchtower.index.IndexKey.Retention;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of the history index. Thread-safe. */
@@ -29,10 +31,13 @@ public final class IndexKeys {
     CHECKPOINTS(7),
     /** By zone: height, to log position and the distance to the outline, or 0 without one. */
     BLOCKS(8),
-    /** By zone and height: the log position of the books after that block. */
-    BOOKS(9),
+
     /** By zone and height: the log positions of later copies of a corrupt block. */
     REPLACEMENTS(10),
+    /**
+     * By zone, height and entry: the log positions of the retained evidence of an archived entry.
+     */
+    EVIDENCE(11),
     /** By link: the last link sequence that a notice of the ledger's deliveries covers. */
     DELIVERIES(20),
     /** By channel, recipient and reference: sequence, to height and entry. */
@@ -63,36 +68,36 @@ public final class IndexKeys {
 
   /** Returns the key of a channel's chain, or of its elements that have {@code reference}. */
   public IndexKey getChannelKey(Kind kind, Address channel, @Nullable String reference) {
-    return IndexKey.of(
-        Domain.hashUntagged(
-            out -> {
-              channel.key().value().writeTo(writePrefix(out, kind, channel.zone()));
-              if (reference != null) {
-                out.writeByte(1).writeRaw(reference.getBytes(StandardCharsets.UTF_8));
-              }
-            }));
+    return createKey(
+        reference == null ? getRetention(kind) : Retention.ARCHIVED,
+        out -> {
+          channel.key().value().writeTo(writePrefix(out, kind, channel.zone()));
+          if (reference != null) {
+            out.writeByte(1).writeRaw(reference.getBytes(StandardCharsets.UTF_8));
+          }
+        });
   }
 
   public IndexKey getPaymentKey(Address sender, Address recipient, String reference) {
-    return IndexKey.of(
-        Domain.hashUntagged(
-            out -> {
-              sender.key().value().writeTo(writePrefix(out, Kind.PAYMENTS, sender.zone()));
-              recipient
-                  .key()
-                  .value()
-                  .writeTo(out)
-                  .writeInt(recipient.zone())
-                  .writeRaw(reference.getBytes(StandardCharsets.UTF_8));
-            }));
+    return createKey(
+        getRetention(Kind.PAYMENTS),
+        out -> {
+          sender.key().value().writeTo(writePrefix(out, Kind.PAYMENTS, sender.zone()));
+          recipient
+              .key()
+              .value()
+              .writeTo(out)
+              .writeInt(recipient.zone())
+              .writeRaw(reference.getBytes(StandardCharsets.UTF_8));
+        });
   }
 
   public IndexKey getSourceKey(Kind kind, Address channel, Hash sourceId) {
-    return IndexKey.of(
-        Domain.hashUntagged(
-            out ->
-                sourceId.writeTo(
-                    channel.key().value().writeTo(writePrefix(out, kind, channel.zone())))));
+    return createKey(
+        getRetention(kind),
+        out ->
+            sourceId.writeTo(
+                channel.key().value().writeTo(writePrefix(out, kind, channel.zone()))));
   }
 
   public IndexKey getRevocationKey(Revocation.Terms terms) {
@@ -101,18 +106,41 @@ public final class IndexKeys {
 
   /** It names no zone, so that one lookup searches all zones of the store. */
   public IndexKey getTransferKey(Hash id) {
-    return IndexKey.of(Domain.hashUntagged(out -> id.writeTo(writePrefix(out, Kind.TRANSFERS, 0))));
+    return createKey(
+        getRetention(Kind.TRANSFERS), out -> id.writeTo(writePrefix(out, Kind.TRANSFERS, 0)));
   }
 
   public IndexKey getZoneKey(Kind kind, int zone, long... qualifiers) {
-    return IndexKey.of(
-        Domain.hashUntagged(
-            out -> {
-              writePrefix(out, kind, zone);
-              for (long qualifier : qualifiers) {
-                out.writeLong(qualifier);
-              }
-            }));
+    return createKey(
+        getRetention(kind),
+        out -> {
+          writePrefix(out, kind, zone);
+          for (long qualifier : qualifiers) {
+            out.writeLong(qualifier);
+          }
+        });
+  }
+
+  /** The number of keys of {@link Retention#LAST_IS_LOCAL} must not grow with the payments. */
+  private static Retention getRetention(Kind kind) {
+    return switch (kind) {
+      case BLOCKS, REPLACEMENTS, EVIDENCE -> Retention.NONE;
+      case PAYMENTS, DEPOSITS, REFUNDS, TRANSFERS -> Retention.ARCHIVED;
+      case STATES,
+          CREDITS,
+          LINK_DEBITS,
+          LINK_CREDITS,
+          CONFIRMATIONS,
+          DELIVERIES,
+          RECLAIM,
+          REVOCATIONS,
+          CHECKPOINTS ->
+          Retention.LAST_IS_LOCAL;
+    };
+  }
+
+  private static IndexKey createKey(Retention retention, Consumer<Encoder> writer) {
+    return IndexKey.of(Domain.hashUntagged(writer), retention);
   }
 
   /** A key without a reference has at most 55 bytes, which is one SHA-256 block. */

@@ -5,6 +5,9 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.index.RecordArray;
 
 /**
@@ -18,17 +21,40 @@ public sealed interface LogNote {
   @Variant(1)
   record Released(int zone, BlockId block) implements LogNote {}
 
-  /** The books after an actionable block, from which those of later blocks are folded. */
+  /** The books after an actionable block, at which a replay can resume its chain. */
   @Variant(2)
   record BooksAt(int zone, long height, Books books) implements LogNote {}
 
-  /** A peer's copy of an actionable block whose record is corrupt. */
+  /** A copy of an actionable block whose record is corrupt, or was deleted with its segment. */
   @Variant(3)
   record Replacement(int zone, long height, Bytes payload) implements LogNote {}
 
   /** Follows each large block. The block is readable without it, but only as a whole. */
   @Variant(4)
   record Outline(BlockOutline outline) implements LogNote {}
+
+  /** The last element of a channel's chain, retained when its block left the log. */
+  sealed interface Evidence {
+    Inclusion getInclusion();
+  }
+
+  /** The {@link Evidence} of a state chain. */
+  @Variant(10)
+  record LatestState(StateRecord state) implements LogNote, Evidence {
+    @Override
+    public Inclusion getInclusion() {
+      return state.state().debit().inclusion();
+    }
+  }
+
+  /** The {@link Evidence} of a credit chain. */
+  @Variant(11)
+  record LatestCredit(CreditRecord credit) implements LogNote, Evidence {
+    @Override
+    public Inclusion getInclusion() {
+      return credit.credit().inclusion();
+    }
+  }
 
   static boolean isNote(byte[] record) {
     return record[0] < 0;
@@ -46,12 +72,22 @@ public sealed interface LogNote {
   default RecordArray indexAt(IndexKeys keys, long position) {
     RecordArray records = new RecordArray(1);
     switch (this) {
-      case BooksAt(int zone, long height, _) ->
-          records.add(keys.getZoneKey(IndexKeys.Kind.BOOKS, zone, height), position, position, 0);
       case Replacement(int zone, long height, _) ->
           records.add(
               keys.getZoneKey(IndexKeys.Kind.REPLACEMENTS, zone, height), position, position, 0);
-      case Released _, Outline _ -> {}
+      case Evidence evidence -> {
+        Inclusion inclusion = evidence.getInclusion();
+        records.add(
+            keys.getZoneKey(
+                IndexKeys.Kind.EVIDENCE,
+                inclusion.header().zone(),
+                inclusion.header().height(),
+                inclusion.index()),
+            position,
+            position,
+            0);
+      }
+      case Released _, BooksAt _, Outline _ -> {}
     }
     return records;
   }

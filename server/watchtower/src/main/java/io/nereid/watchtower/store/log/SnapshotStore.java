@@ -52,7 +52,7 @@ public final class SnapshotStore {
   private final Deque<Runnable> operations = new ArrayDeque<>();
 
   // Owned by the running operation.
-  private @Nullable SnapshotId complete;
+  private volatile @Nullable SnapshotId complete;
   private @Nullable SnapshotId uploading;
   private List<Hash> completeDigests = List.of();
   private final List<Hash> uploadedDigests = new ArrayList<>();
@@ -68,6 +68,12 @@ public final class SnapshotStore {
     } catch (CorruptDataException | MalformedException e) {
       dropSnapshot(e.getMessage());
     }
+  }
+
+  /** Returns the height of the complete snapshot, or 0. */
+  public long getHeight() {
+    SnapshotId id = complete;
+    return id == null ? 0 : id.height();
   }
 
   /** Each method passes its encoded answer to {@code callback}, or null if there is none now. */

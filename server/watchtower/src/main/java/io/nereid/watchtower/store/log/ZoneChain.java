@@ -176,6 +176,12 @@ public final class ZoneChain {
     unreleasedBytes += stored.block.payload().size();
   }
 
+  /** Notes that the log holds a copy of the unreleased block {@code height} at {@code position}. */
+  void moveUnreleased(long height, long position) {
+    unreleased.computeIfPresent(
+        height, (_, stored) -> new StoredBlock(stored.block, stored.books, position));
+  }
+
   /** Notes that the log is durable up to {@code id}, unless that block has been truncated. */
   public void markSynced(BlockId id) {
     if (id.height() > syncedHeight && containsRecent(id)) {

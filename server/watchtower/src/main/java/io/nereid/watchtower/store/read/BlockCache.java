@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store.read;
 
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.watchtower.archive.LruCache;
 
 /**
  * Recently read blocks: those that were decoded as a whole, and those read in parts. Thread-safe.

@@ -2,19 +2,19 @@ package io.nereid.watchtower.store.read;
 
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.block.BlockHeader;
-import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
-import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.log.BlockOutline;
+import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.DecodedBlock;
 import io.nereid.watchtower.store.log.IndexKeys;
 import io.nereid.watchtower.store.log.IndexKeys.Kind;
@@ -22,43 +22,50 @@ import io.nereid.watchtower.store.log.LogNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one zone's released blocks for one query, and counts the bytes. Calls block. */
 public final class BlockReader implements ProvenEntries.PeerBlocks {
   /** No copy of a block passes its checksum. */
-  static final class CorruptBlockException extends RuntimeException {
+  public static final class CorruptBlockException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    final int zone;
     final long height;
 
-    CorruptBlockException(long height, Throwable cause) {
-      super("block " + height + " is corrupt", cause);
+    CorruptBlockException(int zone, long height) {
+      super("block " + height + " of zone " + zone + " is corrupt");
+      this.zone = zone;
       this.height = height;
     }
   }
 
   private static final long MAX_BATCH_BYTES = 2 << 20;
   private static final int MAX_BATCH_BLOCKS = 1_024;
+  private static final int TYPICAL_ENTRY_BYTES = 400;
 
   final int zone;
   final IndexView index;
   final IndexKeys keys;
+  private final BlockStore store;
   private final RecordLog log;
   private final BlockCache cache;
   private long readBytes;
   private @Nullable IndexEntry lastBlockEntry;
 
-  BlockReader(int zone, IndexView index, IndexKeys keys, RecordLog log, BlockCache cache) {
+  BlockReader(int zone, IndexView index, BlockStore store, BlockCache cache) {
+    this.store = store;
     this.zone = zone;
     this.index = index;
-    this.keys = keys;
-    this.log = log;
+    this.keys = store.getKeys();
+    this.log = store.getLog();
     this.cache = cache;
   }
 
-  /** Returns how many bytes of blocks came from the log, not from the cache. */
+  /** Returns about how many bytes of blocks came from the log or the archive. */
   public long getReadBytes() {
     return readBytes;
   }
@@ -68,7 +75,13 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     BlockCache.Key key = new BlockCache.Key(zone, height);
     ProvenBlock block = cache.blocks().findValue(key);
     if (block == null) {
-      byte[] payload = Objects.requireNonNull(findPayload(height));
+      byte[] payload =
+          isArchived(height)
+              ? findReplacement(height)
+              : Objects.requireNonNull(findPayload(height));
+      if (payload == null) {
+        return readArchivedBlock(height);
+      }
       block = ProvenBlock.of(ReleaseTopics.BLOCKS.codec().decode(payload));
       cache.blocks().addValue(key, block, BlockCache.estimateHeapBytes(payload.length));
     }
@@ -98,7 +111,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   @Override
   public @Nullable Inclusion findInclusion(SignedHeader block, int entryIndex) {
     BlockHeader header = block.header();
-    BlockReader peer = new BlockReader(header.zone(), index, keys, log, cache);
+    BlockReader peer = new BlockReader(header.zone(), index, store, cache);
     try {
       OutlinedBlock stored = peer.findOutlinedBlock(header.height());
       return stored == null || !stored.getSignedHeader().equals(block)
@@ -158,17 +171,32 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     return payloads;
   }
 
-  /** Returns the log positions of up to {@code limit} blocks, which ascend with their heights. */
+  /**
+   * Returns the log positions of up to {@code limit} blocks, which ascend with their heights. An
+   * archived block has position 0.
+   */
   public List<IndexEntry> listBlockEntries(long fromHeight, int limit) {
-    return index.listEntries(keys.getZoneKey(Kind.BLOCKS, zone), fromHeight, limit);
+    long archivedHeight = getArchivedHeight();
+    long firstHeight = Math.max(1, fromHeight);
+    List<IndexEntry> entries = new ArrayList<>();
+    for (long height = firstHeight; height <= archivedHeight && entries.size() < limit; height++) {
+      entries.add(new IndexEntry(height, 0, 0));
+    }
+    entries.addAll(
+        index.listEntries(
+            keys.getZoneKey(Kind.BLOCKS, zone),
+            firstHeight + entries.size(),
+            limit - entries.size()));
+    return entries;
   }
 
   /**
-   * Returns the height of the first block at or after {@code position}, or that of the next block.
+   * Returns the height of the first unarchived block at or after {@code position}, or that of the
+   * next block.
    */
   public long findFirstHeightAt(long position) {
     IndexEntry last = index.findLast(keys.getZoneKey(Kind.BLOCKS, zone));
-    long low = 1;
+    long low = getArchivedHeight() + 1;
     long high = last == null ? 1 : last.sequence() + 1;
     while (low < high) {
       long middle = (low + high) >>> 1;
@@ -198,11 +226,6 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
         || (blockCount < MAX_BATCH_BLOCKS && batchBytes + blockBytes <= MAX_BATCH_BYTES);
   }
 
-  /** Returns the stored books after block {@code height}, unless they are absent or corrupt. */
-  @Nullable Books findBooks(long height) {
-    return findNote(Kind.BOOKS, height) instanceof LogNote.BooksAt note ? note.books() : null;
-  }
-
   private byte @Nullable [] findPayload(long height) {
     IndexEntry entry = findBlockEntry(height);
     return entry == null ? null : readPayload(entry);
@@ -212,6 +235,9 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
    * Remembers the result, since a small block is looked up for its outline and then its payload.
    */
   private @Nullable IndexEntry findBlockEntry(long height) {
+    if (isArchived(height)) {
+      return new IndexEntry(height, 0, 0);
+    }
     IndexEntry entry = lastBlockEntry;
     if (entry == null || entry.sequence() != height) {
       entry = index.findFloor(keys.getZoneKey(Kind.BLOCKS, zone), height);
@@ -221,25 +247,81 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   }
 
   private byte[] readPayload(IndexEntry entry) {
-    byte[] payload;
-    try {
-      payload = log.read(entry.location());
-      // A segment restored from another watchtower's log passes its checksums.
-      BlockHeader header = DecodedBlock.decodeHeader(payload).header();
-      Ranges.require("zone", header.zone(), zone, zone);
-      Ranges.require("height", header.height(), entry.sequence(), entry.sequence());
-    } catch (CorruptDataException | MalformedException e) {
-      if (!(findNote(Kind.REPLACEMENTS, entry.sequence()) instanceof LogNote.Replacement note)) {
-        throw new CorruptBlockException(entry.sequence(), e);
-      }
-      payload = note.payload().array();
+    long height = entry.sequence();
+    byte[] payload = isArchived(height) ? null : findOriginal(entry);
+    payload = payload == null ? findReplacement(height) : payload;
+    if (payload == null) {
+      payload = EncodedBlock.encode(readArchivedBlock(height).getBlock()).payload().array();
     }
-    readBytes += payload.length;
     return payload;
   }
 
-  private @Nullable LogNote findNote(Kind kind, long height) {
-    IndexEntry entry = index.findLast(keys.getZoneKey(kind, zone, height));
+  private byte @Nullable [] findOriginal(IndexEntry entry) {
+    try {
+      byte[] payload = log.read(entry.location());
+      readBytes += payload.length;
+      // A segment restored from another watchtower's log passes its checksums.
+      BlockHeader header = DecodedBlock.decodeHeader(payload).header();
+      return header.zone() == zone && header.height() == entry.sequence() ? payload : null;
+    } catch (CorruptDataException | MalformedException e) {
+      return null;
+    }
+  }
+
+  private byte @Nullable [] findReplacement(long height) {
+    return findNote(Kind.REPLACEMENTS, height) instanceof LogNote.Replacement note
+        ? note.payload().array()
+        : null;
+  }
+
+  private ProvenBlock readArchivedBlock(long height) {
+    ProvenBlock block = isArchived(height) ? store.getArchive().findBlock(zone, height) : null;
+    if (block == null) {
+      throw new CorruptBlockException(zone, height);
+    }
+    readBytes += (block.getHeader().entryCount() + 1L) * TYPICAL_ENTRY_BYTES;
+    return block;
+  }
+
+  long getArchivedHeight() {
+    return store.getTrimPoint().getHeight(zone);
+  }
+
+  boolean isArchived(long height) {
+    return 0 < height && height <= getArchivedHeight();
+  }
+
+  /** Reads each of {@code entries}, concurrently if the archive is remote. */
+  <T> List<T> readConcurrently(
+      List<IndexEntry> entries, BiFunction<BlockReader, IndexEntry, T> reader) {
+    AtomicLong byteCount = new AtomicLong();
+    List<T> results =
+        store
+            .getObjects()
+            .readAll(
+                entries,
+                entry -> {
+                  BlockReader blocks = new BlockReader(zone, index, store, cache);
+                  T result = reader.apply(blocks, entry);
+                  byteCount.addAndGet(blocks.readBytes);
+                  return result;
+                });
+    readBytes += byteCount.get();
+    return results;
+  }
+
+  /**
+   * Returns the local copy of the chain element at {@code entry}, if its block is archived and it
+   * has one.
+   */
+  @Nullable LogNote findRetainedEvidence(IndexEntry entry) {
+    return isArchived(entry.location())
+        ? findNote(Kind.EVIDENCE, entry.location(), entry.offset())
+        : null;
+  }
+
+  private @Nullable LogNote findNote(Kind kind, long... qualifiers) {
+    IndexEntry entry = index.findLast(keys.getZoneKey(kind, zone, qualifiers));
     return entry == null ? null : readNote(entry.location());
   }
 

@@ -7,10 +7,7 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.SupportLookup;
-import io.nereid.protocol.block.Books;
-import io.nereid.protocol.block.BooksAccumulator;
 import io.nereid.protocol.block.Entry;
-import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -32,11 +29,10 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
-import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
-import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.IndexKeys;
 import io.nereid.watchtower.store.log.IndexKeys.Kind;
+import io.nereid.watchtower.store.log.LogNote;
 import io.nereid.watchtower.store.quorum.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +40,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +64,9 @@ public final class HistoryReader implements ZoneHistory {
   private final SegmentCache segments;
   private final IndexView index;
   private final IndexKeys keys;
-  private final Books emptyBooks;
+
   private final int zone;
+  private final StoreContext context;
 
   public HistoryReader(BlockReader blocks, StoreContext context) {
     this.loop = context.environment().loop();
@@ -75,7 +74,7 @@ public final class HistoryReader implements ZoneHistory {
     this.index = blocks.index;
     this.keys = blocks.keys;
     this.zone = blocks.zone;
-    this.emptyBooks = context.store().getEmptyBooks();
+    this.context = context;
     this.segments = context.reads().getSegmentCache();
   }
 
@@ -109,13 +108,13 @@ public final class HistoryReader implements ZoneHistory {
   @Override
   public StatePage readStates(PageQuery query) {
     long head = findStateHead(query.channel());
-    return new StatePage(readChain(Kind.STATES, query, head, this::readState), head);
+    return new StatePage(readChain(Kind.STATES, query, head, HistoryReader::readState), head);
   }
 
   @Override
   public CreditPage readCredits(PageQuery query) {
     long head = findCreditHead(query.channel());
-    return new CreditPage(readChain(Kind.CREDITS, query, head, this::readCredit), head);
+    return new CreditPage(readChain(Kind.CREDITS, query, head, HistoryReader::readCredit), head);
   }
 
   @Override
@@ -153,6 +152,11 @@ public final class HistoryReader implements ZoneHistory {
   @Override
   public @Nullable CreditEvidence findLatestCredit(Address channel) {
     IndexEntry entry = findLast(Kind.CREDITS, channel);
+    if (entry != null
+        && blocks.findRetainedEvidence(entry)
+            instanceof LogNote.LatestCredit(CreditRecord retained)) {
+      return retained.credit();
+    }
     return entry == null
         ? null
         : blocks.readEvidence(entry.location(), block -> extractCredit(block, entry.offset()));
@@ -275,37 +279,40 @@ public final class HistoryReader implements ZoneHistory {
         height -> blocks.readBlock(height));
   }
 
-  @Override
-  public @Nullable ZoneHead readHead(long height) {
-    SignedHeader header = blocks.findHeader(height);
-    if (header == null) {
-      return null;
-    }
-    long baseHeight = height - height % BlockStore.BOOKS_INTERVAL;
-    Books base = null;
-    while (baseHeight > 0 && (base = blocks.findBooks(baseHeight)) == null) {
-      baseHeight -= BlockStore.BOOKS_INTERVAL;
-    }
-    BooksAccumulator books = new BooksAccumulator(base == null ? emptyBooks : base);
-    for (long next = baseHeight + 1; next <= height; next++) {
-      blocks.readBlock(next).getBlock().entries().forEach(books::apply);
-    }
-    return new ZoneHead(header, books.toBooks());
-  }
-
   private @Nullable IndexEntry findLast(Kind kind, Address channel) {
     return index.findLast(keys.getChannelKey(kind, channel, null));
   }
 
   /** {@code head} was read first, so the page has every match up to it while blocks are indexed. */
   private <T> List<T> readChain(
-      Kind kind, PageQuery query, long head, Function<IndexEntry, T> reader) {
+      Kind kind, PageQuery query, long head, BiFunction<HistoryReader, IndexEntry, T> reader) {
     int limit = Math.min(query.limit(), PageQuery.MAX_LIMIT);
     List<IndexEntry> entries =
-        index.listEntries(selectKey(kind, query), query.from(), limit).stream()
+        index
+            .listEntries(
+                selectKey(kind, query),
+                keys.getChannelKey(kind, query.channel(), null),
+                query.from(),
+                limit)
+            .stream()
             .filter(entry -> entry.sequence() <= head)
             .toList();
-    return readPage(entries, PageQuery.MIN_PARTIAL_PAGE_SIZE, reader);
+    if (entries.isEmpty() || !blocks.isArchived(entries.getFirst().location())) {
+      return readPage(entries, PageQuery.MIN_PARTIAL_PAGE_SIZE, entry -> reader.apply(this, entry));
+    }
+    List<List<IndexEntry>> batches =
+        entries.stream().gather(Gatherers.windowFixed(PageQuery.MIN_PARTIAL_PAGE_SIZE)).toList();
+    return readPage(
+            batches,
+            1,
+            batch ->
+                blocks.readConcurrently(
+                    batch,
+                    (ownBlocks, entry) ->
+                        reader.apply(new HistoryReader(ownBlocks, context), entry)))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private IndexKey selectKey(Kind kind, PageQuery query) {
@@ -335,7 +342,8 @@ public final class HistoryReader implements ZoneHistory {
       Kind kind, int peerZone, long fromLinkSequence, int transferCount) {
     IndexKey key = keys.getZoneKey(kind, zone, peerZone);
     List<IndexEntry> entries =
-        index.listEntries(key, fromLinkSequence, Math.min(transferCount, MAX_SEGMENTS));
+        index.listEntries(
+            key, Math.max(1, fromLinkSequence), Math.min(transferCount, MAX_SEGMENTS));
     for (int i = 0; i < entries.size(); i++) {
       if (entries.get(i).sequence() - fromLinkSequence + 1 >= transferCount) {
         return entries.subList(0, i + 1);
@@ -362,18 +370,26 @@ public final class HistoryReader implements ZoneHistory {
     return page;
   }
 
-  private CreditRecord readCredit(IndexEntry entry) {
+  CreditRecord readCredit(IndexEntry entry) {
+    if (blocks.findRetainedEvidence(entry) instanceof LogNote.LatestCredit(CreditRecord retained)) {
+      return retained;
+    }
     return blocks.readEvidence(
         entry.location(), block -> block.getCreditRecord(entry.offset(), blocks));
   }
 
   private StateEvidence readStateEvidence(IndexEntry entry) {
+    if (blocks.findRetainedEvidence(entry) instanceof LogNote.LatestState(StateRecord retained)) {
+      return retained.state();
+    }
     return blocks.readEvidence(entry.location(), block -> block.getStateEvidence(entry.offset()));
   }
 
-  private StateRecord readState(IndexEntry entry) {
+  StateRecord readState(IndexEntry entry) {
     StateRecord record =
-        blocks.readEvidence(entry.location(), block -> block.getStateRecord(entry.offset()));
+        blocks.findRetainedEvidence(entry) instanceof LogNote.LatestState(StateRecord retained)
+            ? retained
+            : blocks.readEvidence(entry.location(), block -> block.getStateRecord(entry.offset()));
     if (record.status() != StateRecord.Status.PENDING) {
       return record;
     }

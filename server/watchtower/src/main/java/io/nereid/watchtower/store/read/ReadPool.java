@@ -6,6 +6,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.metrics.Metrics;
+import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.read.BlockReader.CorruptBlockException;
@@ -79,6 +80,16 @@ public final class ReadPool {
     }
     lane.queue.add(new Read<>(zone, loop.nanoTime() + timeout.toNanos(), query, callback));
     startBatches();
+  }
+
+  /** Returns a reader for a caller that has its own thread. Thread-safe. */
+  public BlockReader openReader(int zone, IndexView view) {
+    return new BlockReader(zone, view, store, cache);
+  }
+
+  /** Starts the repair of a block that a reader of {@link #openReader} has found corrupt. */
+  public void reportCorruption(CorruptBlockException failure) {
+    corruptionListener.onCorruptBlock(failure.zone, failure.height);
   }
 
   SegmentCache getSegmentCache() {
@@ -171,7 +182,7 @@ public final class ReadPool {
 
     void run(IndexView view) {
       try {
-        result = query.apply(new BlockReader(zone, view, store.getKeys(), store.getLog(), cache));
+        result = query.apply(openReader(zone, view));
       } catch (CorruptBlockException e) {
         corruptHeight = e.height;
       } catch (MalformedException | VerificationException e) {
@@ -179,6 +190,8 @@ public final class ReadPool {
         LOG.error("A stored block of zone {} holds invalid evidence: {}", zone, e.getMessage());
       } catch (CorruptDataException e) {
         // The index run has marked itself as damaged, which starts its rebuild.
+      } catch (ArchiveUnavailableException e) {
+        // A health check reports it.
       } catch (UncheckedIOException e) {
         LOG.warn("A read of zone {} failed: {}", zone, e.getMessage());
       }

@@ -3,6 +3,7 @@ package io.nereid.watchtower.store.read;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.watchtower.archive.LruCache;
 import java.util.Map;
 
 /**

@@ -21,11 +21,22 @@ final class BlockRestorer {
   private static final int MAX_BATCH_BLOCKS = 256;
 
   /**
-   * The blocks from {@code fromHeight} on that lie between two log positions, the second excluded.
+   * The blocks from {@code fromHeight} to {@code toHeight} that lie between two log positions, the
+   * second excluded.
    */
-  private record Range(long fromPosition, long toPosition, long fromHeight) {
+  private record Range(long fromPosition, long toPosition, long fromHeight, long toHeight) {
     Range resumeAt(long height) {
-      return new Range(fromPosition, toPosition, height);
+      return new Range(fromPosition, toPosition, height, toHeight);
+    }
+
+    boolean contains(Range other) {
+      return fromPosition <= other.fromPosition
+          && other.toPosition <= toPosition
+          && (other.fromHeight == 0
+              ? toHeight == Long.MAX_VALUE
+              : toHeight != Long.MAX_VALUE
+                  && fromHeight <= other.fromHeight
+                  && other.fromHeight <= toHeight);
     }
   }
 
@@ -47,6 +58,10 @@ final class BlockRestorer {
     this.zone = zone;
   }
 
+  boolean isIdle() {
+    return ranges.isEmpty();
+  }
+
   long getRestoredCount() {
     return restoredCount;
   }
@@ -60,10 +75,17 @@ final class BlockRestorer {
    * Checks the blocks in a range of the log. If too many wait, a later read or scrub repeats it.
    */
   void addRange(long fromPosition, long toPosition) {
-    if (ranges.size() < MAX_RANGES
-        && ranges.stream()
-            .noneMatch(it -> it.fromPosition <= fromPosition && toPosition <= it.toPosition)) {
-      ranges.add(new Range(fromPosition, toPosition, 0));
+    addRange(new Range(fromPosition, toPosition, 0, Long.MAX_VALUE));
+  }
+
+  /** Checks the archived blocks in an inclusive range of heights, which starts at 1 or above. */
+  void addArchivedRange(long fromHeight, long toHeight) {
+    addRange(new Range(0, 1, fromHeight, toHeight));
+  }
+
+  private void addRange(Range range) {
+    if (ranges.size() < MAX_RANGES && ranges.stream().noneMatch(it -> it.contains(range))) {
+      ranges.add(range);
       if (ranges.size() == 1) {
         inspectNext();
       }
@@ -96,6 +118,7 @@ final class BlockRestorer {
     boolean isCorrupt = false;
     for (IndexEntry entry : blocks.listBlockEntries(fromHeight, MAX_BATCH_BLOCKS)) {
       if (entry.location() >= range.toPosition
+          || entry.sequence() > range.toHeight
           || !BlockReader.fitsBatch(count, blocks.getReadBytes(), 0)) {
         break;
       }

@@ -1,12 +1,18 @@
 package io.nereid.watchtower.store.repair;
 
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.EventLoop;
+import io.nereid.watchtower.archive.ArchiveUnavailableException;
+import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.index.RunBuilder;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.DecodedBlock;
+import io.nereid.watchtower.store.read.BlockReader;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class IndexRepair {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRepair.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final int MAX_PROBED_HEIGHTS = 64;
 
   private final EventLoop loop;
   private final BlockStore store;
@@ -55,6 +62,9 @@ final class IndexRepair {
         () -> {
           if (result.hasFailed) {
             loop.schedule(RETRY_DELAY, store.getIndex()::cancelRebuild);
+          } else if (result.gap != null
+              && result.gap.fromHeight() <= store.getTrimPoint().getHeight(result.gap.zone())) {
+            readArchivedGap(builder, scan, result.gap);
           } else if (result.gap != null) {
             fetchGap(builder, scan, result.gap);
           } else if (scan.isComplete()) {
@@ -66,6 +76,60 @@ final class IndexRepair {
         });
   }
 
+  private void readArchivedGap(RunBuilder builder, RunScan scan, RunScan.Gap gap) {
+    long toHeight = Math.min(gap.toHeight(), store.getTrimPoint().getHeight(gap.zone()));
+    List<DecodedBlock> blocks = new ArrayList<>();
+    AtomicLong lastDamagedHeight = new AtomicLong();
+    loop.runBlocking(
+        () -> {
+          try {
+            readArchivedBatch(gap.zone(), gap.fromHeight(), toHeight, blocks);
+            if (blocks.isEmpty()) {
+              lastDamagedHeight.set(findEndOfDamage(gap.zone(), gap.fromHeight(), toHeight));
+            }
+          } catch (ArchiveUnavailableException e) {
+            // The health check reports it.
+          }
+        },
+        () -> {
+          if (!blocks.isEmpty()) {
+            scanNext(builder, scan, blocks);
+          } else if (lastDamagedHeight.get() > 0) {
+            fetchGap(
+                builder,
+                scan,
+                new RunScan.Gap(gap.zone(), gap.fromHeight(), lastDamagedHeight.get()));
+          } else {
+            loop.schedule(RETRY_DELAY, () -> readArchivedGap(builder, scan, gap));
+          }
+        });
+  }
+
+  private void readArchivedBatch(
+      int zone, long fromHeight, long toHeight, List<DecodedBlock> blocks) {
+    for (long byteCount = 0;
+        fromHeight + blocks.size() <= toHeight
+            && BlockReader.fitsBatch(blocks.size(), byteCount, 0); ) {
+      ProvenBlock block = store.getArchive().findBlock(zone, fromHeight + blocks.size());
+      if (block == null) {
+        return;
+      }
+      blocks.add(
+          DecodedBlock.decode(
+              EncodedBlock.encode(block.getBlock()).payload().array(), store.getKeys()));
+      byteCount += blocks.getLast().payload().size();
+    }
+  }
+
+  private long findEndOfDamage(int zone, long fromHeight, long toHeight) {
+    long height = fromHeight;
+    while (height < Math.min(toHeight, fromHeight + MAX_PROBED_HEIGHTS)
+        && store.getArchive().findBlock(zone, height + 1) == null) {
+      height++;
+    }
+    return height;
+  }
+
   private void fetchGap(RunBuilder builder, RunScan scan, RunScan.Gap gap) {
     fetcher.fetchBlocks(
         gap.zone(),
@@ -73,7 +137,8 @@ final class IndexRepair {
         gap.toHeight(),
         blocks -> {
           if (blocks.isEmpty() || !store.hasCapacity()) {
-            loop.schedule(RETRY_DELAY, () -> fetchGap(builder, scan, gap));
+            // The archive may have been repaired in the meantime.
+            loop.schedule(RETRY_DELAY, () -> scanNext(builder, scan, List.of()));
           } else {
             store.replaceBlocks(blocks);
             scanNext(builder, scan, blocks);

@@ -26,6 +26,8 @@ public final class StoreRepair {
   private final StoreScrubber scrubber;
   private final IndexRepair indexRepair;
   private final Map<Integer, BlockRestorer> restorers = new TreeMap<>();
+  private final ArchiveScrubber archiveScrubber;
+
   private long lastIntactNanos;
 
   public StoreRepair(StoreContext context, BlockFetcher fetcher, StoreOptions options) {
@@ -36,6 +38,7 @@ public final class StoreRepair {
             loop,
             context.store(),
             (from, to) -> restorers.values().forEach(it -> it.addRange(from, to)));
+
     this.indexRepair = new IndexRepair(loop, context.store(), fetcher, options.flushRecords());
     this.lastIntactNanos = loop.nanoTime();
     Metrics metrics = context.environment().metrics();
@@ -49,6 +52,7 @@ public final class StoreRepair {
           "zone",
           Integer.toString(zone));
     }
+    this.archiveScrubber = new ArchiveScrubber(loop, context.store(), restorers);
     metrics.registerCounter(
         "nereid_watchtower_rebuilt_index_runs_total",
         "Damaged index files that were rebuilt.",
@@ -60,7 +64,10 @@ public final class StoreRepair {
 
   /** Repairs a block that a read found corrupt, and then the rest of its segment. */
   public void addCorruptBlock(int zone, long height) {
-    BlockRestorer restorer = Objects.requireNonNull(restorers.get(zone));
+    BlockRestorer restorer = restorers.get(zone);
+    if (restorer == null) {
+      return; // The zone is no longer assigned to this node.
+    }
     context
         .reads()
         .<List<IndexEntry>>read(
@@ -68,13 +75,18 @@ public final class StoreRepair {
             blocks -> blocks.listBlockEntries(height, 1),
             entries -> {
               for (IndexEntry entry : Objects.requireNonNullElse(entries, List.<IndexEntry>of())) {
-                restorer.addRange(entry.location(), entry.location() + 1);
-                scrubber.addDamagedPosition(entry.location());
+                if (height <= context.store().getTrimPoint().getHeight(zone)) {
+                  restorer.addArchivedRange(height, height + ArchiveScrubber.STEP_HEIGHTS);
+                } else {
+                  restorer.addRange(entry.location(), entry.location() + 1);
+                  scrubber.addDamagedPosition(entry.location());
+                }
               }
             });
   }
 
   public void tick() {
+    archiveScrubber.tick();
     scrubber.tick();
     indexRepair.tick();
     if (describeDamage() == null) {

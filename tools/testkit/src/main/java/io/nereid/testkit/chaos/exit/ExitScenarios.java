@@ -30,6 +30,10 @@ public final class ExitScenarios {
             "Destroys a zone and its watchtowers. Wallets exit from their own files.",
             new WalletExit(options)),
         new Definition(
+            "archive-outage",
+            "Makes the archive fail. Payments go on, and an exit is paid an archived credit.",
+            new ArchiveOutage(options)),
+        new Definition(
             "lost-credits",
             "A lost zone's last credit reached only its payee, whose exit is paid it once.",
             new LostCredits(options)),

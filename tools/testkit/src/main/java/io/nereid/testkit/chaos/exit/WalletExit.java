@@ -88,7 +88,7 @@ final class WalletExit extends CrowdScenario {
     }
   }
 
-  private static int countExact(ChaosRun run, Wallet wallet, long expected) {
+  static int countExact(ChaosRun run, Wallet wallet, long expected) {
     long balance = wallet.getLedgerBalance();
     run.require(
         balance == expected,

@@ -6,6 +6,7 @@ import io.nereid.cluster.LocalCluster;
 import io.nereid.testkit.chaos.ChaosOptions;
 import io.nereid.testkit.chaos.ChaosReport;
 import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Scenarios;
 import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.Workload;
@@ -36,6 +37,7 @@ class ExitScenariosIT {
           new Case("exit-race", 3, 75, List.of("exits_paid_exactly", "races_in_sealed_zone")),
           new Case("mass-exit", 3, 60, List.of("exits_paid_exactly", "challenges", "deliveries")),
           new Case("lost-group", 7, 150, List.of("rebuild_ms", "exits_paid_exactly")),
+          new Case("archive-outage", 2, 150, List.of("exits_paid_exactly")),
           new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
           new Case("lost-credits", 2, 50, List.of("credits_above_books")),
           new Case("lost-device", 2, 50, List.of("blocks_above_books")),
@@ -77,9 +79,19 @@ class ExitScenariosIT {
   }
 
   private ChaosReport runScenario(Case test) {
+    ExitOptions options = createOptions(test.name.equals("lost-group") ? 100 : 1_000, test.window);
+    return runScenario(
+        directory, test.name, test.zoneCount, Scenarios.findScenario(test.name, options));
+  }
+
+  static ExitOptions createOptions(int channelCount, int window) {
+    return new ExitOptions(channelCount, 0.1, BLOCK_INTERVAL, window, false);
+  }
+
+  static ChaosReport runScenario(Path directory, String name, int zoneCount, Scenario scenario) {
     Workload workload =
         new GeneratedWorkload(
-            test.zoneCount,
+            zoneCount,
             120,
             12,
             150,
@@ -89,16 +101,13 @@ class ExitScenariosIT {
             Duration.ZERO,
             Duration.ofSeconds(1),
             1);
-    ExitOptions options =
-        new ExitOptions(
-            test.name.equals("lost-group") ? 100 : 1_000, 0.1, BLOCK_INTERVAL, test.window, false);
-    Path clusterDirectory = directory.resolve(test.name);
+    Path clusterDirectory = directory.resolve(name);
     return ChaosRun.execute(
-        test.name,
-        Scenarios.findScenario(test.name, options),
-        new ChaosOptions(test.zoneCount, workload, 1, false),
+        name,
+        scenario,
+        new ChaosOptions(zoneCount, workload, 1, false),
         clusterDirectory,
         cluster -> LocalCluster.start(clusterDirectory, cluster),
-        line -> System.out.println(test.name + ": " + line));
+        line -> System.out.println(name + ": " + line));
   }
 }

@@ -1,0 +1,53 @@
+# The archive
+
+## The problem
+
+Each of three watchtowers kept every raw block and its whole index for ever: 2.4 to 4 KB a payment, on disks. The targets were 500 bytes a payment
+for all copies, a bounded local disk, pages in 250 ms, and payments and exits during an outage of the archive.
+
+## Blocks
+
+| Option | Verdict |
+| --- | --- |
+| Upload the segments as they are | Rejected. Each watchtower interleaves its zones differently, so nothing can be shared |
+| Packs by zone and height, compressed with zstd | The first version. It was not measured: zstd cannot drop a hash that is computed from other fields |
+| The same, with a model that predicts each field from the chunk's earlier entries | Chosen: 790 bytes of blocks become 505 with 4 zones |
+| A reference to the peer zone's block, in place of the repeated transfer, header and proof | Not built. By estimate 350 to 420 bytes at any zone count, against about 900 with 48 zones now. A read needs twice the chunks, each watchtower must decode every zone to verify its own, and one lost object damages other zones |
+
+Watchtowers do not coordinate. Each looks for a block before it writes it, and a zone's three keep different numbers of segments, so the later two
+only verify. An object's name holds its digest, so a late writer cannot replace a copy that another has relied on.
+
+A digest that the object carries itself only finds accidents. So a read also checks the zone's signature, once per chunk, under the ledger's current
+keys. That also drops blocks that a cut has voided, for which the first version compared key generations in the names.
+
+## The index
+
+The index had to leave the disk too, but an exit must find an idle channel's last state without the archive.
+
+| Option | Verdict |
+| --- | --- |
+| Keep old runs in the archive directory | Needs a mount, and a failed write of the manifest's copy there halted the node |
+| Find last states through the notes that are appended again | Rejected: a damaged note would turn into "no state", a wrong answer |
+| One shared index for each zone | Not built. It needs a shared salt, and merges without a coordinator |
+| Each watchtower archives its runs, and keeps a summary with each key's last record | Chosen: 31 bytes a payment for all three. A damaged summary is rebuilt, and lookups use the archive until then |
+
+Local merges were first limited to a sixteenth of `local_index_bytes`. Runs that could be neither merged nor archived yet then piled up, and pages in
+`StoreFaultTest` ended early. The limit is now a quarter of the larger of that setting and the local runs.
+
+## What the first version got wrong
+
+- One unreleased block of a dead zone stopped all deletion. Such blocks are now appended again. A replay must not let the copy supersede its
+  successors, or a power loss during the move would lose acknowledged blocks.
+- A corrupt block in the oldest segment stopped the deletion until the next day's scrub. It now starts a repair.
+- A rebuild of the index fetched a whole gap from the peers when one pack was damaged.
+- Finding the books at a height would have replayed the archive from block 1. Nothing called it, so it was removed.
+
+## The S3 client
+
+`aws-lightweight-client-java` signs requests, has no dependencies, and has no credential chain that could contact a metadata service. Its default
+transport follows redirects and cannot time out a write, so it runs on the JDK's HTTP client. A timeout of 2 s failed writes to SeaweedFS on an
+overloaded machine; reads now have 5 s and writes 30 s.
+
+## Not measured
+
+The CPU cost of archiving, which includes an index lookup for each channel of a segment; a remote bucket; and years of index runs.

@@ -1,0 +1,222 @@
+package io.nereid.watchtower.archive;
+
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.runtime.disk.CorruptDataException;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Released blocks in an {@link ObjectStore}, by zone and height. Several watchtowers may share one:
+ * each writes only the blocks that it does not find there. A block is returned only if the ledger's
+ * key for its height has signed it. Calls block and are thread-safe. See journal/archive.md.
+ */
+public final class BlockArchive {
+  /** No pack crosses a multiple of this height, so finding a block lists one short directory. */
+  private static final long DIRECTORY_HEIGHTS = 1 << 14;
+
+  private static final int MAX_CACHED_PACKS = 32_768;
+  private static final int MAX_CACHED_TABLES = 1_024;
+
+  /** A scan reads each block of a chunk in turn, so the cache must hold a few chunks. */
+  private static final long MIN_CACHE_BYTES = 8 << 20;
+
+  private static final int HEAP_BYTES_PER_ENTRY = 1_024;
+
+  private record ChunkKey(Pack pack, Pack.Chunk chunk) {}
+
+  private final ObjectStore store;
+  private final LruCache<String, List<Pack>> listings = new LruCache<>(MAX_CACHED_PACKS);
+  private final LruCache<Pack, Pack.Table> tables = new LruCache<>(MAX_CACHED_TABLES);
+  private final LruCache<ChunkKey, List<ProvenBlock>> chunks;
+  private final LongAdder writtenBytes = new LongAdder();
+  private volatile @Nullable KeyRegistry registry;
+
+  public BlockArchive(ObjectStore store, long cacheBytes) {
+    this.store = store;
+    this.chunks = new LruCache<>(Math.max(MIN_CACHE_BYTES, cacheBytes));
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes.sum();
+  }
+
+  /** Sets the ledger's current keys. No block can be read before the first call. */
+  public void setRegistry(KeyRegistry newRegistry) {
+    registry = newRegistry;
+  }
+
+  /**
+   * Returns the block, or null if the archive has no valid copy.
+   *
+   * @throws ArchiveUnavailableException if that is unknown
+   */
+  public @Nullable ProvenBlock findBlock(int zone, long height) {
+    List<ProvenBlock> blocks = findBlocks(zone, height, true);
+    return blocks.isEmpty() ? null : blocks.getFirst();
+  }
+
+  /** Returns whether the name of any object covers the block. */
+  public boolean hasPack(int zone, long height) {
+    return listPacks(formatDirectory(zone, height)).stream()
+        .anyMatch(pack -> pack.containsHeight(height));
+  }
+
+  /**
+   * Returns once each of {@code blocks}, which are of one zone and ascend, has been read back from
+   * the store byte for byte. It writes those that are absent or damaged.
+   */
+  public void storeBlocks(List<EncodedBlock> blocks) {
+    int writtenCount = 0;
+    for (int index = 0; index < blocks.size(); ) {
+      List<EncodedBlock> remaining = blocks.subList(index, blocks.size());
+      BlockHeader first = remaining.getFirst().block().header();
+      int equalCount = countEqual(findBlocks(first.zone(), first.height(), false), remaining);
+      if (equalCount > 0) {
+        index += equalCount;
+      } else if (index < writtenCount) {
+        throw new CorruptDataException(
+            "%s does not return block %d of zone %d as it was written"
+                .formatted(store, first.height(), first.zone()));
+      } else {
+        int count = countPackable(remaining);
+        writtenBytes.add(
+            Pack.writePack(
+                store, formatDirectory(first.zone(), first.height()), remaining.subList(0, count)));
+        writtenCount = index + count;
+      }
+    }
+  }
+
+  private static int countEqual(List<ProvenBlock> stored, List<EncodedBlock> expected) {
+    int count = 0;
+    while (count < Math.min(stored.size(), expected.size())
+        && EncodedBlock.encode(stored.get(count).getBlock())
+            .payload()
+            .equals(expected.get(count).payload())) {
+      count++;
+    }
+    return count;
+  }
+
+  private static int countPackable(List<EncodedBlock> blocks) {
+    for (int count = 1; count < blocks.size(); count++) {
+      long height = blocks.get(count).getHeight();
+      if (height != blocks.getFirst().getHeight() + count || height % DIRECTORY_HEIGHTS == 0) {
+        return count;
+      }
+    }
+    return blocks.size();
+  }
+
+  /** Returns consecutive valid blocks from {@code height}, or none if no copy exists. */
+  private List<ProvenBlock> findBlocks(int zone, long height, boolean usesCache) {
+    String directory = formatDirectory(zone, height);
+    List<ProvenBlock> blocks = readFirstValid(loadPacks(directory), zone, height, usesCache);
+    if (!blocks.isEmpty()) {
+      return blocks;
+    }
+    listings.removeValue(directory);
+    return readFirstValid(loadPacks(directory), zone, height, usesCache);
+  }
+
+  private List<Pack> loadPacks(String directory) {
+    return listings.loadValue(directory, () -> listPacks(directory), packs -> packs.size() + 1L);
+  }
+
+  private List<Pack> listPacks(String directory) {
+    return store.listNames(directory).stream()
+        .flatMap(name -> Pack.parseName(directory, name).stream())
+        .toList();
+  }
+
+  private List<ProvenBlock> readFirstValid(
+      List<Pack> packs, int zone, long height, boolean usesCache) {
+    KeyRegistry keys = registry;
+    if (keys == null) {
+      throw new ArchiveUnavailableException(
+          "the zones' keys have not been read from the ledger yet");
+    }
+    for (Pack pack : packs) {
+      try {
+        List<ProvenBlock> blocks =
+            pack.containsHeight(height) ? readChunk(pack, height, keys, usesCache) : List.of();
+        // A cut may have voided the end of the chunk since it was written or cached.
+        List<ProvenBlock> valid =
+            blocks.stream()
+                .dropWhile(block -> block.getHeader().height() != height)
+                .takeWhile(
+                    block -> block.getHeader().zone() == zone && isValid(block.getHeader(), keys))
+                .toList();
+        if (!valid.isEmpty()) {
+          return valid;
+        }
+      } catch (CorruptDataException | MalformedException | VerificationException e) {
+        // Another pack may hold the block, and otherwise the caller reports the damage.
+      }
+    }
+    return List.of();
+  }
+
+  private List<ProvenBlock> readChunk(Pack pack, long height, KeyRegistry keys, boolean usesCache) {
+    Pack.Table table =
+        usesCache
+            ? tables.loadValue(pack, () -> pack.readTable(store), _ -> 1)
+            : pack.readTable(store);
+    for (Pack.Chunk chunk : table.chunks()) {
+      if (height <= chunk.lastHeight()) {
+        Supplier<List<ProvenBlock>> loader = () -> verifyChain(pack.readChunk(store, chunk), keys);
+        return usesCache
+            ? chunks.loadValue(new ChunkKey(pack, chunk), loader, BlockArchive::estimateHeapBytes)
+            : loader.get();
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * Drops the void blocks at the end. The last signature then covers the others by their hashes.
+   */
+  private static List<ProvenBlock> verifyChain(List<ProvenBlock> chunk, KeyRegistry keys) {
+    List<ProvenBlock> blocks =
+        chunk.stream().takeWhile(block -> isValid(block.getHeader(), keys)).toList();
+    for (int i = 0; i < blocks.size(); i++) {
+      SignedHeader signed = blocks.get(i).getBlock().signedHeader();
+      BlockHeader header = signed.header();
+      VerificationException.require(
+          i + 1 < blocks.size()
+              ? blocks.get(i + 1).getHeader().priorHash().equals(header.computeHash())
+              : keys.getKey(header).verify(Domain.BLOCK_HEADER, header, signed.signature()),
+          "block %s is not signed by zone %s",
+          header.height(),
+          header.zone());
+    }
+    VerificationException.require(!blocks.isEmpty(), "the chunk has no valid block");
+    return blocks;
+  }
+
+  private static boolean isValid(BlockHeader header, KeyRegistry keys) {
+    try {
+      keys.getKey(header);
+      return true;
+    } catch (VerificationException e) {
+      return false;
+    }
+  }
+
+  private static long estimateHeapBytes(List<ProvenBlock> blocks) {
+    return blocks.stream().mapToLong(block -> block.getHeader().entryCount() + 1L).sum()
+        * HEAP_BYTES_PER_ENTRY;
+  }
+
+  private static String formatDirectory(int zone, long height) {
+    return "zone-" + zone + "/" + height / DIRECTORY_HEIGHTS;
+  }
+}

@@ -1,0 +1,159 @@
+package io.nereid.watchtower.index;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.watchtower.archive.ArchiveUnavailableException;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An immutable sequence of pages of index records, sorted by key and sequence. */
+abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
+  private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+
+  /**
+   * @param id random, so that no page of an earlier or foreign run passes its checksum
+   * @param level counts the merges behind the run, in its tier
+   * @param byteCount the stored size
+   * @param boundary the owner's, from the last flush that the run contains
+   */
+  record Descriptor(
+      long id, int level, long recordCount, long byteCount, boolean isArchived, Bytes boundary) {
+    Descriptor withSize(long newRecordCount, long newByteCount) {
+      return new Descriptor(id, level, newRecordCount, newByteCount, isArchived, boundary);
+    }
+
+    String formatId() {
+      return HexFormat.of().toHexDigits(id);
+    }
+  }
+
+  private final Descriptor descriptor;
+  private final String path;
+  private final long pageCount;
+
+  /** Owned by the event loop: the index itself, and each open view. */
+  private int referenceCount = 1;
+
+  private volatile boolean damaged;
+
+  /** Owned by the running verification. */
+  private long verifiedPageCount;
+
+  Run(Descriptor descriptor, String path, int pageRecords) {
+    this.descriptor = descriptor;
+    this.path = path;
+    this.pageCount = Math.ceilDiv(descriptor.recordCount, pageRecords);
+    this.verifiedPageCount = pageCount;
+  }
+
+  /** Returns the last page whose first record is not above the given one, or page 0. */
+  abstract long findPage(IndexKey key, long sequence);
+
+  /**
+   * Returns a page that is valid until this thread reads the next one. A failed checksum marks the
+   * run as damaged.
+   */
+  abstract IndexPage borrowPage(long pageIndex);
+
+  /** Reads a page from the storage, for a scan. */
+  abstract RecordArray readPage(long pageIndex);
+
+  abstract void closeFile();
+
+  static long countRecords(List<? extends Run> runs) {
+    return runs.stream().mapToLong(run -> run.getDescriptor().recordCount()).sum();
+  }
+
+  @Override
+  public @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
+    if (pageCount == 0) {
+      return null;
+    }
+    IndexPage page = borrowPage(findPage(key, sequence));
+    int count = page.countUpTo(key, sequence);
+    if (page.hasKey(count - 1, key)) {
+      return page.getEntry(count - 1);
+    }
+    if (page.hasKey(count, key)) {
+      rememberKeyStart(key, page.getEntry(count).sequence());
+    }
+    return null;
+  }
+
+  /** Learns the lowest sequence of {@code key} in this run. */
+  void rememberKeyStart(IndexKey key, long sequence) {}
+
+  @Override
+  public final void collectEntries(
+      IndexKey key, long fromSequence, int limit, List<IndexEntry> entries) {
+    for (long pageIndex = findPage(key, fromSequence - 1); pageIndex < pageCount; pageIndex++) {
+      IndexPage page = borrowPage(pageIndex);
+      for (int index = page.countUpTo(key, fromSequence - 1); index < page.recordCount(); index++) {
+        if (entries.size() >= limit || !page.hasKey(index, key)) {
+          return;
+        }
+        entries.add(page.getEntry(index));
+      }
+    }
+  }
+
+  final Descriptor getDescriptor() {
+    return descriptor;
+  }
+
+  final String getPath() {
+    return path;
+  }
+
+  final long getPageCount() {
+    return pageCount;
+  }
+
+  final boolean isDamaged() {
+    return damaged;
+  }
+
+  final void markDamaged(@Nullable String reason) {
+    if (!damaged) {
+      damaged = true;
+      LOG.error("An index run will be rebuilt: {}", reason);
+    }
+  }
+
+  final boolean isVerified() {
+    return damaged || verifiedPageCount == pageCount;
+  }
+
+  final void resetVerification() {
+    verifiedPageCount = 0;
+  }
+
+  /** Reads up to {@code maxPageCount} unverified pages. */
+  final void verifyPages(int maxPageCount) {
+    try {
+      for (int i = 0; i < maxPageCount && !isVerified(); i++) {
+        readPage(verifiedPageCount);
+        verifiedPageCount++;
+      }
+    } catch (CorruptDataException | ArchiveUnavailableException e) {
+      // The read has marked the run as damaged, or the next call repeats it.
+    }
+  }
+
+  final void retain() {
+    referenceCount++;
+  }
+
+  final void release() {
+    if (--referenceCount == 0) {
+      closeFile();
+    }
+  }
+
+  final boolean isReferenced() {
+    return referenceCount > 0;
+  }
+}

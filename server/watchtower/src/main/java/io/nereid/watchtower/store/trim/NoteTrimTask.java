@@ -1,0 +1,67 @@
+package io.nereid.watchtower.store.trim;
+
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.disk.LogCursor;
+import io.nereid.watchtower.archive.EncodedBlock;
+import io.nereid.watchtower.store.log.BlockStore;
+import io.nereid.watchtower.store.log.LogNote;
+import io.nereid.watchtower.store.log.TrimPoint;
+import io.nereid.watchtower.store.read.BlockReader;
+import io.nereid.watchtower.store.read.RetentionPolicy;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/**
+ * Selects the notes of a segment that are still needed, and archives its copies of older blocks,
+ * which repairs the archive.
+ */
+final class NoteTrimTask implements TrimTask {
+  private final BlockStore store;
+  private final TrimPoint start;
+  private final long endPosition;
+  private long position;
+
+  NoteTrimTask(BlockStore store, long endPosition) {
+    this.store = store;
+    this.start = store.getTrimPoint();
+    this.endPosition = endPosition;
+    this.position = start.position();
+  }
+
+  @Override
+  public boolean isComplete() {
+    return position >= endPosition;
+  }
+
+  @Override
+  public List<LogNote> runStep(
+      IntFunction<BlockReader> readers, IntFunction<RetentionPolicy> policies) {
+    // A set, since a restart during a trim appends its notes again.
+    Set<LogNote> notes = new LinkedHashSet<>();
+    Map<Integer, NavigableMap<Long, EncodedBlock>> copiesByZone = new TreeMap<>();
+    LogCursor cursor = new LogCursor(store.getLog(), position);
+    while (cursor.getPosition() < Math.min(endPosition, position + STEP_BYTES)) {
+      byte[] record = cursor.readNext();
+      LogNote note = record != null && LogNote.isNote(record) ? LogNote.decode(record) : null;
+      if (note instanceof LogNote.Replacement(int zone, long height, Bytes payload)
+          && height <= start.getHeight(zone)) {
+        EncodedBlock copy = EncodedBlock.decode(payload);
+        copiesByZone.computeIfAbsent(zone, _ -> new TreeMap<>()).put(height, copy);
+        notes.addAll(policies.apply(zone).listRetainedNotes(copy.block(), payload));
+      } else if (note instanceof LogNote.Evidence evidence
+          && policies.apply(evidence.getInclusion().header().zone()).isLatest(evidence)) {
+        notes.add(note);
+      }
+    }
+    copiesByZone
+        .values()
+        .forEach(copies -> store.getArchive().storeBlocks(List.copyOf(copies.values())));
+    position = cursor.getPosition();
+    return List.copyOf(notes);
+  }
+}
