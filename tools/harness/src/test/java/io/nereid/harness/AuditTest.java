@@ -212,6 +212,9 @@ class AuditTest {
     Host watchtower = simulation.getHost(NodeId.ofWatchtower(4));
     simulation.runUntil(
         () -> watchtower.getMetrics().getValue("nereid_audit_failed") == 1, Duration.ofSeconds(11));
+    assertThat(
+            watchtower.getMetrics().getValue("nereid_health_check_failed", "check", "audit_failed"))
+        .isOne();
   }
 
   @ParameterizedTest

@@ -45,6 +45,8 @@ class LostDisksTest extends ZoneFixture {
       simulation.runFor(Duration.ofSeconds(2));
       replica.resume();
     }
+
+    assertThat(replicas).anyMatch(replica -> failsCheck(replica, "diverged"));
   }
 
   @Test

@@ -112,9 +112,10 @@ class ReplicaFilesTest extends ZoneFixture {
     simulation.runFor(Duration.ofSeconds(1));
     sentBlocks.clear();
     replicas.forEach(Host::start);
-    simulation.runFor(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(15));
 
     assertThat(sentBlocks).isEmpty();
+    assertThat(replicas).anyMatch(replica -> failsCheck(replica, "release_stalled"));
   }
 
   private ZoneSnapshot downloadSnapshot(WatchtowerClient client) {

@@ -57,6 +57,11 @@ abstract class ZoneFixture {
     return simulation.getHost(cluster.waitForLeader(zone));
   }
 
+  static boolean failsCheck(Host host, String check) {
+    return host.getMetrics().getHealthChecks().listFailures().stream()
+        .anyMatch(failure -> failure.check().equals(check));
+  }
+
   static void wipeDisk(Host host) {
     host.losePower();
     host.getDrive().wipe();

@@ -131,7 +131,7 @@ public final class ZoneApi implements ChannelHistory {
     new StatusApi(context, currentReplica).addRoutes();
     registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
     registerLeaderCheck(HealthCheck.LINK_DOWN, Leader::findSilentLinks);
-    registerLeaderCheck(HealthCheck.RELEASE_STALLED, Leader::findStalledRelease);
+    registerCheck(HealthCheck.RELEASE_STALLED, Replica::findStalledRelease);
   }
 
   private void sendTitleList(HttpExchange exchange) {
@@ -158,14 +158,23 @@ public final class ZoneApi implements ChannelHistory {
 
   private void registerLeaderCheck(
       HealthCheck check, Function<Leader, @Nullable String> findFailure) {
+    registerCheck(
+        check,
+        replica -> {
+          Leader leader = replica.getLeader();
+          return leader == null ? null : findFailure.apply(leader);
+        });
+  }
+
+  private void registerCheck(HealthCheck check, Function<Replica, @Nullable String> findFailure) {
     context
         .env()
         .metrics()
         .registerHealthCheck(
             check,
             () -> {
-              Leader leader = findLeader();
-              return leader == null ? null : findFailure.apply(leader);
+              Replica replica = currentReplica.get();
+              return replica == null ? null : findFailure.apply(replica);
             },
             "zone",
             Integer.toString(context.getZone()));

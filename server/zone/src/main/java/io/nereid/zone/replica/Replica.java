@@ -50,6 +50,10 @@ public final class Replica {
   private @Nullable ScopedLoop attempt;
 
   private int attemptedGeneration;
+
+  /** Non-null while that work waits for the watchtowers' heads. */
+  private @Nullable SigningGuard guard;
+
   private @Nullable Leader leader;
 
   /** Why this replica did not sign when it last led, until another leader makes progress. */
@@ -116,6 +120,13 @@ public final class Replica {
     return chainConflict == null && getLog().isDivergent()
         ? "the state's digest differs from a peer's, and equals that of none"
         : chainConflict;
+  }
+
+  /** Describes a wait for the watchtowers that keeps payments from becoming final, or null. */
+  public @Nullable String findStalledRelease() {
+    return leader != null
+        ? leader.findStalledRelease()
+        : guard == null || chainConflict != null ? null : guard.findStall();
   }
 
   /** Returns whether the watchtowers' chain kept this replica from signing. */
@@ -252,6 +263,7 @@ public final class Replica {
       attempt.cancel();
       attempt = null;
     }
+    guard = null;
     Leader stopped = leader;
     leader = null;
     if (stopped != null) {
@@ -273,15 +285,16 @@ public final class Replica {
 
   private void checkWatchtowers(ScopedLoop scope, SigningKey key) {
     ZoneStateMachine current = Objects.requireNonNull(machine);
-    new SigningGuard(
+    guard =
+        new SigningGuard(
             context,
             scope,
             generation,
             key,
             current,
             () -> startLeading(current, key),
-            this::reportConflict)
-        .start(continuity);
+            this::reportConflict);
+    guard.start(continuity);
   }
 
   private boolean isContinuousAt(Hash digest) {
@@ -300,6 +313,7 @@ public final class Replica {
         generation,
         current.getState().getHead().height());
     chainConflict = null;
+    guard = null;
     leader = new Leader(context, generation, key, current, Objects.requireNonNull(sequencer));
   }
 

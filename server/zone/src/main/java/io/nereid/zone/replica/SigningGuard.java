@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SigningGuard {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
   private static final Duration RELEASE_NOTICE_PERIOD = Duration.ofMillis(500);
 
@@ -42,6 +43,7 @@ final class SigningGuard {
   private final ZoneStateMachine machine;
   private final Runnable onPassed;
   private final Consumer<String> onConflict;
+  private final long startNanos;
 
   private long resentLedgerHeight;
   private boolean isReplaying;
@@ -62,11 +64,21 @@ final class SigningGuard {
     this.machine = machine;
     this.onPassed = onPassed;
     this.onConflict = onConflict;
+    this.startNanos = loop.nanoTime();
   }
 
   void start(ContinuityCheck continuity) {
     queryHeads();
     continuity.start(checks, machine.computeDigest(), this::verifyState);
+  }
+
+  /** Describes the wait if it has lasted too long, or returns null. */
+  @Nullable String findStall() {
+    Duration wait = Duration.ofNanos(loop.nanoTime() - startNanos);
+    return wait.compareTo(MAX_WAIT) <= 0
+        ? null
+        : "this leader has waited %d s for two recovered watchtowers to confirm its chain up to block %d"
+            .formatted(wait.toSeconds(), machine.getReleasedHeight());
   }
 
   private void queryHeads() {
