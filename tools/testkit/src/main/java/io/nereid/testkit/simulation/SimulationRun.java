@@ -217,8 +217,6 @@ public final class SimulationRun {
     for (int attempt = 1; !tryFinalReads(healed, streams); attempt++) {
       if (attempt == MAX_FINAL_READS) {
         context.reportViolation("P3", "Settlement", "money still moves after the settlement");
-      }
-      if (hasViolation()) {
         return;
       }
       context.coverage().increment("read.final_repeats");
@@ -238,15 +236,13 @@ public final class SimulationRun {
    */
   private boolean tryFinalReads(HealedPhase healed, StreamMonitor streams) {
     HealedPhase.Activity settled = healed.checkSettlement();
-    if (hasViolation()) {
-      return false;
-    }
     context.cluster().await(new FinalReads(probes).readEverything());
     LedgerHead head = context.cluster().await(ledger.readBlocks());
     Int128 supply = healed.readSupply(head);
     streams.checkProgress(head);
     wallets.listHonestWallets().forEach(wallet -> healed.checkVerdicts(wallet, head));
-    if (!healed.getActivity(context.cluster().await(ledger.readBlocks())).equals(settled)) {
+    if (!hasViolation()
+        && !healed.getActivity(context.cluster().await(ledger.readBlocks())).equals(settled)) {
       return false;
     }
     healed.checkSupply(supply);

@@ -81,7 +81,7 @@ enum Defect {
                   (code, _) -> code.pop2().pop()),
               new CodePatch(
                   REPLICATION + "StartupGuard",
-                  "hasAllReplies",
+                  "hasBound",
                   "size",
                   (code, _) -> code.pop().iconst_0()));
       case LINK_ENTRY_APPLIED_TWICE ->
