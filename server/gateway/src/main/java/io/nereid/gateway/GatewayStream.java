@@ -48,16 +48,30 @@ final class GatewayStream implements ChainStream.Source {
   }
 
   void start(EventLoop loop) {
+    scheduleStartTimeout(loop);
+    subscription = front.subscribe(zone.session(), token, chain, this::onEvent);
+  }
+
+  /**
+   * After a restart of the whole network, every merchant waits here for its zone. Refusing them
+   * would cost a handshake each, every few seconds, while the CPUs are needed for the recovery.
+   */
+  private void scheduleStartTimeout(EventLoop loop) {
+    boolean isZoneAwaited = zone.session().isStarting();
     startTimer =
         loop.schedule(
             Backend.Timing.ZONE.timeout(),
-            () ->
+            () -> {
+              if (isZoneAwaited) {
+                scheduleStartTimeout(loop);
+              } else {
                 stream.close(
                     ApiError.ofRetryable(
                         ErrorCode.UNAVAILABLE,
                         "zone " + token.request().channel().zone() + " has no reachable leader",
-                        1_000)));
-    subscription = front.subscribe(zone.session(), token, chain, this::onEvent);
+                        1_000));
+              }
+            });
   }
 
   private void onEvent(Event event) {

@@ -1,5 +1,6 @@
 package io.nereid.gateway;
 
+import java.time.Duration;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.peer.gateway.SubscriptionTopics.Event;
@@ -27,6 +28,9 @@ final class ZoneSession {
 
   /** After this long without a notice, or without an acknowledgement, a message was lost. */
   private static final long SILENCE_NANOS = SubscriptionTopics.NOTICE_PERIOD.toNanos() * 5 / 2;
+
+  /** A held stream is answered within 8 s more, before its client gives up. */
+  private static final Duration MAX_START_TIME = Duration.ofSeconds(32);
 
   /** One stream. Its fields belong to the core loop. */
   static final class Subscriber {
@@ -73,17 +77,25 @@ final class ZoneSession {
   /** Is read on every loop. */
   private volatile boolean isCurrent;
 
+  private volatile boolean isStarting = true;
+
   ZoneSession(Environment env, int zone, Backend backend) {
     this.replicas = NodeId.listReplicas(zone);
     this.nextGreetingTime = env.loop().nanoTime();
     this.loop = env.loop();
     this.network = env.network();
     this.backend = backend;
+    loop.schedule(MAX_START_TIME, () -> isStarting = false);
   }
 
   /** Returns true if the leader has confirmed that no record is missing. Thread-safe. */
   boolean isCurrent() {
     return isCurrent;
+  }
+
+  /** Returns true if this gateway is new, and has heard no leader of the zone yet. Thread-safe. */
+  boolean isStarting() {
+    return isStarting;
   }
 
   int countSubscribers() {
@@ -146,6 +158,7 @@ final class ZoneSession {
     } else if (isOwnSession && notice.index() == noticeCount) {
       noticeCount++;
       isCurrent = notice.isConfirmed();
+      isStarting = false;
       notice.events().forEach(this::deliver);
     }
   }

@@ -74,6 +74,26 @@ class GatewayTest {
     assertThat(cluster.fetch(GATEWAY, HttpRequest.ofGet("/v1/absent")).status()).isEqualTo(404);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newGatewayHoldsAStreamUntilItsZoneIsBackOrATimeout(boolean isZoneRestarted) {
+    startCluster(1);
+    cluster.listReplicas(1).forEach(Host::crash);
+    simulation.getHost(GATEWAY).crash();
+    simulation.getHost(GATEWAY).start();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    CreditStream stream = requestStream(1);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(stream.status).isZero();
+    if (isZoneRestarted) {
+      cluster.listReplicas(1).forEach(Host::start);
+    }
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(stream.status).isEqualTo(isZoneRestarted ? 200 : 503);
+  }
+
   @Test
   void refusesATokenThatTheOwnerDidNotSign() {
     startCluster(1);
@@ -263,6 +283,12 @@ class GatewayTest {
   }
 
   private CreditStream openStream(long from) {
+    CreditStream stream = requestStream(from);
+    simulation.runUntil(() -> stream.status == 200, TIMEOUT);
+    return stream;
+  }
+
+  private CreditStream requestStream(long from) {
     CreditStream stream = new CreditStream();
     cluster
         .getClientHost()
@@ -273,7 +299,6 @@ class GatewayTest {
                 "/credits/stream", Map.of("from", Long.toString(from)), merchant.key, null),
             Duration.ofMinutes(5),
             stream);
-    simulation.runUntil(() -> stream.status == 200, TIMEOUT);
     return stream;
   }
 }
