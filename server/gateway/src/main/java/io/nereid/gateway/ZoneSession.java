@@ -1,6 +1,5 @@
 package io.nereid.gateway;
 
-import java.time.Duration;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.peer.gateway.SubscriptionTopics.Event;
@@ -9,6 +8,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

@@ -115,7 +115,15 @@ public final class JvmOptions {
       case WATCHTOWER -> listStableHeapOptions(8 * zoneCount, 416 + 16 * zoneCount, 4_096);
       // A visit outlives a young collection, so G1 would pause to copy it (journal/gateways.md).
       case GATEWAY ->
-          List.of("-XX:-UseG1GC", "-XX:+UseZGC", "-Xms256m", "-XX:SoftMaxHeapSize=1g", "-Xmx4g");
+          List.of(
+              "-XX:-UseG1GC",
+              "-XX:+UseZGC",
+              "-Xms256m",
+              "-XX:SoftMaxHeapSize=1g",
+              "-Xmx4g",
+              // Most kernels give ZGC's heap no huge pages, and it would warn at each start.
+              "-Xlog:pagesize=off",
+              "-Xlog:pagesize=off:stderr");
       // Small except during a mass exit, and not on the payment path.
       case LEDGER ->
           List.of(
