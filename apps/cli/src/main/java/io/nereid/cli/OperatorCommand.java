@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       ReplaceKeyCommand.Rotate.class,
       AddZoneCommand.class,
       RegisterZoneCommand.class,
+      AddWatchtowerCommand.class,
       AddGatewayCommand.class,
       RemoveGatewayCommand.class,
       MoveReplicaCommand.class,

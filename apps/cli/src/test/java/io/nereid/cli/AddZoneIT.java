@@ -51,7 +51,15 @@ class AddZoneIT {
           .contains("expected three of");
       runOperator(0, "add-zone", "1", "--dry-run");
       assertThat(cluster.getDeployment().getClientFile()).hasSameBinaryContentAs(firstFile);
-      assertThat(runOperator(0, add)).isEqualTo(runOperator(0, add));
+      int port = FreePorts.findRange(2);
+      runOperator(
+          0, "add-watchtower", "127.0.0.1", "--peer-port=" + port, "--http-port=" + (port + 1));
+      cluster.reloadTopology();
+      cluster.start(NodeId.ofWatchtower(3));
+      cluster.waitUntilReady();
+      JsonNode added = runOperator(0, add);
+      assertThat(added.at("/watchtowers/0").asString()).isEqualTo("watchtower-3");
+      assertThat(runOperator(0, add)).isEqualTo(added);
       cluster.reloadTopology();
       List<NodeId> processes = cluster.listProcesses();
       processes.stream()

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the {@link LedgerClient}s of zones and watchtowers. They retry what it drops. */
@@ -39,7 +38,7 @@ final class PeerService {
   private final Chain chain;
   private final ContractReader reader;
   private final ClaimIntake intake;
-  private final Set<NodeId> members;
+
   private final Topology topology;
   private final ZoneBlockStore zoneBlocks;
 
@@ -63,7 +62,6 @@ final class PeerService {
             loop,
             environment.disk().openDirectory("zone-blocks"),
             new FileIdentity(genesis.computeNetworkId(), "ledger/zone-blocks"));
-    this.members = topology.nodes().stream().map(Topology.Node::name).collect(Collectors.toSet());
   }
 
   void start() {
@@ -81,7 +79,7 @@ final class PeerService {
   }
 
   private void handleRequest(NodeId sender, LedgerTopics.Request request) {
-    if (!members.contains(sender) || chain.isBacklogged()) {
+    if (chain.isBacklogged()) {
       return;
     }
     switch (request) {

@@ -175,7 +175,11 @@ public record Deployment(Path path) {
     }
     added.stream()
         .filter(node -> node.role() == NodeId.Role.WATCHTOWER)
-        .forEach(node -> writeNextWatchtowerKey(network, node));
+        .forEach(
+            node -> {
+              writeNextWatchtowerKey(network, node);
+              getNodeDirectory(next, node).writeSupportAgents(readSupportAgents());
+            });
     issueCertificates(network, added, DEFAULT_CERTIFICATE_VALIDITY, readRegistry());
     publishChange(network);
   }

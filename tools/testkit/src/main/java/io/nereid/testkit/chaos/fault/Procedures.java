@@ -80,7 +80,7 @@ public final class Procedures {
     };
   }
 
-  /** Adds a zone on the existing servers. Clients with the first topology then use it. */
+  /** Adds a watchtower, and a zone that uses it. Clients with the first topology then pay there. */
   public static Scenario createZoneAddition() {
     return new Scenario() {
       @Override
@@ -91,6 +91,7 @@ public final class Procedures {
       @Override
       public void run(ChaosRun run) {
         run.waitUntilHealthy();
+        addNode(run, Placement.addWatchtower(getTopology(run), allocateMachine(run)));
         int zone = getTopology(run).getZoneCount();
         LocalCluster cluster = run.getCluster();
         cluster
@@ -203,17 +204,21 @@ public final class Procedures {
 
   private static void replaceGateway(ChaosRun run, NodeId gateway) {
     LocalCluster cluster = run.getCluster();
-    Topology next = Placement.addGateway(getTopology(run), allocateMachine(run));
-    NodeId successor = next.nodes().getLast().name();
-    cluster.getDeployment().addNodes(next);
-    cluster.reloadTopology();
-    cluster.start(successor);
-    run.waitUntilHealthy();
+    addNode(run, Placement.addGateway(getTopology(run), allocateMachine(run)));
     try (var _ = run.beginFault("remove-gateway", gateway)) {
       cluster.stop(gateway);
       cluster.getDeployment().removeGateway(gateway);
       cluster.reloadTopology();
     }
+    run.waitUntilHealthy();
+  }
+
+  /** Starts the last node of {@code next}, which is new. */
+  private static void addNode(ChaosRun run, Topology next) {
+    LocalCluster cluster = run.getCluster();
+    cluster.getDeployment().addNodes(next);
+    cluster.reloadTopology();
+    cluster.start(next.nodes().getLast().name());
     run.waitUntilHealthy();
   }
 
