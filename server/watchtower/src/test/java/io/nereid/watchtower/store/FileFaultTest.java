@@ -146,15 +146,15 @@ class FileFaultTest {
   void indexRunOfAnEarlierIndexIsRebuilt() {
     DiskImage beforeRebuild = drive.copyImage();
     restartWithoutIndex();
-    long rebuiltCount = host.getMetrics().getValue("nereid_watchtower_rebuilt_index_runs_total");
     String path = listPaths(INDEX_PART).getFirst();
     drive.injectFault(FileFault.OLD, path, beforeRebuild, beforeRebuild);
+    host.restart(); // Cached pages would answer every read.
 
     assertNoWrongAnswer();
     simulation.runFor(REPAIR_TIME);
 
     assertThat(host.getMetrics().getValue("nereid_watchtower_rebuilt_index_runs_total"))
-        .isEqualTo(rebuiltCount + 1);
+        .isEqualTo(1);
     assertServesEverythingAlone();
   }
 

@@ -94,7 +94,10 @@ final class ArchiveBenchmark implements Scenario {
   @Override
   public void run(ChaosRun run) {
     List<NodeId> watchtowers = Zones.listWatchtowers(run, 0);
+    // No backlog builds up during the restart.
+    run.getClients().setSpeed(0.01);
     ArchiveOutage.restartWithSettings(run, STORE_SETTINGS, 20_000, server::configureNode);
+    run.getClients().setSpeed(1);
     Waits.sleep(duration);
     run.getClients().setSpeed(0.01);
     Waits.sleep(Duration.ofSeconds(15));
