@@ -23,3 +23,19 @@ became final, with no violation.
 
 - `slow-clients` needs spare CPU for its 3 s. On 8 cores, ten runs took at most 1.4 s. On 4 busy cores, one of three runs of an earlier build took 3.5 s.
 - On a busy machine the goodput of `overload` was [76% of the capacity](overload.md#why-the-scenarios-results-varied), which fails.
+
+## Groups and gateways
+
+One run each, on a 32-core machine that other jobs kept at a load average of 50 to 300, so no latency here is a benchmark. The history checker found nothing in
+the runs that passed.
+
+| Scenario | Result |
+| --- | --- |
+| `kill-server --zones 6 --gateways 1` | Passed, with a longest failover of 1,677 ms |
+| `pause-leader --zones 8 --servers 3 --gateways 1` | Passed. The longest of seven failovers took 753 ms, which is above the goal of 500 |
+| `cold-peak --zones 8 --servers 3 --gateways 2 --rate 3000` | Passed: 5,235/s after the restart, with its backlog, and 8,913/s of 9,000; audits within 2 blocks. p99 was 611 ms before and 429 ms after, so the check of recovery says little |
+| `read-flood --zones 4 --servers 3 --gateways 1 --rate 500` | Passed: 499/s, a failover of 380 ms, audits within 2 blocks |
+| `lasting-faults --zones 4 --servers 3 --gateways 1`, with six watchtowers | Passed. A hung sync failed its check after 11.9 s, a lagging follower after 14.8, an overdue transfer after 20.7, a stalled release after 10.5 and an old audit after 20.0 |
+| `lost-group --zones 48 --servers 9 --channels 500` | Passed: 16 zones rebuilt in 10.2 s, then sealed, and 8,000 exits paid exactly |
+| `lost-group --zones 8`, with the nodes starved of CPU | Failed: the rebuild took 63.6 s, and transfers stayed unresolved for 31 s. Leaders reported service times of 200 to 1,300 ms and handed over repeatedly. All 8,000 exits were exact |
+| `slow-server --zones 8 --gateways 1` | Failed its 75 ms: p99 was 130, 78, 85 and 80 ms under the four faults, and 603, 46, 60 and 66 ms just before them. Each leader moved once |
