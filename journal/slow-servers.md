@@ -23,6 +23,8 @@ machine, but on a saturated machine no loop gets half a core.
 - A starved server looks healthy once it only follows. So it keeps reporting its time as a leader for 1, then 8, then 60 minutes.
 - That report once kept a starved leader in place: in the third round of `slow-server`, both followers were still reporting their earlier faults, and p99 stayed at 257 ms.
   A leader outside its own backoff now falls back on their current times. Three replicas that are all slow as leaders hand over three times, and then stop.
+- No replica counts itself as slow in its first 30 s. In a cold start at 30,000 payments a second on separate machines, every leader was 50 to 400 ms late from compiling,
+  and one group changed its leader four times in 11 s. That run was not repeated with this rule. A hung disk still causes a handover.
 - The preferred replica returns only after 30 s without a slow report.
 
 In `RaftLogTest`, on virtual time, a leader with 100 ms syncs or paused for 80 ms of every 100 is replaced within 4 s. A leader that is slow for 1.5 s,

@@ -16,6 +16,9 @@ import java.util.function.ToLongFunction;
  * (journal/slow-servers.md).
  */
 final class ServiceTimes {
+  /** Until then a process is slow from compiling its code, as its successor would be. */
+  static final Duration WARM_UP = Duration.ofSeconds(30);
+
   private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A slow window adds one to the score, and any other subtracts one. */
@@ -30,6 +33,7 @@ final class ServiceTimes {
 
   private final EventLoop loop;
   private final NodeId localNode;
+  private final long startNanos;
   private final ServerLatency server;
   private final Map<NodeId, Message.Status> reports = new HashMap<>();
 
@@ -50,7 +54,8 @@ final class ServiceTimes {
     this.localNode = localNode;
     this.server = server;
     this.loop = loop;
-    windowStartNanos = loop.nanoTime();
+    startNanos = loop.nanoTime();
+    windowStartNanos = startNanos;
     windowStartCpuNanos = loop.getCpuNanos();
     backoffEndNanos = windowStartNanos;
   }
@@ -117,7 +122,8 @@ final class ServiceTimes {
     server.recordServiceTime(localNode, serviceNanos);
     // A loop that gets most of a core is slow from its load, which would follow the leadership.
     boolean isBusy = cpuNanos - windowStartCpuNanos > (now - windowStartNanos) / 2;
-    boolean isSlow = !isBusy && !listFasterPeers(reports.keySet()).isEmpty();
+    boolean isWarm = now - startNanos >= WARM_UP.toNanos();
+    boolean isSlow = isWarm && !isBusy && !listFasterPeers(reports.keySet()).isEmpty();
     score = Math.clamp(score + (isSlow ? 1L : -1L), 0, SLOW_SCORE);
     if (isSlow && !isBackingOff()) {
       lastSlowServiceNanos = serviceNanos;

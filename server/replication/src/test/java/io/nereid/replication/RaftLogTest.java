@@ -293,6 +293,7 @@ class RaftLogTest extends RunningGroupFixture {
 
   @Test
   void movesOffAStarvedLeaderAlthoughBothFollowersWereSlowBefore() {
+    waitForWarmUp();
     group.readyToLead = true;
     for (int round = 0; round < 3; round++) {
       runMillis(3_000);
@@ -304,6 +305,7 @@ class RaftLogTest extends RunningGroupFixture {
 
   @Test
   void stopsHandingOverWhenEveryReplicaIsStarvedAsALeader() {
+    waitForWarmUp();
     group.readyToLead = true;
     long term = getMetric(leader, "term");
     for (int second = 0; second < 50; second++) {
@@ -342,6 +344,16 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
+  void keepsASlowLeaderDuringItsWarmUp() {
+    group.readyToLead = true;
+    starveLeader(25_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    starveLeader(9_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @Test
   void keepsALeaderThatIsSlowBrieflyOrWithItsPeers() {
     preferCurrentLeader();
     long term = getMetric(leader, "term");
@@ -353,7 +365,12 @@ class RaftLogTest extends RunningGroupFixture {
     assertThat(getMetric(leader, "term")).isEqualTo(term);
   }
 
+  private void waitForWarmUp() {
+    group.simulation.runFor(ServiceTimes.WARM_UP);
+  }
+
   private void preferCurrentLeader() {
+    waitForWarmUp();
     group.readyToLead = true;
     group
         .listOthers(leader)

@@ -17,6 +17,10 @@ import org.HdrHistogram.Histogram;
 public final class ServerFaults {
   private static final Duration PAUSE = Duration.ofMillis(80);
   private static final Duration RUN_TIME = Duration.ofMillis(20);
+
+  /** A leader stays for this long after its process starts, however slow it is. */
+  private static final Duration WARM_UP = Duration.ofSeconds(30);
+
   private static final int SYNC_MILLIS = 100;
   private static final long RECOVERY_MILLIS = 5_000;
   private static final long OBSERVATION_MILLIS = 10_000;
@@ -114,6 +118,9 @@ public final class ServerFaults {
   private static void slowDownMachine(Round round) {
     ChaosRun run = round.run();
     boolean isStarved = round.variant() % 2 == 0;
+    if (round.variant() == 0) {
+      Waits.sleep(WARM_UP);
+    }
     long normalP99 = LoadPhases.measureLatency(run, "p99_before_ms");
     NodeId firstLeader = round.findLeader();
     NodeId target =
