@@ -47,6 +47,19 @@ A wrong guess: padding was first limited to writes of 32 KiB, on the assumption 
 than it saves above that. At 64 KiB it still saves about 30% of the mean, so the limit is 64 KiB. Larger writes were not measured and
 are not padded.
 
+## Overwriting deleted segments
+
+A replica kept its deleted segments and overwrote them, so that a sync changed no metadata. The watchtowers, which delete nothing, padded their log instead.
+One run of each build, on the same twelve 4-core machines at 30,000 payments a second:
+
+| Build | A replica's sync, ms | Release stage, ms | Written by a server, MB/s | By a watchtower |
+| --- | --- | --- | --- | --- |
+| Growing files | 0.9 to 3.0 | 6.5 to 13.5 | 16 to 26 | 49 |
+| Overwriting and padding | 0.7 to 1.8 | 7.0 to 10.7 | 57 to 81 | 85 to 93 |
+
+Overwriting was expected to cost no bytes. The kernel counted over three times as many, probably because each small write dirties a whole large folio of the cached file.
+It saved about 1.5 ms of a 35 ms payment, and the padding nothing. Neither was kept. The crash test passed with overwritten segments.
+
 ## Testing
 
 `RecordLogCrashTest` runs random appends, flushes, truncations and deletions on the simulator: 1,000 seeds with 12 power losses or

@@ -34,13 +34,26 @@ So groups cut the cost to about 40% of the first release's, on other hardware, a
 | Recent outcomes kept as bytes instead of objects | The collector's share was 14.6% and 12.6% before, and 7.4% after; but 12.4% in the most overloaded run |
 | One buffer for a peer's frames | No gain that the profile shows |
 
+## The interval between rounds
+
+One run on twelve 4-core machines, with 12.4 million channels at 30,000 batched payments a second, changed the interval every 6 s. Each cell is the range of four generators.
+
+| Interval | Median of the per-second p99, ms | Its 90th percentile, ms |
+| --- | --- | --- |
+| 5 ms | 118 to 123 | 169 to 178 |
+| 8 ms | 94 to 97 | 124 to 136 |
+| 11 ms | 93 to 96 | 111 to 118 |
+
+The guess had been that a longer wait must lengthen the tail. But each server's network tunnel took 0.8 of a core, so packets queued, and a commit took 4 to 11 ms
+although a sync took 1 to 3. A fast network should not pay for that, so the interval is now twice the mean commit latency, from 5 to 10 ms.
+
 ## What remains
 
 The profile is flat: the leading loop 42% (10% in socket writes and TLS), signatures 18%, the two following loops 16%, syncs 12% and the collector 7%.
 A block holds about three debits, so nearly every transfer travels with its own header and proof, and each replica logs both the debit's and the countersignature's.
 
 - Compression was not built. Deflate at level 1 saved 27% of 300 log entries and 24% of 300 released blocks, for more CPU.
-- Log segments are not reused. Dropping the padding removed the same double write.
+- Log segments are [not reused](durable-log.md#overwriting-deleted-segments).
 - Snapshots still follow their own size in log, which doubles its bytes. At 1.4 million channels they took 3.2% of the profile, and the comparison of state digests 2.1%.
 - Restoring a snapshot and replaying a rebuilt zone still run on the group's event loop.
 

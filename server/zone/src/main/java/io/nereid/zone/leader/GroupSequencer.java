@@ -11,11 +11,14 @@ import java.util.List;
  * as one entry. One round is verified while earlier ones commit and are stored. Owned by the event
  * loop.
  *
- * <p>A round starts once there is input and {@link #INTERVAL} has passed since the last one
- * started, or a zone has a full batch. That is the whole pacing rule (journal/groups.md).
+ * <p>A round starts once there is input and the last one is two commit latencies old, within
+ * bounds, or a zone has a full batch. That is the whole pacing rule: where commits are slow, fewer
+ * messages and syncs shorten the tail by more than the wait adds (journal/groups.md).
  */
 public final class GroupSequencer {
-  private static final Duration INTERVAL = Duration.ofMillis(5);
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+  private static final int SMOOTHING_DIVISOR = 16;
   private static final int MAX_UNCOMMITTED_ROUNDS = 4;
   private static final int MAX_UNCOMMITTED_CONFIRMATIONS = 256;
 
@@ -24,6 +27,7 @@ public final class GroupSequencer {
   private final Verifier verifier;
   private final List<Sequencer> zones = new ArrayList<>();
   private long nextStartNanos;
+  private long meanCommitNanos;
   private int uncommittedRoundCount;
   private int uncommittedConfirmationCount;
 
@@ -81,7 +85,8 @@ public final class GroupSequencer {
   }
 
   private void startRound() {
-    nextStartNanos = loop.nanoTime() + INTERVAL.toNanos();
+    nextStartNanos =
+        loop.nanoTime() + Math.clamp(2 * meanCommitNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     List<Sequencer> readyZones = zones.stream().filter(Sequencer::isReady).toList();
     readyZones.forEach(zone -> zone.startRound(verifier));
     verifier.verify(() -> proposeRound(readyZones));
@@ -97,10 +102,13 @@ public final class GroupSequencer {
     }
     if (!batches.isEmpty()) {
       uncommittedRoundCount++;
+      long proposedNanos = loop.nanoTime();
       log.propose(
           batches,
           () -> {
             uncommittedRoundCount--;
+            meanCommitNanos +=
+                (loop.nanoTime() - proposedNanos - meanCommitNanos) / SMOOTHING_DIVISOR;
             zones.forEach(this::wake);
           });
     }
