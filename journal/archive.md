@@ -11,7 +11,7 @@ for all copies, a bounded local disk, pages in 250 ms, and payments and exits du
 | --- | --- |
 | Upload the segments as they are | Rejected. Each watchtower interleaves its zones differently, so nothing can be shared |
 | Packs by zone and height, compressed with zstd | The first version. It was not measured: zstd cannot drop a hash that is computed from other fields |
-| The same, with a model that predicts each field from the chunk's earlier entries | Chosen: 790 bytes of blocks become 505 with 4 zones |
+| The same, with a model that predicts each field from the chunk's earlier entries | Chosen. With 4 zones, 790 bytes of blocks became 505 in one run, and 843 became 476 in another |
 | A reference to the peer zone's block, in place of the repeated transfer, header and proof | Not built. By estimate 350 to 420 bytes at any zone count, against about 900 with 48 zones now. A read needs twice the chunks, each watchtower must decode every zone to verify its own, and one lost object damages other zones |
 
 Watchtowers do not coordinate. Each looks for a block before it writes it, and a zone's three keep different numbers of segments, so the later two
@@ -29,7 +29,7 @@ The index had to leave the disk too, but an exit must find an idle channel's las
 | Keep old runs in the archive directory | Needs a mount, and a failed write of the manifest's copy there halted the node |
 | Find last states through the notes that are appended again | Rejected: a damaged note would turn into "no state", a wrong answer |
 | One shared index for each zone | Not built. It needs a shared salt, and merges without a coordinator |
-| Each watchtower archives its runs, and keeps a summary with each key's last record | Chosen: 31 bytes a payment for all three. A damaged summary is rebuilt, and lookups use the archive until then |
+| Each watchtower archives its runs, and keeps a summary with each key's last record | Chosen: 31 bytes a payment for all three, and 59 once transfer ids were indexed. A damaged summary is rebuilt, and lookups use the archive until then |
 
 Local merges were first limited to a sixteenth of `local_index_bytes`. Runs that could be neither merged nor archived yet then piled up, and pages in
 `StoreFaultTest` ended early. The limit is now a quarter of the larger of that setting and the local runs.
@@ -47,6 +47,15 @@ Local merges were first limited to a sixteenth of `local_index_bytes`. Runs that
 `aws-lightweight-client-java` signs requests, has no dependencies, and has no credential chain that could contact a metadata service. Its default
 transport follows redirects and cannot time out a write, so it runs on the JDK's HTTP client. A timeout of 2 s failed writes to SeaweedFS on an
 overloaded machine; reads now have 5 s and writes 30 s.
+
+## Results
+
+Both runs total about 535 bytes a payment, so the target is missed by 7% with 4 zones. The first had page p99s of 341 ms for shoppers and 213 ms for
+merchants, the second 199 and 325 ms, with load averages of 40 to 100 on 32 cores. The first run kept its load on while every node restarted, and
+some transfers then took over 30 s. The second held the load back during the restart, and had no violation.
+
+`archive-outage` first used index flushes of 256 records. It and `MaintenanceIT` broke the 30 s bound at a lowered priority and a load average of 200 to 300,
+where a node took a minute to start. Both pass at normal priority. That the starvation was the only cause was not shown by a control run.
 
 ## Not measured
 
