@@ -74,6 +74,46 @@ other tenants 0.65, and the tunnel most of the rest. The product then kept the o
 
 These were changed together with the machines, so their own gains are unknown. Goodput under this overload is still far below the capacity.
 
+## Overload and restarts
+
+These are single runs on a quiet 32-core VM that also ran the generator and 8 zones. One further series was discarded, because the host took a quarter of the CPU.
+
+A gateway that refused connections above 250 ms of queueing got them back at once. It now stops accepting above 10 ms, so they wait in the kernel. Goodput is
+the visits admitted a second while the generator is at its limit of open visits; all of them became final. Each gateway had one core.
+
+| Build | Gateways | Capacity | Offered | Goodput |
+| --- | --- | --- | --- | --- |
+| Refusing, with the hybrid key exchange | 1 | Not measured | 4,500 | 712 |
+| Waiting in the kernel, with P-256 | 1 | About 1,100 | 4,500 | 969 |
+| The same | 4 | | 8,000 | 3,953 |
+| Also no second connection to a slow server, and a longer backoff; another VM | 1 | 1,300, at a p99 of 117 ms | 3,900 | 1,092 |
+
+The second connection came from the SDK's question whether the zone was sealed, after 2 s of waiting.
+
+Every node was killed and restarted at 4,000 visits a second with 60,000 streams. The first two runs ended after 50 s, so they do not show what the last change gains.
+
+| Build | Result |
+| --- | --- |
+| Merchants retry a page read every 200 ms | 5,192 streams had reopened, and no payment became final in the 48 s after the kill |
+| They reopen the stream after a random 0 to 5 s | 19,718 streams, and 121 payments. Gateways spent 15 cores, and had heard no leader after 26 s |
+| A new gateway also holds a stream until its zone is back | All streams after 49 s, and the p99 below 100 ms after 50 s, except for one later second at 469 ms |
+
+Most of that time is the start of 12 JVMs on a saturated machine: in a smaller run on a busy one, the last zone led after about 30 s.
+
+| Fault, at the same load | Result |
+| --- | --- |
+| A gateway with 10,000 streams is killed; they reconnect within 50 ms | All back in 2.0 s. Over 14 s, all payers' p99 was 457 ms |
+| The same, spread over 2 s | 2.6 s and 316 ms. The cause of the rest is not known; the merchants' handshakes share the machine |
+| A leader's server is stopped, or killed | The slowest payment took 718 ms, or 1,109 ms. No stream closed |
+
+## Beside nginx, and an idle stream
+
+On one core each at 500 visits a second, a gateway took 1,160 µs a visit, and nginx 1.22 took 1,260 as a TLS proxy in front of two gateways. The saturated gateway took 760.
+nginx has no such figure: it collapsed when offered 800 a second. By default that version does not offer TLS 1.3 to an upstream, so the documented configuration failed.
+
+With 12,000 idle streams, each took 9.3 KB of live heap and 8.8 KB of native memory. The kernel's structures add 4 KB, by their slab sizes. ZGC's resident heap
+grew by 25 KB a stream, garbage included.
+
 ## Other wrong guesses
 
 - A merchant first read a page and then opened its stream, which doubled the connections and filled the descriptors. The stream now catches up by itself.
