@@ -48,7 +48,8 @@ public final class StaleFile implements Scenario {
           "generation-N/snapshot-N-N",
           "archive/N.log",
           "archive/index/N.run",
-          "snapshots/zone-N/N-N-N");
+          "snapshots/zone-N/N-N-N",
+          "totals/zone-N");
 
   private static final int MAX_ELECTIONS = 20;
 
