@@ -39,3 +39,5 @@ the runs that passed.
 | `lost-group --zones 48 --servers 9 --channels 500` | Passed: 16 zones rebuilt in 10.2 s, then sealed, and 8,000 exits paid exactly |
 | `lost-group --zones 8`, with the nodes starved of CPU | Failed: the rebuild took 63.6 s, and transfers stayed unresolved for 31 s. Leaders reported service times of 200 to 1,300 ms and handed over repeatedly. All 8,000 exits were exact |
 | `slow-server --zones 8 --gateways 1` | Failed its 75 ms: p99 was 130, 78, 85 and 80 ms under the four faults, and 603, 46, 60 and 66 ms just before them. Each leader moved once |
+| The same, at a load average that rose from 30 to over 200 | Passed for the server (50 and 57 ms), and failed for the watchtower (126 and 82 ms, from 37 and 65). Whether the slow watchtower or the other jobs caused that is not known |
+| `stale-file --zones 4 --servers 3 --gateways 1 --rate 100` | Passed in 37 minutes: 13 kinds of file, 208 faults, as many key rotations, 16 rebuilds and 216,749 final payments. The totals file did not exist yet when it listed the kinds; it now waits for it |
