@@ -67,7 +67,7 @@ The old reproductions were run again, this time through a gateway, and the test 
 
 | Fault | How it showed | Fix |
 | --- | --- | --- |
-| LibreOffice 7.4 changed 62 sample references in 56 ways, across four import settings. The wallet missed 35 | A real round trip. The earlier list of rewrites was written from memory | `SpreadsheetValues` lists every number, date and time that a cell may be. Arithmetic and error values are rejected. `wahr` to `TRUE` is still missed |
+| LibreOffice 7.4 changed 62 sample references in 56 ways, across four import settings. The wallet missed 35 | A real round trip. The earlier list of rewrites was written from memory | `SpreadsheetValues` lists every number, date and time that a cell may be. Arithmetic and error values are rejected. A boolean in any of its locales counts as 1 or 0. Month names are known in seven languages |
 | A moved key paid an invoice again from a new store | Only a deposit or a restore searched the other zones | Each store searches once, before its first payment. It costs 2.5 KB for one other zone in TypeScript |
 | A Java till never reported a lost zone, and an exit filed no proofs | A gateway serves pages and evidence from the watchtowers. Every test of an outage had run without one | Only the view, which needs the leader, counts as the zone's answer |
 | Java showed a paid exit as balance | The scenario table, on a loaded machine: the zone learns of a payout later than the ledger | It asks the ledger, as TypeScript did |

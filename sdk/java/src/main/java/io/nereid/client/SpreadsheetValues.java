@@ -59,6 +59,7 @@ record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> sho
     SpreadsheetValues values =
         new SpreadsheetValues(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
     values.readNumbers(text);
+    values.numbers.addAll(BooleanWords.listNumbers(text));
     values.readDates(text);
     return values;
   }
