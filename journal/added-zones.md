@@ -35,3 +35,12 @@ ordered the revisions for free, but moving a gateway would then need the ledger,
 
 A header with the revision in every response was rejected, since it costs every payment something. Clients ask only when a server is unreachable or a
 zone is unknown. A server can withhold a revision, but cannot forge one or roll a client back.
+
+## A new store's search
+
+Java's first payment read the ledger's head for the number of zones, at once with four other reads. HTTP/1.1 opened a connection for each, and the start took
+25.6 KB and at times 6 round trips. It now asks for the signed topology, which lists every registered zone, because registration requires that all nodes,
+gateways included, have restarted with it. The search follows the reads of the wallet's own zone on their connections: 5 round trips and 14.3 KB.
+Trusting `client.json` alone would be cheaper, but an old file would let a moved key pay twice.
+
+A listed zone that is not registered yet never answers. For an added zone the ledger's head is therefore read concurrently, and matters only if the zone is silent.

@@ -92,11 +92,7 @@ for (const paymentCount of [5, HISTORY_LENGTH]) {
           const cost = await measureColdStart(sdk, key, invoice, speed, String(speed[0]));
           const summary = `${reference}: ${JSON.stringify(cost)}`;
           context.diagnostic(summary);
-          // A new store also searches the other zones, for which Java opens two more connections.
-          const isJavaSearch = sdk === 'java' && start === 'the key alone';
-          const [maxRoundTripCount, maxByteCount] = isJavaSearch ? [7, 32_000] : [5, 25_000];
-          if (speed === MOBILE_LINK)
-            assert.ok(cost.roundTripCount <= maxRoundTripCount && cost.byteCount <= maxByteCount, summary);
+          if (speed === MOBILE_LINK) assert.ok(cost.roundTripCount <= 5 && cost.byteCount <= 25_000, summary);
         }
       }
     }

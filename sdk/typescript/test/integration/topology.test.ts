@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
-import { readFile } from 'node:fs/promises';
+import { readFile, writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
 import { after, test } from 'node:test';
 import {
   type Fetch,
@@ -10,6 +11,7 @@ import {
   VerificationError,
 } from '../../src/index.js';
 import { createFetch } from '../../src/node/index.js';
+import { DriverProcess } from '../scenarios/driver-process.js';
 import { TestCluster } from '../support/test-cluster.js';
 import { assertStatus, openWallet } from '../support/test-wallets.js';
 
@@ -33,8 +35,23 @@ test('a client with the first client.json uses an added zone, and follows its ga
   const [key, store] = [SigningKey.generate(), new MemoryStore()];
   const shop = await client.openWallet({ key, zone: 1, store });
   assertStatus(await payer.pay({ recipient: shop.address, amount: 30n }), 'final');
-  assertStatus(await shop.pay({ recipient: payer.address, amount: 5n }), 'final');
+  assertStatus(await shop.pay({ recipient: payer.address, amount: 5n, reference: 'rent' }), 'final');
   await shop.close();
+
+  // The key moves to zone 0, on a device whose `client.json` lacks the zone in which it has paid.
+  const firstClientFile = join(cluster.directory, 'first-client.json');
+  await writeFile(firstClientFile, JSON.stringify(cluster.clientJson));
+  for (const sdk of ['typescript', 'java'] as const) {
+    const driver = new DriverProcess(sdk);
+    try {
+      const device = { client_file: firstClientFile, directory: join(cluster.directory, `moved-${sdk}`) };
+      await driver.call('open', { ...device, seed: key.exportSeed(), zone: 0, clock_offset_millis: 0 });
+      const payment = { recipient: payer.address, amount: '5', reference: 'rent', timeout_millis: 120_000 };
+      assert.equal((await driver.call('pay', payment)).duplicate, true, sdk);
+    } finally {
+      await driver.kill();
+    }
+  }
   assert.deepEqual(learnedJson, JSON.parse(await readFile(cluster.clientFile, 'utf8')));
   assert.equal((await client.getAudit({ epoch: 'next' })).zones.length, 2);
   await assert.rejects(client.openWallet({ key, zone: 2, store: new MemoryStore() }), InputError);

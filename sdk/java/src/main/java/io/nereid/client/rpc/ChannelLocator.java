@@ -27,7 +27,7 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
     int knownCount = network.getTopology().getZoneCount();
     List<Location> found = new ArrayList<>();
     return forEachZone(
-            network.fetchZoneCount(getServerTimeout(deadline)).exceptionally(unused -> knownCount),
+            network.getTopologyFollower().fetchListedZoneCount(getServerTimeout(deadline)).exceptionally(unused -> knownCount),
             zone ->
                 findChannel(zone, deadline)
                     .thenAccept(it -> it.ifPresent(found::add))
@@ -36,23 +36,43 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
             unused -> found.stream().sorted(Comparator.comparingInt(Location::zone)).toList());
   }
 
-  /** Runs {@code search} for the zones of the genesis at once, and later for the added ones. */
+  /** Runs {@code search} for the known zones at once, and later for the others. */
   public CompletableFuture<Void> forEachZone(
       CompletableFuture<Integer> zoneCount, IntFunction<CompletableFuture<?>> search) {
-    int genesisCount = network.getGenesis().zones().size();
+    int knownCount = network.getTopology().getZoneCount();
     return CompletableFuture.allOf(
-        Futures.joinAll(IntStream.range(0, genesisCount).mapToObj(search).toList()),
+        Futures.joinAll(IntStream.range(0, knownCount).mapToObj(search).toList()),
         zoneCount.thenCompose(
             count ->
-                Futures.joinAll(IntStream.range(genesisCount, count).mapToObj(search).toList())));
+                Futures.joinAll(IntStream.range(knownCount, count).mapToObj(search).toList())));
   }
 
   private static Duration getServerTimeout(Deadline deadline) {
     return Collections.min(List.of(MAX_SERVER_WAIT, deadline.getRemaining().dividedBy(3)));
   }
 
-  /** Asks {@code zone}, or else its watchtowers, or else the ledger, which knows only exits. */
+  /** Returns the key's channel in {@code zone}, which may be listed but not registered yet. */
   public CompletableFuture<Optional<Location>> findChannel(int zone, Deadline deadline) {
+    CompletableFuture<Optional<Location>> search = queryServers(zone, deadline);
+    if (zone < network.getGenesis().zones().size()) {
+      return search;
+    }
+    // An unregistered zone never answers, and a registered one must not wait for the ledger.
+    CompletableFuture<Optional<Location>> result = new CompletableFuture<>();
+    CompletableFuture<Optional<Location>> fallback =
+        network
+            .fetchZoneCount(getServerTimeout(deadline))
+            .handle((count, failure) -> failure == null && zone >= count)
+            .thenCompose(
+                isUnregistered ->
+                    isUnregistered ? CompletableFuture.completedFuture(Optional.empty()) : search);
+    Futures.observe(network.getLoop(), search, result::complete, unused -> {});
+    Futures.observe(network.getLoop(), fallback, result::complete, result::completeExceptionally);
+    return result;
+  }
+
+  /** Asks {@code zone}, or else its watchtowers, or else the ledger, which knows only exits. */
+  private CompletableFuture<Optional<Location>> queryServers(int zone, Deadline deadline) {
     ReadCredentials owner = ReadCredentials.ofOwner(zone, key);
     Duration timeout = getServerTimeout(deadline);
     return network

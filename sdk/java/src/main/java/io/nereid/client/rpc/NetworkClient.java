@@ -96,7 +96,7 @@ public final class NetworkClient {
   public CompletableFuture<Integer> fetchZoneCount(Duration timeout) {
     Deadline deadline = Deadline.after(loop, timeout);
     return topology
-        .getSources()
+        .getHeadSources()
         .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, timeout)
         .thenCompose(
             head -> {

@@ -31,7 +31,10 @@ public final class TopologyFollower {
 
   private final EventLoop loop;
   private final Genesis genesis;
-  private final ServerGroup sources;
+  private final ServerGroup headSources;
+
+  /** Every node has the same answer, so the ledger is last, and a payment does not wait for it. */
+  private final ServerGroup topologySources;
 
   private volatile Topology topology;
 
@@ -52,9 +55,8 @@ public final class TopologyFollower {
     this.topology = topology;
     this.gateways = shuffleGateways(topology, loop);
     this.refreshExpiry = Deadline.after(loop, Duration.ZERO);
-    this.sources =
-        new ServerGroup(
-            loop, http, new ServerSelector("the network", bind(this::listSourceUrls), 0));
+    this.headSources = createSources(http, NodeId.Role.LEDGER, NodeId.Role.WATCHTOWER);
+    this.topologySources = createSources(http, NodeId.Role.WATCHTOWER, NodeId.Role.LEDGER);
   }
 
   public Topology getTopology() {
@@ -81,9 +83,18 @@ public final class TopologyFollower {
         : Futures.limitWait(loop, refreshTopology(refresh.isCompletedExceptionally()), timeout);
   }
 
+  /**
+   * Returns how many zones the network's topology lists. That covers every registered zone, since
+   * all nodes restart with a zone before its registration. The last ones may be unregistered.
+   */
+  public CompletableFuture<Integer> fetchListedZoneCount(Duration timeout) {
+    return Futures.limitWait(loop, refreshTopology(true), timeout)
+        .thenApply(unused -> topology.getZoneCount());
+  }
+
   /** Returns the gateways, the ledger and the watchtowers, in the order in which to ask them. */
-  ServerGroup getSources() {
-    return sources;
+  ServerGroup getHeadSources() {
+    return headSources;
   }
 
   List<Topology.Endpoint> getGateways() {
@@ -126,7 +137,7 @@ public final class TopologyFollower {
       refresh =
           Futures.emptyOn(
                   ErrorCode.NOT_FOUND,
-                  sources.getJson("/v1/topology", query, SignedTopology.class, TIMEOUT))
+                  topologySources.getJson("/v1/topology", query, SignedTopology.class, TIMEOUT))
               .thenAccept(found -> found.ifPresent(this::adoptTopology));
     }
     return refresh;
@@ -144,16 +155,17 @@ public final class TopologyFollower {
     }
   }
 
-  private List<String> listSourceUrls() {
-    return Stream.concat(
-            gateways.stream().map(Topology.Endpoint::url),
-            topology.nodes().stream()
-                .filter(
-                    node ->
-                        node.name().role() == NodeId.Role.LEDGER
-                            || node.name().role() == NodeId.Role.WATCHTOWER)
-                .map(Topology.Node::url))
-        .toList();
+  private ServerGroup createSources(HttpClient http, NodeId.Role... roles) {
+    UrlSource urls =
+        bind(
+            () ->
+                Stream.concat(
+                        gateways.stream().map(Topology.Endpoint::url),
+                        Stream.of(roles)
+                            .flatMap(role -> topology.listNames(role).stream())
+                            .map(name -> topology.getNode(name).url()))
+                    .toList());
+    return new ServerGroup(loop, http, new ServerSelector("the network", urls, 0));
   }
 
   private static List<Topology.Endpoint> shuffleGateways(Topology topology, EventLoop loop) {

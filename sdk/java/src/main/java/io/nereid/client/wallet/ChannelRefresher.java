@@ -8,13 +8,14 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Brings the wallet's evidence, its orphans and its estimate of the zone's time up to date. */
 final class ChannelRefresher {
-
+  private final EventLoop loop;
   private final ChannelReader zoneReader;
   private final List<ChannelReader> watchtowerReaders;
   private final WalletStore store;
@@ -29,7 +30,7 @@ final class ChannelRefresher {
       ZoneClock clock,
       HistoryIndexer history,
       OtherChannels otherChannels) {
-
+    this.loop = network.getLoop();
     this.zoneReader = history.reader();
     this.watchtowerReaders = network.createStaleReaders(owner);
 
@@ -76,6 +77,20 @@ final class ChannelRefresher {
   CompletableFuture<ChannelView> refreshAllChannels(Deadline deadline) {
     return refreshFromZone(deadline)
         .thenCombine(otherChannels.indexOpenChannels(deadline), (view, unused) -> view);
+  }
+
+  /**
+   * Like {@link #refreshAllChannels}, with {@code timeout} for each step. A new store searches the
+   * other zones after its own, on the same connections: each further one costs a TLS handshake.
+   */
+  CompletableFuture<ChannelView> refreshBeforePayment(Duration timeout) {
+    if (store.hasSearchedZones()) {
+      return refreshAllChannels(Deadline.after(loop, timeout));
+    }
+    CompletableFuture<ChannelView> view = refreshFromZone(Deadline.after(loop, timeout));
+    return view.handle((unused, ignored) -> Deadline.after(loop, timeout))
+        .thenCompose(otherChannels::indexOpenChannels)
+        .thenCompose(unused -> view);
   }
 
   /**

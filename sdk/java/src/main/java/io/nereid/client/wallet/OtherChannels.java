@@ -62,7 +62,7 @@ final class OtherChannels {
     ChannelLocator locator = new ChannelLocator(network, owner.key());
     CompletableFuture<Void> searches =
         locator.forEachZone(
-            network.fetchZoneCount(deadline.getRemaining()),
+            network.getTopologyFollower().fetchListedZoneCount(deadline.getRemaining()),
             zone ->
                 searchedZones.contains(zone) || isKnownZone(zone)
                     ? CompletableFuture.completedFuture(null)

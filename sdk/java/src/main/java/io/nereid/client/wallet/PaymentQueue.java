@@ -267,7 +267,7 @@ final class PaymentQueue implements Pipeline.Listener {
     observeRead(
         wallet
             .refresher()
-            .refreshAllChannels(Deadline.after(loop, READ_TIMEOUT))
+            .refreshBeforePayment(READ_TIMEOUT)
             .thenCompose(unused -> search)
             .thenRun(() -> lastCompletedRefresh = number));
   }

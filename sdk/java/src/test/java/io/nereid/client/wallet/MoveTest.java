@@ -11,9 +11,14 @@ import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SentResponse;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,48 @@ class MoveTest {
   }
 
   @Test
+  void newStoreFindsPaymentsOfAnAddedZoneWithoutTheLedger() {
+    int zone = cluster.addZone();
+    for (NodeId node : cluster.getTopology().listPeerNames()) {
+      simulation.getHost(node).restart();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    OperatorOrder.Action addition =
+        new OperatorOrder.AddZone(cluster.getZoneKey(zone, 0).getPublicKey(), 50_000);
+    cluster.submitClaim(
+        new OperatorOrder(cluster.getGenesis().computeNetworkId(), zone, addition)
+            .sign(cluster.getOperatorKey()));
+    cluster.waitForLeader(zone);
+    alice.restoreInZone(zone).fund(100).pay(shop, 5, "from the added zone");
+    TestWallet restored = alice.restoreFromKey();
+    assertThat(restored.pay(shop, 5, "from the added zone").duplicate()).isTrue();
+
+    simulation.getHost(NodeId.LEDGER).pause();
+    assertThat(alice.restoreFromKey().pay(shop, 5, "from the added zone").duplicate()).isTrue();
+    assertPaysWithoutDelay(shop.restoreFromKey(), alice);
+  }
+
+  @Test
+  void newStoreSendsNoRequestToTheLedger() {
+    TestWallet restored = alice.restoreFromKey();
+    List<SentResponse> responses = new ArrayList<>();
+    simulation.getNetwork().addResponseObserver(responses::add);
+
+    assertPaysWithoutDelay(restored, shop);
+    assertThat(responses)
+        .filteredOn(response -> response.client() == restored.getHost())
+        .extracting(SentResponse::server)
+        .isNotEmpty()
+        .doesNotContain(simulation.getHost(NodeId.LEDGER));
+  }
+
+  @Test
+  void newStoreDoesNotWaitForAnUnregisteredZone() {
+    cluster.listReplicas(cluster.addZone()).forEach(Host::pause);
+    assertPaysWithoutDelay(alice.restoreFromKey(), shop);
+  }
+
+  @Test
   void sealedZoneHasItsOwnErrorAndStillProvesPayments() {
     Receipt received = alice.pay(shop, 70, "rent").toReceipt().orElseThrow();
     TestWallet backup = alice.restoreFromKey();
@@ -93,6 +140,13 @@ class MoveTest {
     alice.join(alice.getCore().exit(TIMEOUT));
     assertThatThrownBy(() -> deposit(alice, "bounces")).hasMessageContaining("has exited");
     assertThat(deposit(alice, "top-up").duplicate()).isTrue();
+  }
+
+  /** The limit is in simulated time, and below the timeout for a silent zone. */
+  private static void assertPaysWithoutDelay(TestWallet payer, TestWallet recipient) {
+    Deadline deadline = Deadline.after(payer.getNetwork().getLoop(), Duration.ofMillis(400));
+    assertThat(payer.pay(recipient, 1, "new").status()).isEqualTo(Status.FINAL);
+    assertThat(deadline.isExpired()).isFalse();
   }
 
   private DepositResult deposit(TestWallet wallet, String reference) {
