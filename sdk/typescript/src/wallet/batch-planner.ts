@@ -1,7 +1,7 @@
 import { computeBalance, mergeTotals } from '../client/channel.js';
 import type { Debit } from '../client/entries.js';
 import { mapConcurrently } from '../concurrency.js';
-import { ReferenceConflictError } from '../errors.js';
+import { describeValue, InputError, ReferenceConflictError } from '../errors.js';
 import { formatAmount } from '../merchant/amounts.js';
 import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
 import { hashInitialState } from '../protocol/hashes.js';
@@ -10,6 +10,7 @@ import { buildTransfer, type UnsignedSubmission } from '../protocol/signing.js';
 import type { PaymentCall } from './payment-call.js';
 import type { PaymentLookup } from './payment-lookup.js';
 import type { AbandonReason } from './payment.js';
+import { findMisdecodedText } from './references.js';
 import { getSequence, type WalletState } from './wallet-state.js';
 
 /** Below the zone's limit of 30 s, which leaves room for a new leader's clock to lag. */
@@ -76,6 +77,11 @@ export class BatchPlanner {
       recipient: request.recipient,
       reference: request.givenReference ?? request.reference,
     }));
+    const misdecodedPayments = candidates.flatMap((call) => {
+      const reference = findMisdecodedText(call.request.reference);
+      return reference === undefined ? [] : [{ call, recipient: call.request.recipient, reference }];
+    });
+    payments.push(...misdecodedPayments);
     const cachedHead = this.#findRecentHead();
     let head = cachedHead;
     let debits: readonly (Debit | undefined)[];
@@ -92,6 +98,12 @@ export class BatchPlanner {
       return debit ? [{ call, debit }] : [];
     });
     const paidCalls = new Set(duplicates.map(({ call }) => call));
+    for (const [index, { call, reference }] of misdecodedPayments.entries()) {
+      const isPossibleRepeat = debits[candidates.length + index]?.amount === call.request.amount;
+      if (!isPossibleRepeat || paidCalls.has(call) || call.mayBePaid()) continue;
+      const message = `${describeValue(call.request.reference)} may have been paid as ${describeValue(reference)}, under a locale that could not read it. Check the history, and use another reference if it is a new payment`;
+      call.reject(new InputError(message, 'reference'));
+    }
     const newCalls = calls.filter((call) => !paidCalls.has(call));
     const refundable = new Map<PaymentCall, bigint>();
     const headSequence = getSequence(head.evidence.state);

@@ -13,7 +13,7 @@ import type { DepositOrder } from '../protocol/ledger-types.js';
 import { hashBytes } from '../protocol/messages.js';
 import { computeDepositId } from '../protocol/signing.js';
 import type { KeyChannels } from './key-channels.js';
-import { checkReference, listSpellings } from './references.js';
+import { checkReference, findMisdecodedText, listSpellings } from './references.js';
 
 export interface DepositParams {
   readonly amount: bigint;
@@ -42,8 +42,9 @@ export async function depositOnce(
   });
   const newOrder = createOrder(zone, checkReference(reference));
   const { zones } = (await ledger.getHead(options)).summary;
+  const spellings = listSpellings(reference).concat(findMisdecodedText(reference) ?? []);
   const candidates = zones.flatMap((_, candidateZone) =>
-    listSpellings(reference).map((spelling) => createOrder(candidateZone, spelling)),
+    spellings.map((spelling) => createOrder(candidateZone, spelling)),
   );
   const [inclusions, exit] = await Promise.all([
     mapConcurrently(candidates, (order) => ledger.hasDeposit(computeDepositId(order), options)),

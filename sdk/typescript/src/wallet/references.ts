@@ -26,6 +26,17 @@ export function listSpellings(reference: string): string[] {
   );
 }
 
+/**
+ * Returns `reference` as release 0.1.0 of the CLI signed it in an ASCII locale, with U+FFFD for each
+ * non-ASCII byte, if that is another valid text. Several references share one such text.
+ */
+export function findMisdecodedText(reference: string): string | undefined {
+  const bytes = utf8Encoder.encode(canonicalizeReference(reference));
+  if (bytes.every((byte) => byte < 0x80)) return undefined;
+  const misdecoded = String.fromCharCode(...Array.from(bytes, (byte) => (byte < 0x80 ? byte : 0xfffd)));
+  return utf8Encoder.encode(misdecoded).length <= MAX_REFERENCE_BYTES ? misdecoded : undefined;
+}
+
 /** Returns the canonical form of `value`, which `codec` must accept. */
 export function checkKeyText(field: string, codec: Codec<string>, value: string): string {
   const canonical = checkField(field, codec, canonicalizeReference(checkField(field, text, value)));

@@ -17,7 +17,9 @@ import {
   TimeoutError,
   VerificationError,
 } from '../../src/index.js';
+import { signInvoice } from '../../src/merchant/invoice.js';
 import { createFetch, FileStore, loadClient, loadKey } from '../../src/node/index.js';
+import { DriverProcess } from '../scenarios/driver-process.js';
 import { TestCluster } from '../support/test-cluster.js';
 import { assertStatus, listEntries, openWallet, runConcurrently } from '../support/test-wallets.js';
 
@@ -42,6 +44,31 @@ function createEditingFetch(
 }
 
 describe('payments', () => {
+  test('a reference that was signed in an ASCII locale is not paid again', async () => {
+    const [key, shopKey] = [SigningKey.generate(), SigningKey.generate()];
+    const payer = await openWallet(cluster, { key, balance: 100n });
+    const shop = await openWallet(cluster, { key: shopKey });
+    // Only Java still signs U+FFFD, for an invoice that carries it.
+    const terms = await shop.createInvoice({ amount: 7n, reference: 'template' });
+    const invoice = await signInvoice(shopKey, { ...terms, reference: 'M\ufffd\ufffdller' });
+    const driver = new DriverProcess('java');
+    try {
+      const device = { client_file: cluster.clientFile, directory: join(cluster.directory, 'ascii-locale') };
+      await driver.call('open', { ...device, seed: key.exportSeed(), zone: 0, clock_offset_millis: 0 });
+      const { status } = await driver.call('pay_invoice', { uri: invoice.uri, timeout_millis: 120_000 });
+      assert.equal(status, 'final');
+    } finally {
+      await driver.kill();
+    }
+
+    const request = { recipient: shop.address, amount: 7n, reference: 'M\u00fcller' };
+    const moved = await openWallet(cluster, { key, zone: 1 });
+    for (const wallet of [payer, await openWallet(cluster, { key }), moved])
+      await assert.rejects(wallet.pay(request), /may have been paid as/);
+    assertStatus(await payer.pay({ ...request, amount: 8n }), 'final');
+    assert.equal((await listEntries(payer.debits)).length, 2);
+  });
+
   test('a reference pays a recipient once, also concurrently and from the key alone', async () => {
     const key = SigningKey.generate();
     const [payer, payee] = await Promise.all([
@@ -264,14 +291,14 @@ describe('merchants', () => {
     await assert.rejects(payer.refund({ receipt }), /the payment went to/);
   });
 
-  test('an expired invoice is not paid', async (context) => {
+  test('an expired invoice is not paid', async () => {
+    const key = SigningKey.generate();
     const [payer, merchant] = await Promise.all([
       openWallet(cluster, { balance: 100n }),
-      openWallet(cluster),
+      openWallet(cluster, { key }),
     ]);
-    const now = context.mock.method(Date, 'now', () => 0);
-    const invoice = await merchant.createInvoice({ amount: 5n, reference: 'order' });
-    now.mock.restore();
+    const terms = await merchant.createInvoice({ amount: 5n, reference: 'order' });
+    const invoice = await signInvoice(key, { ...terms, expiresAt: terms.expiresAt - 7_200_000n });
     assert.equal(describeResult(await payer.payInvoice(invoice.uri)), 'invoice_expired');
   });
 

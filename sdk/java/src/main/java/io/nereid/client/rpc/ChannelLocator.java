@@ -27,7 +27,10 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
     int knownCount = network.getTopology().getZoneCount();
     List<Location> found = new ArrayList<>();
     return forEachZone(
-            network.getTopologyFollower().fetchListedZoneCount(getServerTimeout(deadline)).exceptionally(unused -> knownCount),
+            network
+                .getTopologyFollower()
+                .fetchListedZoneCount(getServerTimeout(deadline))
+                .exceptionally(unused -> knownCount),
             zone ->
                 findChannel(zone, deadline)
                     .thenAccept(it -> it.ifPresent(found::add))

@@ -1,7 +1,6 @@
 package io.nereid.client.wallet;
 
 import io.nereid.client.ZoneSealedException;
-import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.WalletStore;

@@ -38,7 +38,14 @@ class PayoutRerunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"000451,451", "451,000451", "2027-01-05,1/5/2027", "salary,Salary", "wahr,TRUE", "1,VRAI"})
+  @CsvSource({
+    "000451,451",
+    "451,000451",
+    "2027-01-05,1/5/2027",
+    "salary,Salary",
+    "wahr,TRUE",
+    "1,VRAI"
+  })
   void rewrittenReferenceStopsTheRun(String paid, String rewritten) throws IOException {
     runPayout(employer, "@,1.00," + paid);
 
