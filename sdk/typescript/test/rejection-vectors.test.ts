@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import {
+  ApiError,
   AuditProof,
   Genesis,
   type Json,
@@ -69,6 +70,37 @@ test('a status that the known head does not allow is checked against a new head'
   );
   await verifier.verifyStateRecord(StateRecord.fromJson(vector?.evidence));
   assert.equal(heads.length, 0);
+});
+
+test("a watchtower's old head does not make evidence forged", async () => {
+  const vector = evidence.cases.find(({ name }) => name === 'status RECLAIMED to zone 1 at reclaimed');
+  const record = StateRecord.fromJson(vector?.evidence);
+  const { header } = record.state.debit.inclusion.block;
+  const nodes = ['ledger', 'watchtower-0', 'zone-0-0', 'zone-1-0'].map((name) => ({
+    name,
+    url: 'http://127.0.0.1:26000',
+  }));
+  const { verifier } = new Nereid(
+    {
+      genesis: evidence.genesis,
+      topology: { nodes, zone_watchtowers: [['watchtower-0'], ['watchtower-0']] },
+    },
+    {
+      fetch: (url) =>
+        Promise.resolve(
+          url.endsWith('?consistency=current')
+            ? Response.json(
+                { code: 'not_found', message: 'no ledger', outcome_known: true, retry_after_millis: 0 },
+                { status: 404 },
+              )
+            : Response.json(evidence.heads.sender_live),
+        ),
+    },
+  );
+
+  await assert.rejects(verifier.verifyStateRecord(record), ApiError);
+  Object.assign(header, { generation: 1 });
+  await assert.rejects(verifier.verifyStateRecord(record), ApiError);
 });
 
 test('parseInvoice rejects a merchant that is a ledger account, as Java does', async () => {

@@ -1,6 +1,7 @@
 import { InputError, ZoneSealedError } from '../errors.js';
 import { type Genesis, LedgerHead } from '../protocol/ledger-types.js';
 import { Verifier } from '../protocol/verifier.js';
+import type { FetchLedgerHead } from '../protocol/zone-keys.js';
 import { type CallOptions, ignoreTimeout, runWithDeadline, sleep } from './deadline.js';
 import type { Fetch } from './http.js';
 import { NetworkClock } from './network-clock.js';
@@ -72,8 +73,10 @@ export class Network {
     this.ledger = createPublicGroup('ledger');
     this.watchtowers = createPublicGroup('watchtower-');
     this.#headSources = createPublicGroup('ledger', 'watchtower-');
-    this.verifier = new Verifier(genesis, () => this.fetchHead());
-    this.answerVerifier = new Verifier(genesis, () => this.fetchHead(), { refreshesInBackground: true });
+    const fetchHead: FetchLedgerHead = (consistency) =>
+      consistency ? this.fetchHead(undefined, this.ledger, `?consistency=${consistency}`) : this.fetchHead();
+    this.verifier = new Verifier(genesis, fetchHead);
+    this.answerVerifier = new Verifier(genesis, fetchHead, { refreshesInBackground: true });
   }
 
   get streamIdleMillis(): number {
@@ -104,9 +107,10 @@ export class Network {
   async fetchHead(
     options: CallOptions = { timeoutMillis: HEAD_TIMEOUT_MILLIS },
     nodes = this.#headSources,
+    query = '',
   ): Promise<LedgerHead> {
     const head = await this.runCall(options, (signal) =>
-      nodes.fetchJson(LedgerHead, { path: '/v1/ledger/head', signal }),
+      nodes.fetchJson(LedgerHead, { path: `/v1/ledger/head${query}`, signal }),
     );
     await Promise.all([this.verifier.verifyLedgerHead(head), this.answerVerifier.verifyLedgerHead(head)]);
     if (head.signedHeader.header.height > (this.#head?.signedHeader.header.height ?? -1n)) this.#head = head;

@@ -40,7 +40,7 @@ import {
 } from './hashes.js';
 import type { AuditProof, Genesis, LedgerHead } from './ledger-types.js';
 import { encodeMessage, hashBytes, Tag } from './messages.js';
-import { type RefreshOptions, ZoneKeys } from './zone-keys.js';
+import { type FetchLedgerHead, type RefreshOptions, ZoneKeys } from './zone-keys.js';
 
 /** Verifies evidence against a genesis. Each method rejects with a `VerificationError`. */
 export class Verifier {
@@ -56,7 +56,7 @@ export class Verifier {
    * Without `fetchLedgerHead` the verifier is offline: it knows the genesis keys and those of the
    * heads passed to `verifyLedgerHead`.
    */
-  constructor(genesis: Genesis, fetchLedgerHead?: () => Promise<LedgerHead>, options?: RefreshOptions) {
+  constructor(genesis: Genesis, fetchLedgerHead?: FetchLedgerHead, options?: RefreshOptions) {
     this.#zoneKeys = new ZoneKeys(genesis, fetchLedgerHead, options);
     this.networkId = this.#zoneKeys.networkId;
     this.#blockIntervalMillis = genesis.blockIntervalMillis;

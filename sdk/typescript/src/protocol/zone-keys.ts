@@ -14,6 +14,9 @@ import { encodeMessage, hashMessage, Tag } from './messages.js';
 
 const REFRESH_INTERVAL_MILLIS = 60_000;
 
+/** A head may be a watchtower's old one, unless `consistency` is `current`. */
+export type FetchLedgerHead = (consistency?: 'current') => Promise<LedgerHead>;
+
 export interface RefreshOptions {
   /** Never waits for a head while the key is known, and fetches none in the first minute. */
   readonly refreshesInBackground?: boolean;
@@ -26,11 +29,11 @@ export class ZoneKeys {
   #accounts: readonly ZoneAccount[] = [];
   #ledgerHeight = -1n;
   #refreshedAt: number;
-  #refresh: Promise<void> | undefined;
+  readonly #refreshes = new Map<'current' | undefined, Promise<void> | undefined>();
 
   constructor(
     private readonly genesis: Genesis,
-    private readonly fetchLedgerHead?: () => Promise<LedgerHead>,
+    private readonly fetchLedgerHead?: FetchLedgerHead,
     private readonly options: RefreshOptions = {},
   ) {
     this.#refreshedAt = options.refreshesInBackground ? Date.now() : -Infinity;
@@ -79,17 +82,19 @@ export class ZoneKeys {
     isConfirmed: (accounts: readonly ZoneAccount[]) => boolean,
     problem: string,
   ): Promise<void> {
-    if (!isConfirmed(this.#accounts)) await this.#refreshHead();
+    await this.#refreshUntil(() => isConfirmed(this.#accounts));
     requireEvidence(isConfirmed(this.#accounts), problem);
   }
 
   /** Returns the key that must have signed `header`, or throws if no key is valid at its height. */
   async findKey({ zone, generation, height }: BlockHeader): Promise<Hex> {
-    const isUnknown = this.#keysByZone[zone]?.[generation] === undefined;
-    if (this.fetchLedgerHead && (isUnknown || Date.now() - this.#refreshedAt > REFRESH_INTERVAL_MILLIS)) {
+    const isKnown = () => this.#keysByZone[zone]?.[generation] !== undefined;
+    if (!isKnown()) {
+      await this.#refreshUntil(isKnown);
+    } else if (Date.now() - this.#refreshedAt > REFRESH_INTERVAL_MILLIS) {
       // Known keys stay usable while no node serves a ledger head.
-      const refresh = isUnknown ? this.#refreshHead() : this.#refreshHead().catch(() => undefined);
-      if (isUnknown || !this.options.refreshesInBackground) await refresh;
+      const refresh = this.#refreshHead().catch(() => undefined);
+      if (!this.options.refreshesInBackground) await refresh;
     }
     const [current, ...successors] = this.#keysByZone[zone]?.slice(generation) ?? [];
     requireEvidence(current !== undefined, `zone ${zone} has no known key of generation ${generation}`);
@@ -100,13 +105,23 @@ export class ZoneKeys {
     return current.key;
   }
 
+  /** Any node's head can confirm evidence, but only the ledger's own head can reject it. */
+  async #refreshUntil(isConfirmed: () => boolean): Promise<void> {
+    if (!isConfirmed()) await this.#refreshHead();
+    if (!isConfirmed()) await this.#refreshHead('current');
+  }
+
   /** Concurrent callers share one request. */
-  async #refreshHead(): Promise<void> {
-    await (this.#refresh ??= this.fetchLedgerHead?.()
-      .then((head) => this.verifyLedgerHead(head))
-      .finally(() => {
-        this.#refreshedAt = Date.now();
-        this.#refresh = undefined;
-      }));
+  async #refreshHead(consistency?: 'current'): Promise<void> {
+    const refresh =
+      this.#refreshes.get(consistency) ??
+      this.fetchLedgerHead?.(consistency)
+        .then((head) => this.verifyLedgerHead(head))
+        .finally(() => {
+          this.#refreshedAt = Date.now();
+          this.#refreshes.delete(consistency);
+        });
+    this.#refreshes.set(consistency, refresh);
+    await refresh;
   }
 }
