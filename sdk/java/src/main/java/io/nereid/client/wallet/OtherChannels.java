@@ -9,6 +9,7 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
 import io.nereid.client.store.WalletStore.OtherChannel;
+import io.nereid.protocol.api.ErrorCode;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** Indexes the payments that the wallet's key made in other zones, so that a move repeats none. */
 final class OtherChannels {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final NetworkClient network;
   private final ReadCredentials owner;
@@ -44,8 +46,22 @@ final class OtherChannels {
     return searchZones(deadline).exceptionally(unused -> null);
   }
 
-  /** Indexes each open channel up to its head. A new store first searches for them. */
+  /**
+   * Indexes each open channel up to its head. A new store first searches for them. Each source gets
+   * only a few seconds, so an attempt that no source answers is repeated until {@code deadline}.
+   */
   CompletableFuture<Void> indexOpenChannels(Deadline deadline) {
+    return attemptIndexing(deadline)
+        .exceptionallyCompose(
+            failure ->
+                Futures.hasCode(failure, ErrorCode.UNAVAILABLE)
+                        && deadline.getRemaining().compareTo(RETRY_DELAY) > 0
+                    ? Futures.delay(network.getLoop(), RETRY_DELAY)
+                        .thenCompose(unused -> indexOpenChannels(deadline))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> attemptIndexing(Deadline deadline) {
     return (store.hasSearchedZones()
             ? CompletableFuture.<Void>completedFuture(null)
             : searchZones(deadline))

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +104,20 @@ class MoveTest {
   void newStoreDoesNotWaitForAnUnregisteredZone() {
     cluster.listReplicas(cluster.addZone()).forEach(Host::pause);
     assertPaysWithoutDelay(alice.restoreFromKey(), shop);
+  }
+
+  @Test
+  void lookupFromANewStoreOutlastsAStallOfEveryServer() {
+    TestWallet restored = alice.restoreFromKey();
+    List<Host> servers =
+        cluster.getTopology().listPeerNames().stream().map(simulation::getHost).toList();
+    servers.forEach(Host::pause);
+    CompletableFuture<PaymentLookup> lookup =
+        restored.getCore().getPayment(shop.getAddress(), "unpaid", Duration.ofMinutes(1));
+    simulation.runFor(Duration.ofSeconds(20));
+    servers.forEach(Host::resume);
+
+    assertThat(restored.join(lookup).reason()).isEqualTo(AbandonReason.NOT_FOUND);
   }
 
   @Test
