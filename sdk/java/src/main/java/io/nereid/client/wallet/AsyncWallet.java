@@ -254,17 +254,36 @@ public final class AsyncWallet implements AutoCloseable {
                         unused -> createBalance(view).excludeExitPayout(network.getLedger())));
   }
 
-  /** Like {@link #refreshEvidence}, and finds the channel's exit and the key's other channels. */
+  /** Stores the latest state and credit, and finds the channel's exit and the key's other channels. */
   public CompletableFuture<EvidenceSource> restoreFromNetwork(Duration timeout) {
     CompletableFuture<?> channels =
         context.otherChannels().discoverChannels(createDeadline(timeout));
     CompletableFuture<?> exit = Futures.emptyOn(ErrorCode.UNAVAILABLE, getExitStatus(timeout));
-    return refreshEvidence(timeout)
+    return refreshLatestEvidence(timeout)
         .thenCombine(CompletableFuture.allOf(channels, exit), (source, unused) -> source);
   }
 
-  /** Stores the latest evidence of the zone or, if it is silent, of the watchtowers. */
+  /**
+   * Stores the latest evidence of the zone or, if it is silent, of the watchtowers. If the zone and
+   * the ledger answer, it also stores the earlier credits that an exit from a lost zone needs.
+   */
   public CompletableFuture<EvidenceSource> refreshEvidence(Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    return refreshLatestEvidence(timeout)
+        .thenCompose(
+            source -> {
+              Optional<Long> booksHeight = findBooksHeight();
+              if (source != EvidenceSource.ZONE || booksHeight.isEmpty()) {
+                return CompletableFuture.completedFuture(source);
+              }
+              return Futures.emptyOn(
+                      ErrorCode.UNAVAILABLE,
+                      refresher.storeCreditsAboveBooks(booksHeight.get(), deadline).thenApply(unused -> true))
+                  .thenApply(unused -> source);
+            });
+  }
+
+  private CompletableFuture<EvidenceSource> refreshLatestEvidence(Duration timeout) {
     // The head tells which credits an export can leave out.
     CompletableFuture<?> head =
         network
@@ -276,19 +295,20 @@ public final class AsyncWallet implements AutoCloseable {
         .thenCombine(head, (source, unused) -> source);
   }
 
-  public EvidenceBackup exportEvidence() {
-    long booksHeight =
-        network
+  private Optional<Long> findBooksHeight() {
+    return network
             .getVerifier()
             .findHead()
             .filter(head -> head.hasZone(getAddress().zone()))
-            .map(head -> head.getZone(getAddress().zone()).booksHeight())
-            .orElse(0L);
+            .map(head -> head.getZone(getAddress().zone()).booksHeight());
+  }
+
+  public EvidenceBackup exportEvidence() {
     return EvidenceBackup.create(
         network.getNetworkId(),
         getAddress(),
         store.getEvidence().state(),
-        store.getCredits().listForExit(booksHeight));
+        store.getCredits().listForExit(findBooksHeight().orElse(0L)));
   }
 
   /** Verifies {@code backup}, and keeps each part that the store lacks. */

@@ -1,14 +1,18 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.StoredCredits;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
+import io.nereid.protocol.evidence.CreditRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +107,30 @@ final class ChannelRefresher {
     return storeEvidence(zoneReader.getEvidence(share))
         .thenCombine(zoneReader.getView(share), (unused, view) -> EvidenceSource.ZONE)
         .exceptionallyCompose(unused -> refreshFromWatchtowers(deadline.clamp(share)));
+  }
+
+  /**
+   * Stores the zone's newest credit at or below {@code booksHeight} and all later ones, without
+   * which an exit from a lost zone cannot add deliveries. It stores none if they exceed one page.
+   */
+  CompletableFuture<?> storeCreditsAboveBooks(long booksHeight, Deadline deadline) {
+    CreditRecord latest = store.getCredits().getLatest();
+    if (latest == null || StoredCredits.getHeight(latest) <= booksHeight) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ChainSearch<CreditRecord> search = new ChainSearch<>(zoneReader, Chain.CREDITS);
+    CompletableFuture<List<CreditRecord>> earlierCredits =
+        search
+            .findFirst(credit -> StoredCredits.getHeight(credit) > booksHeight, deadline)
+            .thenCompose(
+                firstAboveBooks -> {
+                  long from = Math.max(1, firstAboveBooks - 1);
+                  long count = latest.getCreditSequence() - from;
+                  return count < 1 || count > ChannelReader.MAX_PAGE_SIZE
+                      ? CompletableFuture.completedFuture(List.<CreditRecord>of())
+                      : search.readRange(from, (int) count, deadline);
+                });
+    return store.commitAfter(earlierCredits, credits -> credits.forEach(store.getCredits()::add));
   }
 
   /** Completes once the verified {@code evidence} is durable. */

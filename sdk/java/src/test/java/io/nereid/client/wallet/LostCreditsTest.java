@@ -103,6 +103,29 @@ class LostCreditsTest {
   }
 
   @Test
+  void exitPaysTheReportedBalanceFromTheNewestCreditAlone() {
+    payCoveredCredits();
+    payAndLoseCountersignatures(() -> {}, shop::getBalance);
+    assertThat(shop.getCore().exportEvidence().listAllCredits()).hasSize(1);
+    assertThat(shop.getCore().getStoredBalance().balance()).isEqualTo(846);
+
+    exitShop();
+    runUntilAfterDeliveries();
+    // The delivery of 77, which no balance has shown, needs the earlier credits.
+    assertBalances(1_000 - 500 - 300 - 40, 1_000 - 1 - 5 - 77, 846, 77);
+  }
+
+  @Test
+  void refreshEvidenceStoresTheCreditsThatADeliveryNeeds() {
+    payCoveredCredits();
+    payAndLoseCountersignatures(() -> {}, () -> shop.join(shop.getCore().refreshEvidence(TIMEOUT)));
+
+    exitShop();
+    runUntilAfterDeliveries();
+    assertBalances(1_000 - 500 - 300 - 40, 1_000 - 1 - 5 - 77, 846 + 77, 0);
+  }
+
+  @Test
   void payeesMoneyStaysInTheSliceUntilItsExit() {
     startChallenger();
     payAndLoseCountersignatures(() -> simulation.runFor(Duration.ofMillis(BLOCK_MILLIS + 50)));
@@ -132,16 +155,26 @@ class LostCreditsTest {
     assertBalances(1_000 - 6, 1_000 - 77, 0, 83);
   }
 
-  /** The shop can read three credits whose countersignatures never reach the payers' zones. */
+  private void payCoveredCredits() {
+    alice.pay(shop, 500, "covered");
+    bob.pay(shop, 1, "covered");
+    runBlocks(8);
+  }
+
   private void payAndLoseCountersignatures(Runnable afterPayment) {
+    payAndLoseCountersignatures(afterPayment, afterPayment);
+  }
+
+  /** The shop can read three credits whose countersignatures never reach the payers' zones. */
+  private void payAndLoseCountersignatures(Runnable afterSecond, Runnable afterThird) {
     blockBooks();
     simulation.getNetwork().partitionOneWay(lostHosts, cluster.listReplicas(1));
     payPending(alice, 300);
     payPending(alice, 40);
-    afterPayment.run();
+    afterSecond.run();
     simulation.getNetwork().partitionOneWay(lostHosts, cluster.listReplicas(2));
     payPending(bob, 5);
-    afterPayment.run();
+    afterThird.run();
     destroyZone();
   }
 
