@@ -277,3 +277,24 @@ With the new scenarios, 5 of 31,600 seeds failed, and after those fixes 5 of 103
 | 3 | Under the first rules a new leader replays the watchtowers' blocks. They were restored from backups meanwhile, and nothing told them what they had lost | The leader announces its released height during the replay. `FirstRulesTest` |
 | 1 | The start waited only for the first zone of a group. The second then lost all its disks before any watchtower had its first block, and signed that height again. No node can tell that from a first start | The start waits for every zone |
 | 1 | Faults stopped the ledger so often that the fallback needed more than 12 rounds | Such runs get 24, which suffices if the ledger runs only between rounds |
+
+## A verdict that a lagging watchtower contradicted
+
+One of the next 100,800 seeds failed: in seed 50005382, `WalletVerdicts` found no state for four final payments. The check was wrong. It named the zone's replicas but used a stale reader,
+which prefers gateways, and a gateway sends `consistency=stale` to a watchtower. A replay on the same build with extra reads showed it:
+
+| Source | Head sequence |
+| --- | --- |
+| The check's read | 29 |
+| The three watchtowers, stale | 33, 29, 33 |
+| The watchtowers, current | 33 |
+| The zone | 33 |
+
+With the zone's chain every verdict agreed. The check now reads a live zone linearizably. That is stricter, since a lagging watchtower could also hide the state of a payment that was reported as abandoned.
+
+## Credits that a wallet has not read
+
+`all_disks_lost` imports each owner's whole credit chain, which hid that `refreshEvidence` stored only the newest credit. That credit pays every reported balance, but if it is above the frozen books the ledger cannot add
+a delivery to it: `LostCreditsTest` pays 846 of 923. `refreshEvidence` now also stores the covered credit and the later ones. A balance and `synchronize` do not, because they would then wait for the ledger.
+
+The TypeScript SDK also called evidence forged on a watchtower's old head, and now asks the ledger first. Its exit already submitted each proof until a block included it.

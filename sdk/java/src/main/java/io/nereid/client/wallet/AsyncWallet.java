@@ -254,7 +254,9 @@ public final class AsyncWallet implements AutoCloseable {
                         unused -> createBalance(view).excludeExitPayout(network.getLedger())));
   }
 
-  /** Stores the latest state and credit, and finds the channel's exit and the key's other channels. */
+  /**
+   * Stores the latest state and credit, and finds the channel's exit and the key's other channels.
+   */
   public CompletableFuture<EvidenceSource> restoreFromNetwork(Duration timeout) {
     CompletableFuture<?> channels =
         context.otherChannels().discoverChannels(createDeadline(timeout));
@@ -278,7 +280,9 @@ public final class AsyncWallet implements AutoCloseable {
               }
               return Futures.emptyOn(
                       ErrorCode.UNAVAILABLE,
-                      refresher.storeCreditsAboveBooks(booksHeight.get(), deadline).thenApply(unused -> true))
+                      refresher
+                          .storeCreditsAboveBooks(booksHeight.get(), deadline)
+                          .thenApply(unused -> true))
                   .thenApply(unused -> source);
             });
   }
@@ -297,10 +301,10 @@ public final class AsyncWallet implements AutoCloseable {
 
   private Optional<Long> findBooksHeight() {
     return network
-            .getVerifier()
-            .findHead()
-            .filter(head -> head.hasZone(getAddress().zone()))
-            .map(head -> head.getZone(getAddress().zone()).booksHeight());
+        .getVerifier()
+        .findHead()
+        .filter(head -> head.hasZone(getAddress().zone()))
+        .map(head -> head.getZone(getAddress().zone()).booksHeight());
   }
 
   public EvidenceBackup exportEvidence() {

@@ -5,7 +5,6 @@ import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
-import io.nereid.client.rpc.ServerGroup;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -301,7 +300,7 @@ final class HealedPhase {
       if (channel.zone() != zone || account.isSealed()) {
         continue;
       }
-      ChannelReader reader = createReader(channel, network.getZone(zone).getReplicas());
+      ChannelReader reader = createZoneReader(channel);
       ChannelView view =
           cluster
               .await(Futures.emptyOn(ErrorCode.UNAVAILABLE, reader.getView(TIMEOUT)))
@@ -323,11 +322,10 @@ final class HealedPhase {
   /** Reads from the zone unless it is sealed, since one of its watchtowers may lag. */
   private List<StateRecord> readStates(Address channel, LedgerHead head) {
     int zone = channel.zone();
-    ServerGroup servers =
+    ChannelReader reader =
         head.getZone(zone).isSealed()
-            ? network.getWatchtowers(zone)
-            : network.getZone(zone).getReplicas();
-    ChannelReader reader = createReader(channel, servers);
+            ? network.createStaleReader(getCredentials(channel), network.getWatchtowers(zone))
+            : createZoneReader(channel);
     List<StateRecord> records = new ArrayList<>();
     Chain.Page<StateRecord> page;
     do {
@@ -340,8 +338,12 @@ final class HealedPhase {
     return records;
   }
 
-  private ChannelReader createReader(Address channel, ServerGroup servers) {
-    return network.createStaleReader(
-        ReadCredentials.ofOwner(channel.zone(), wallets.getKey(channel)), servers);
+  private ChannelReader createZoneReader(Address channel) {
+    return network.createReader(
+        getCredentials(channel), network.getZone(channel.zone()).getServers());
+  }
+
+  private ReadCredentials getCredentials(Address channel) {
+    return ReadCredentials.ofOwner(channel.zone(), wallets.getKey(channel));
   }
 }
