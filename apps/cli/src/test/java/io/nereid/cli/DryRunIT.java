@@ -54,7 +54,13 @@ class DryRunIT {
     argumentsByCommand.put("replace", List.of("server-1"));
     argumentsByCommand.put("restart", List.of("--command", "touch " + rows + ".restarted"));
     argumentsByCommand.put("declare-lost", List.of("watchtower-0", "--force"));
-    assertThat(argumentsByCommand.keySet())
+    argumentsByCommand.put("add-zone", List.of("1", "--on=server-0,server-1,server-2"));
+    argumentsByCommand.put("add-watchtower", List.of(host, "--http-port=8"));
+    argumentsByCommand.put("grant-support", List.of("second", "--output=" + rows + ".second"));
+    argumentsByCommand.put("revoke-support", List.of("first"));
+    runOperator(0, "grant-support", List.of("first", "--output=" + rows + ".first"));
+    // AddZoneIT has the dry run of register-zone, which needs a running added zone.
+    assertThat(Stream.concat(argumentsByCommand.keySet().stream(), Stream.of("register-zone")))
         .containsExactlyInAnyOrderElementsOf(
             new CommandLine(new OperatorCommand()).getSubcommands().keySet());
     List<Object> before = readState();

@@ -181,6 +181,8 @@ class ZoneOperatorTest {
 
   /** Starts a countdown by a close request, which the paused zone leaves for {@code blockCount}. */
   private void pauseZoneDuringCountdown(int blockCount) {
+    // A new store's first payment searches every zone for its key's earlier payments.
+    cluster.await(carol.pay(new Payment(alice.getAddress(), DEPOSIT, "unfunded"), TIMEOUT));
     cluster.listReplicas(0).forEach(Host::pause);
     Payment refund = new Payment(alice.getAddress(), 1, "refund");
     PaymentResult pending = cluster.await(carol.pay(refund, Duration.ofSeconds(3)));
