@@ -36,3 +36,14 @@ The guess was that ZGC would halve the p99, as one earlier run had suggested. It
 
 A comparison of the two builds and ZGC on separate machines had a median of about 100 ms for all three. The servers' data was on loop devices, and one server
 reported a mean service time of 36 ms. An attempt before it had filled the watchtowers' 8 GiB disks: funding 12.4 million channels alone writes 7.8 GiB to each.
+
+## Gain
+
+Three alternating runs of the one-machine batching command, with all changes of this entry, a last-in-first-out worker pool and smaller checkpoint slices. They were not measured singly.
+
+| Build | p50, ms | p99, ms | CPU a payment, µs | Peak memory of a watchtower, MiB |
+| --- | --- | --- | --- | --- |
+| Before | 53, 34, 36 | 118, 69, 85 | 563, 535, 545 | 693 to 1,036 |
+| After | 35, 31, 30 | 74, 69, 66 | 551, 520, 515 | 1,785 to 1,844 |
+
+The ranges overlap, so the gain is not proven, and it is far smaller than the collector's share of the profile had suggested.

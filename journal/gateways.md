@@ -129,3 +129,12 @@ start. A later build with ZGC and 4 GiB heaps had 36 and 74 ms, warm. The runs d
 
 The one-machine batching command of [the performance page](../docs/performance.md) ran on 03deea7 and 70a908f alternately. The release had a p99 of
 197, 185 and 688 ms at 738, 750 and 704 µs a payment. Groups had 75, 82 and 85 ms at 541, 548 and 564 µs.
+
+## At full size again
+
+After these changes, 16 gateway machines of 4 cores and 18 generators ran 12.4 million channels with 400,000 merchants listening.
+
+- **30,000 a second** still collapsed, to about 8,000. On a gateway machine the three processes took 1.6 cores, the tunnel and the kernel 1.7, and other tenants 0.6.
+  The zone servers took one core each and decided a payment in 29 to 36 ms. Letting connections wait in the kernel did not prevent this collapse.
+- **20,000 a second** reached about 18,500. Three generators spent 6.5 to 10 ms of CPU a visit, against 2.2 for the fastest, and 7.5% of the payments were misses.
+  Whether their hosts or their gateways were slow is not known. One final payment was never verified by its merchant.

@@ -41,3 +41,15 @@ the runs that passed.
 | `slow-server --zones 8 --gateways 1` | Failed its 75 ms: p99 was 130, 78, 85 and 80 ms under the four faults, and 603, 46, 60 and 66 ms just before them. Each leader moved once |
 | The same, at a load average that rose from 30 to over 200 | Passed for the server (50 and 57 ms), and failed for the watchtower (126 and 82 ms, from 37 and 65). Whether the slow watchtower or the other jobs caused that is not known |
 | `stale-file --zones 4 --servers 3 --gateways 1 --rate 100` | Passed in 37 minutes: 13 kinds of file, 208 faults, as many key rotations, 16 rebuilds and 216,749 final payments. The totals file did not exist yet when it listed the kinds; it now waits for it |
+
+## Power loss with groups
+
+48 zones on nine servers and three watchtowers, each on its own machine, took 4,000 payments a second for 120 s under `chaos --scenario external`. Power losses dropped the
+unsynced writes of one server, all watchtowers with the ledger, all servers, one watchtower, and then all twelve machines. 476,561 payments became final, 2,894 expired, and
+the history checker found no violation.
+
+## A model-labelled check of the promises
+
+A model that had not written the code recorded its own client's requests and answers in two runs of 215 s and 119 s. They killed, paused and restored servers, gateways,
+watchtowers and the ledger, and added a zone. All 11,396 receipts verified, balances and streams matched them, and eight exits were paid exactly. It made no partition.
+It found one stall: a follower that is stopped just after its leader died tells only that leader of its clean shutdown, and then waits for it.
