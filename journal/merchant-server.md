@@ -73,3 +73,24 @@ These runs shared 32 cores with other work, so they rank nothing. Each recorded 
 | The same with the invoice stage and automatic plans | 160-320 | p50 96 ms, p99 504 ms | | | |
 
 The refunds' 1.2 s is not explained. PostgreSQL ran at a lower CPU priority than the other processes in the first two runs.
+
+## Old against new on a dedicated machine
+
+Commits 266805a1 (old) and e13ac179 (new) ran alternately on a 32-core AMD EPYC virtual machine that ran nothing else. Each cell lists three runs, in order, of
+`./nereid bench merchant --warm-up 25s --duration 14s --payout-rows 200000 --backlog 200000 --history 500000`. All six recorded each order once.
+
+| Measure | Old | New |
+| --- | --- | --- |
+| Receipt to commit before the kill, p50 in ms | 24, 17, 17 | 19, 20, 21 |
+| The same, p99 in ms | 91, 29, 39 | 36, 41, 44 |
+| p99 with the takeover, in ms | 326, 249, 83 | 95, 145, 306 |
+| Payout, in s | 35.4, 28.0, 29.1 | 27.5, 27.8, 29.4 |
+| Refunds, p99 in ms | 164, 107, 113 | 109, 107, 119 |
+| Restart to the first commit, in s | 2.8, 2.1, 2.5 | 2.3, 2.4, 2.4 |
+| Catch-up, in payments a second | 17,763, 29,216, 28,051 | 47,800, 44,877, 44,507 |
+| CPU time of the whole run, in s | 1,154, 994, 1,013 | 1,064, 1,085, 1,100 |
+
+Only the catch-up improved beyond the old range: its median is 1.6 times as high. The commits differ in more than the merchant server, so the gain of each change is not known.
+
+The first old run waited 8 s for the host's CPUs, and the others at most 2 s. Against the other two old runs, the new p50 is 2 to 4 ms higher and the CPU time about 8% higher.
+The invoice stage's extra commit may explain the latency, but was not measured alone. Refunds stayed near 110 ms, so the 1.2 s above did not recur.
