@@ -52,18 +52,23 @@ export class KeyChannels {
     );
   }
 
-  /** Returns the zones besides `ownZone` in which the key has a channel. The ledger answers for a silent one. */
-  async findUsedZones(ownZone: number, signal: AbortSignal): Promise<number[]> {
+  /**
+   * Returns the zones besides `ownZone` in which the key has a channel, and those for which that is
+   * unknown. A channel may have payments and no exit, so the lack of an exit counts only after a seal.
+   */
+  async searchZones(ownZone: number, signal: AbortSignal) {
     const zones = (await this.network.listZones(signal)).filter((zone) => zone !== ownZone);
     const channels = await this.fetchEvidence(zones, signal);
     const isUsed = await mapConcurrently([...zones.entries()], async ([index, zone]) => {
       const evidence = channels[index];
       if (evidence) return evidence.credit !== undefined;
-      return (
-        (await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal })) !== undefined
-      );
+      if (await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal })) return true;
+      return (await this.network.isSealed(zone, { signal })) ? false : undefined;
     });
-    return zones.filter((_, index) => isUsed[index]);
+    return {
+      usedZones: zones.filter((_, index) => isUsed[index]),
+      unknownZones: zones.filter((_, index) => isUsed[index] === undefined),
+    };
   }
 
   /** Returns the debit that paid `payment` from one of `zones`. It waits for a zone unless that is lost. */

@@ -28,6 +28,8 @@ export interface Lookup {
 /** Finds out which payments the key has made. It only reads. */
 export class PaymentLookup {
   readonly index: DebitIndex;
+  /** Names the zones that block the first search for the key's other channels. */
+  searchFailure: TimeoutError | undefined;
 
   constructor(
     private readonly channel: Channel,
@@ -107,7 +109,7 @@ export class PaymentLookup {
       const record = (await proof) ?? (await this.#findStoredRecord(key));
       if (record) return describeRecord(record, true);
       if (cause instanceof ZoneSealedError && this.state.attempts.listSent(key).length === 0) throw cause;
-      return { ...payment, status: 'unknown', cause };
+      return { ...payment, status: 'unknown', cause: this.searchFailure ?? cause };
     }
   }
 
@@ -170,10 +172,16 @@ export class PaymentLookup {
     payments: readonly PaymentKey[],
     signal: AbortSignal,
   ): Promise<(Debit | undefined)[]> {
-    if (payments.length > 0 && !this.state.earlierZones) {
+    while (payments.length > 0 && !this.state.earlierZones) {
       const { zone } = parseAddress(this.state.address);
-      await this.state.addEarlierZones(await this.keyChannels.findUsedZones(zone, signal));
+      const { usedZones, unknownZones } = await this.keyChannels.searchZones(zone, signal);
+      if (unknownZones.length === 0) await this.state.addEarlierZones(usedZones);
+      else
+        this.searchFailure = new TimeoutError(
+          `cannot search for the key's earlier payments: the watchtowers of zone ${unknownZones.join(', ')} do not answer`,
+        );
     }
+    if (this.state.earlierZones) this.searchFailure = undefined;
     const zones = this.state.earlierZones ?? [];
     return mapConcurrently(zones.length > 0 ? payments : [], (payment) =>
       this.keyChannels.findDebit(zones, payment, signal),

@@ -60,7 +60,7 @@ export class PaymentQueue {
     this.#planner = new BatchPlanner(state, lookup, network.genesis.currency);
     this.#callContext = {
       attempts: state.attempts,
-      getLastFailure: () => this.#replicas.lastFailure,
+      getLastFailure: () => this.#replicas.lastFailure ?? lookup.searchFailure,
       onSettled: (call) => {
         this.#unsettledCalls.delete(call);
         // A response that is about to end gets the time to do so, which keeps its connection reusable.

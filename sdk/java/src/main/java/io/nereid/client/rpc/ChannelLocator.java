@@ -1,5 +1,7 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.SigningKey;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,11 +96,25 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
                         evidence ->
                             Optional.of(new Location(zone, network.getSeals().isSealed(zone)))
                                 .filter(ignored -> evidence.credit() != null)))
-        .exceptionallyCompose(
-            unused ->
-                network
-                    .getLedger()
-                    .findExit(owner.channel(), timeout)
-                    .thenApply(exit -> exit.map(ignored -> new Location(zone, true))));
+        .exceptionallyCompose(unused -> queryLedger(owner, timeout));
+  }
+
+  /** A channel may have payments and no exit, so an empty result requires a sealed zone. */
+  private CompletableFuture<Optional<Location>> queryLedger(
+      ReadCredentials owner, Duration timeout) {
+    int zone = owner.channel().zone();
+    return Futures.emptyOn(
+            ErrorCode.UNAVAILABLE, network.getLedger().findExit(owner.channel(), timeout))
+        .thenCombine(
+            network.getSeals().checkSeal(zone, timeout),
+            (response, isSealed) -> {
+              if (response.isEmpty() || (response.get().isEmpty() && !isSealed)) {
+                throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot search for the key's earlier payments: zone %d and its watchtowers do not answer"
+                        .formatted(zone));
+              }
+              return response.get().map(unused -> new Location(zone, true));
+            });
   }
 }

@@ -121,6 +121,34 @@ class MoveTest {
   }
 
   @Test
+  void newStoreSignsNothingWhileAnUnsealedZoneAndItsWatchtowersAreSilent() {
+    TestWallet moved = alice.restoreInZone(1);
+    shop.pay(moved, 100, "loan");
+    List<Host> servers = new ArrayList<>(cluster.listReplicas(0));
+    servers.addAll(cluster.listWatchtowers(0));
+    simulation.getNetwork().partitionOneWay(servers, List.of(moved.getHost()));
+
+    PaymentResult result = moved.pay(shop, 70, "rent");
+    assertThat(result.status()).isEqualTo(Status.NOT_SENT);
+    assertThat(result.toString()).contains("zone 0 and its watchtowers");
+    PaymentLookup lookup = moved.getPayment(shop, "rent");
+    assertThat(lookup.status()).isEqualTo(Status.UNKNOWN);
+    assertThat(lookup.toString()).contains("zone 0 and its watchtowers");
+    assertThat(moved.getCore().getStoredBalance().balance()).isEqualTo(100);
+  }
+
+  @Test
+  void newStorePaysOnceTheSilentZoneIsSealed() {
+    sealZoneOfAlice();
+    TestWallet restored = shop.restoreFromKey();
+    simulation
+        .getNetwork()
+        .partitionOneWay(cluster.listWatchtowers(0), List.of(restored.getHost()));
+
+    assertThat(restored.pay(new TestWallet(cluster, 1), 1, "new").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void sealedZoneHasItsOwnErrorAndStillProvesPayments() {
     Receipt received = alice.pay(shop, 70, "rent").toReceipt().orElseThrow();
     TestWallet backup = alice.restoreFromKey();
