@@ -59,6 +59,9 @@ final class LastBooks extends CrowdScenario {
     run.recordMeasurement("last_blocks", countSingleCopies(run));
     long lastHeight = Zones.readArchiveHeads(run, ZONE).getFirst().storedHeight();
 
+    // Both peers' attestations could otherwise reach the ledger first, and rightly end the chain
+    // below blocks that were never released.
+    run.getProxies().partitionNodes(peers.subList(0, 1), List.of(NodeId.LEDGER));
     owners.fileClaims(exits);
     ledger.waitUntil(
         "the last books", ledger.getWindow(), it -> it.getZone(ZONE).booksHeight() >= lastHeight);
@@ -67,6 +70,8 @@ final class LastBooks extends CrowdScenario {
         "StoreThenRelease",
         "the books of block " + lastHeight + " settled before the seal");
     Zones.destroyNodes(run, holder);
+    run.getProxies().healAll();
+    run.getProxies().partitionNodes(peers, holder);
     run.getCluster().start(holder.getFirst());
     run.waitUntilListening(holder);
     Waits.waitUntil(
