@@ -57,6 +57,10 @@ now withholds an overpayment until it has released the blocks up to the ledger's
 The scenario `last-books` runs the table's first row under load, with the full history checker. In one run, 5 blocks were on one watchtower, its peers fetched
 them from the ledger, and all 66 exits were paid exactly. With that download disabled, the peers never released them and the scenario failed.
 
+One peer is now partitioned from the ledger until the claim, since two earlier attestations correctly void the blocks. A first version then healed every partition for an instant.
+A model-labelled review noted that the proxies could deliver the buffered blocks, in place of the ledger. That was not observed: with the download disabled, that version failed
+in both runs. Only the ledger's link heals now, and the scenario still fails without the download.
+
 ## Changed checks
 
 `StoreThenRelease` now counts the ledger's disk as a copy. It searches for the block's signature, which the ledger's own log does not hold, so

@@ -70,8 +70,8 @@ final class LastBooks extends CrowdScenario {
         "StoreThenRelease",
         "the books of block " + lastHeight + " settled before the seal");
     Zones.destroyNodes(run, holder);
-    run.getProxies().healAll();
-    run.getProxies().partitionNodes(peers, holder);
+    // The other partitions stay: their proxies may still buffer the replicas' last blocks.
+    run.getProxies().healTraffic(peers, List.of(NodeId.LEDGER));
     run.getCluster().start(holder.getFirst());
     run.waitUntilListening(holder);
     Waits.waitUntil(
