@@ -61,7 +61,7 @@ numeric references. It is refused only if the file's rows differ in length, the 
 
 A list of protected file names would miss backups and other wallets. An output instead replaces only a file that starts like its own kind.
 
-## A check by someone who did not write it
+## A model-labelled review
 
 The old reproductions were run again, this time through a gateway, and the test table was read against the documents.
 
@@ -78,3 +78,6 @@ was already paid. It misses nothing, but blocks a payroll that changes its notat
 
 `till-outage.test.ts` had failed once because a replica's process was gone. Fourteen runs at load averages of 100 to 200 logged no warning, so the
 cause is unknown. A stopped process cannot exit by itself: the replica ended before the pause, or something killed it. The error now includes its log.
+
+The test sent the signal inside `fetch`, whose errors the SDK retries. It now awaits the signal, which distinguishes those two cases. One race remains: the transfer must
+reach zone 0 within 2.5 s of the pause, or the link is down and it is refused. An earlier payment warms that path.

@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { EventEmitter, once } from 'node:events';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { type Fetch, MemoryStore, SigningKey } from '../../src/index.js';
@@ -11,19 +12,24 @@ const cluster = await TestCluster.startDev('--challenge-window', '3600');
 after(() => cluster.stop());
 
 test('a till reports its lost connection, and marks and refunds a late credit', async () => {
-  let pausesAtSubmission = true;
-  const pausingFetch: Fetch = (url, init) => {
+  let pausesAtSubmission = false;
+  const submissions = new EventEmitter();
+  // The SDK would retry an error that `pausingFetch` throws, so the test awaits this too.
+  const pause = once(submissions, 'request').then(() => cluster.signalZone(1, 'SIGSTOP'));
+  const pausingFetch: Fetch = async (url, init) => {
     if (pausesAtSubmission && url.includes('/v1/transfers')) {
-      pausesAtSubmission = false;
-      cluster.signalZone(1, 'SIGSTOP');
+      submissions.emit('request');
+      await pause;
     }
     return fetch(url, init);
   };
   const key = SigningKey.generate();
   const [payer, till] = await Promise.all([
-    openWallet(cluster, { fetch: pausingFetch, balance: 100n }),
+    openWallet(cluster, { fetch: pausingFetch, balance: 101n }),
     openWallet(cluster, { key, zone: 1, balance: 1n }),
   ]);
+  // Zone 0 refuses a transfer to a zone that has been silent for 2.5 s, so the path must be warm.
+  assertStatus(await payer.pay({ recipient: till.address, amount: 1n, reference: 'warm-up' }), 'final');
   const directClient = await loadClient(cluster.clientFile, { useGateways: false });
   const directTill = await directClient.openWallet({ key, zone: 1, store: new MemoryStore() });
   // As in React Native, a response has no stream.
@@ -35,7 +41,7 @@ test('a till reports its lost connection, and marks and refunds a late credit', 
   const streams = [till, directTill, pollingTill].map((wallet) => {
     const states: boolean[] = [];
     const credits = wallet.credits.stream({
-      from: 2n,
+      from: 3n,
       onConnectionChange: ({ isConnected }) => states.push(isConnected),
     });
     return { states, credits, nextCredit: credits.next() };
@@ -48,7 +54,9 @@ test('a till reports its lost connection, and marks and refunds a late credit', 
   const invoice = await till.createInvoice({ amount: 45n, reference: 'order', expiresInMillis: 20_000 });
   assert.equal((await till.getInvoiceState(invoice)).status, 'open');
 
+  pausesAtSubmission = true;
   const payment = payer.payInvoice(invoice.uri);
+  assert.equal(await Promise.race([pause, payment]), undefined);
   await waitForState(false);
   await waitUntil("the invoice's expiry", () => Date.now() > invoice.expiresAt);
   assert.deepEqual(
