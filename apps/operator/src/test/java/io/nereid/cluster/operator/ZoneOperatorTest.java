@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -179,13 +180,23 @@ class ZoneOperatorTest {
     assertZoneServes(0);
   }
 
+  @Test
+  void newStorePaysWhileAnUnrelatedZoneIsPaused() {
+    Payment payment = new Payment(createWallet("dave", 1).getAddress(), 1, "first");
+    cluster.listReplicas(0).forEach(Host::pause);
+    assertThat(cluster.await(carol.pay(payment, Duration.ofSeconds(5))).status())
+        .isEqualTo(PaymentResult.Status.FINAL);
+  }
+
   /** Starts a countdown by a close request, which the paused zone leaves for {@code blockCount}. */
   private void pauseZoneDuringCountdown(int blockCount) {
     // A new store's first payment searches every zone for its key's earlier payments.
-    cluster.await(carol.pay(new Payment(alice.getAddress(), DEPOSIT, "unfunded"), TIMEOUT));
+    Payment unfunded = new Payment(alice.getAddress(), DEPOSIT, "unfunded");
+    assertThat(cluster.await(carol.pay(unfunded, TIMEOUT)).reason()).isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
     cluster.listReplicas(0).forEach(Host::pause);
     Payment refund = new Payment(alice.getAddress(), 1, "refund");
     PaymentResult pending = cluster.await(carol.pay(refund, Duration.ofSeconds(3)));
+    assertThat(pending.status()).isEqualTo(PaymentResult.Status.PENDING);
     paymentCount--;
     cluster.submitClaim(new Claim.Close(pending.debit()));
     runBlocks(blockCount);
