@@ -26,7 +26,7 @@ the replicas had a collector pause of 100 to 150 ms within one window of 40 s.
    must be closed. Weak references would have avoided that, but an old-generation snapshot would have grown until the next marking cycle.
 2. **The heap never shrinks** and starts large enough for 260,000 channels.
 3. **Leaders spread over shared hosts.** The topology gives each zone a preferred replica, and a leader hands over once that replica has kept up
-   for 30 s. The first version did not ask whether that replica reaches the watchtowers and the ledger; a review found that, and followers now
+   for 30 s. The first version did not ask whether that replica reaches the watchtowers and the ledger; a model-labelled review found that, and followers now
    report it every second. A leader that has its host to itself stays, since a handover makes clients resubmit and starts cold code.
 
 | Build | p50, ms | p99, ms | p99.9, ms | Longest pause in 40 s | Payments above 50 ms in a zone | Stall at a leader's failure |

@@ -192,7 +192,8 @@ class ZoneOperatorTest {
   private void pauseZoneDuringCountdown(int blockCount) {
     // A new store's first payment searches every zone for its key's earlier payments.
     Payment unfunded = new Payment(alice.getAddress(), DEPOSIT, "unfunded");
-    assertThat(cluster.await(carol.pay(unfunded, TIMEOUT)).reason()).isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
+    assertThat(cluster.await(carol.pay(unfunded, TIMEOUT)).reason())
+        .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
     cluster.listReplicas(0).forEach(Host::pause);
     Payment refund = new Payment(alice.getAddress(), 1, "refund");
     PaymentResult pending = cluster.await(carol.pay(refund, Duration.ofSeconds(3)));

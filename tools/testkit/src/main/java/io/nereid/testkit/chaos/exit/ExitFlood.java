@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 /**
  * Dust channels of a live zone exit with no state, and their owners then challenge their own exits
  * with a stale one. Meanwhile the zone and its watchtowers lose the ledger, until a quarter of a
- * window after the first challenges, so that no closing totals make those challenges moot and they fill whole blocks. Rich
- * channels exit stale too. Every correction must still precede its payout.
+ * window after the first challenges, so that no closing totals make those challenges moot and they
+ * fill whole blocks. Rich channels exit stale too. Every correction must still precede its payout.
  */
 final class ExitFlood extends CrowdScenario {
   private static final int DEFAULT_EXITS = 50_000;
@@ -101,7 +101,11 @@ final class ExitFlood extends CrowdScenario {
 
   /** Follows each included exit with its stale challenge, and spreads the rich exits between. */
   private static void floodLedger(
-      Owners owners, LedgerTally ledger, List<Claim> richExits, Map<Address, Claim> challenges, int answeredCount) {
+      Owners owners,
+      LedgerTally ledger,
+      List<Claim> richExits,
+      Map<Address, Claim> challenges,
+      int answeredCount) {
     int dustCount = challenges.size() - richExits.size();
     int filedCount = 0;
     while (answeredCount < challenges.size()) {
@@ -113,12 +117,16 @@ final class ExitFlood extends CrowdScenario {
     }
   }
 
-  /** Challenges at least {@code minCount} included exits from index {@code from}, and returns the next index. */
+  /**
+   * Challenges at least {@code minCount} included exits from index {@code from}, and returns the
+   * next index.
+   */
   private static int challengeExits(
       Owners owners, LedgerTally ledger, Map<Address, Claim> challenges, int from, int minCount) {
     List<Address> included = ledger.getIncludedChannels();
     ledger.waitUntil("the next exits", challenges.size(), _ -> included.size() >= from + minCount);
-    owners.fileClaims(included.subList(from, included.size()).stream().map(challenges::get).toList());
+    owners.fileClaims(
+        included.subList(from, included.size()).stream().map(challenges::get).toList());
     return included.size();
   }
 
