@@ -65,10 +65,10 @@ several reads and a page ends after 100 ms. `exit-slow-history` therefore applie
 idle, one watchtower filing 18, so there the attestations alone correct the exits.
 
 A live zone paid 250,000 exactly in `exit-flood`, and corrected each within 60 blocks. That was before the scenario cut the replicas off from the ledger.
+Closing totals had made its stale challenges moot at small sizes, so it no longer required a full block of them.
 
 With 1,000 exits, `exit-flood` had paused only one block: the partition's timer raced the filing, and a batch of challenges could be smaller than a block. The timer now
 starts after the ledger has queued a batch of 256, which exceeds a block's 200 claims. Three runs paused 5, 3 and 4 blocks.
-Closing totals had made its stale challenges moot at small sizes, so it no longer required a full block of them.
 
 ## Drain
 
