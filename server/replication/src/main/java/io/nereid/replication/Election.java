@@ -69,6 +69,16 @@ final class Election {
     }
   }
 
+  /**
+   * Skips the timeout if the leader's process seems to have ended. The other follower grants a
+   * pre-vote only once it has lost the leader too, so one broken connection deposes nobody.
+   */
+  void onDisconnect(NodeId peer) {
+    if (peer.equals(leader)) {
+      startPreVote();
+    }
+  }
+
   /** Follows {@code peer} as the leader of {@code term}, or returns false if that term is over. */
   boolean acceptLeader(NodeId peer, int term) {
     observeTerm(term);
@@ -106,6 +116,11 @@ final class Election {
       isCandidacyDeferred |= isGranted && peer.index() < localNode.index();
       sender.accept(
           peer, new Message.Vote(true, isGranted ? request.term() : store.getTerm(), isGranted));
+      if (!isLogCurrent && preVoteTerm != NO_TERM && !isCandidate()) {
+        // That peer may have refused this replica a moment ago, while it still had a leader.
+        sender.accept(
+            peer, new Message.RequestVote(VoteKind.PRE_VOTE, preVoteTerm, store.getLastPosition()));
+      }
       return;
     }
     if (isAllowed) {

@@ -98,6 +98,10 @@ final class PeerSessions {
     stopped = true;
   }
 
+  boolean isStopped() {
+    return stopped;
+  }
+
   private void receive(NodeId peer, Packet packet) {
     Session session = sessions.get(peer);
     if (stopped || session == null || !packet.logHash().equals(logHash)) {

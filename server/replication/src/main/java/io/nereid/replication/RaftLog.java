@@ -119,6 +119,7 @@ public final class RaftLog implements ReplicatedLog {
     lastTickNanos = loop.nanoTime();
     ticker = loop.scheduleRepeating(TICK, this::tick);
     registerMetrics(env.metrics());
+    env.network().setDisconnectListener(this::onDisconnect);
     peers.forEach(sessions::sendProbe);
     loop.execute(applier::applyCommitted);
   }
@@ -330,6 +331,12 @@ public final class RaftLog implements ReplicatedLog {
       handOverIfDue(leadership);
     }
     advance();
+  }
+
+  private void onDisconnect(NodeId peer) {
+    if (election != null && !sessions.isStopped()) {
+      election.onDisconnect(peer);
+    }
   }
 
   private void handOverIfDue(Leadership current) {

@@ -64,7 +64,7 @@ final class FaultSchedule {
     if (damagedHost != null && group.isCaughtUp(damagedHost)) {
       damagedHost = null;
     }
-    switch (random.nextInt(24)) {
+    switch (random.nextInt(25)) {
       case 0 -> host.restart();
       case 1 -> {
         host.losePower();
@@ -109,6 +109,7 @@ final class FaultSchedule {
         group.hosts.stream().filter(group::isLeading).findFirst().ifPresent(this::isolateSoon);
       }
       case 16, 17, 18, 19 -> restartCleanly(host);
+      case 20 -> group.listOthers(host).forEach(peer -> network.closeConnection(host, peer));
       default -> heal();
     }
   }

@@ -99,6 +99,29 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
+  void electsWithoutATimeoutWhenTheLeadersProcessEnds() {
+    for (int seed = 0; seed < 200; seed++) {
+      startGroup(seed, SnapshotPolicy.DEFAULT);
+      leader.crash();
+      runMillis(30);
+      assertThat(List.of(follower, otherFollower)).as("seed %d", seed).anyMatch(group::isLeading);
+    }
+  }
+
+  @Test
+  void keepsTheLeaderWhenOneConnectionCloses() {
+    long term = getMetric(leader, "term");
+    for (Host host : List.of(follower, otherFollower)) {
+      network.partition(List.of(leader), List.of(host));
+      runMillis(200);
+      network.heal();
+      network.closeConnection(leader, host);
+      runMillis(1000);
+    }
+    assertThat(group.hosts).allMatch(host -> getMetric(host, "term") == term);
+  }
+
+  @Test
   void keepsTheLeaderWhenAFollowerOrTheWholeMachinePauses() {
     long term = getMetric(leader, "term");
     for (List<Host> paused : List.of(List.of(follower), group.hosts)) {

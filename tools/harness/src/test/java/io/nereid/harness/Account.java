@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A channel's owner who uses the raw HTTP API, and verifies every outcome. */
 final class Account {
@@ -209,5 +210,15 @@ final class Account {
         query,
         Map.of("authorization", token),
         Bytes.EMPTY);
+  }
+
+  /** Returns {@code count} new accounts with a balance of 100 each. */
+  static List<Account> createFunded(SimulatedCluster cluster, int zone, int count) {
+    Account funder = new Account(cluster, zone, 1_000_000);
+    List<Account> accounts =
+        Stream.generate(() -> new Account(cluster, zone, 0)).limit(count).toList();
+    cluster.await(
+        funder.sendBatch(cluster.waitForLeader(zone), funder.signPipeline(accounts, 100)));
+    return accounts;
   }
 }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,7 +31,10 @@ class LatencyBenchmark {
   @ParameterizedTest
   @CsvSource({"500, false", "500, true", "5000, false", "5000, true", "20000, false"})
   void measureLatency(int diskMicros, boolean hasFailedMachine) {
-    List<List<Account>> zones = List.of(createPayers(0), createPayers(1));
+    List<List<Account>> zones =
+        List.of(
+            Account.createFunded(cluster, 0, PAYERS_PER_ZONE),
+            Account.createFunded(cluster, 1, PAYERS_PER_ZONE));
     List<HttpRequest> payments = new ArrayList<>();
     List<HttpRequest> reads = new ArrayList<>();
     for (int index = 0; index < 2 * PAYERS_PER_ZONE; index++) {
@@ -72,14 +74,6 @@ class LatencyBenchmark {
         hasFailedMachine,
         formatPercentiles(paymentTimes),
         formatPercentiles(readTimes));
-  }
-
-  private List<Account> createPayers(int zone) {
-    Account funder = new Account(cluster, zone, 1_000_000);
-    List<Account> payers =
-        Stream.generate(() -> new Account(cluster, zone, 0)).limit(PAYERS_PER_ZONE).toList();
-    cluster.await(funder.sendBatch(cluster.waitForLeader(zone), funder.signPipeline(payers, 100)));
-    return payers;
   }
 
   private CompletableFuture<Duration> timeRequest(HttpRequest request) {

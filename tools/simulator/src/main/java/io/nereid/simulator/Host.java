@@ -133,6 +133,9 @@ public final class Host {
     if (stopped != null) {
       process = null;
       stopped.kill(resetConnections);
+      if (resetConnections && nodeId != null) {
+        simulation.getNetwork().closeConnections(this);
+      }
       drive.invalidateHandles();
     }
   }

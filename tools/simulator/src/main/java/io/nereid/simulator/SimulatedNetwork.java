@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -152,6 +153,29 @@ public final class SimulatedNetwork {
       return;
     }
     process.deliver(() -> process.getEndpoint().deliver(route, payload.clone()));
+  }
+
+  /** Tells {@code destination} that its connection to {@code source} has closed. */
+  public void closeConnection(Host source, Host destination) {
+    SimulatedProcess process = destination.findProcess();
+    NodeId peer = source.getNodeId();
+    long inFlightNanos = getLink(source, destination).lastArrivalNanos - scheduler.getNanos();
+    if (process != null && !isBlocked(source, destination)) {
+      scheduler.schedule(
+          Math.max(inFlightNanos, drawDelayNanos(source, destination)),
+          () -> process.deliver(() -> process.getEndpoint().reportDisconnect(peer)));
+    }
+  }
+
+  /** Only the other replicas of a group act on a closed connection. */
+  void closeConnections(Host source) {
+    NodeId node = source.getNodeId();
+    if (node.role() == NodeId.Role.ZONE) {
+      NodeId.listReplicas(node.zone()).stream()
+          .map(hostsByNodeId::get)
+          .filter(Objects::nonNull)
+          .forEach(destination -> closeConnection(source, destination));
+    }
   }
 
   @Nullable Host findHost(NodeId node) {

@@ -3,6 +3,7 @@ package io.nereid.runtime.net;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A network whose connections carry the messages of every zone of a group replica. */
 public abstract class MultiplexedNetwork implements Network {
@@ -11,6 +12,7 @@ public abstract class MultiplexedNetwork implements Network {
 
   private final NodeId localNode;
   private final Map<Integer, BiConsumer<NodeId, byte[]>> receivers = new HashMap<>();
+  private Consumer<NodeId> disconnectListener = _ -> {};
 
   protected MultiplexedNetwork(NodeId localNode) {
     this.localNode = localNode;
@@ -32,6 +34,16 @@ public abstract class MultiplexedNetwork implements Network {
   @Override
   public final void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
     receivers.put(computeReceiverKey(localNode, topicId), receiver);
+  }
+
+  @Override
+  public final void setDisconnectListener(Consumer<NodeId> listener) {
+    disconnectListener = listener;
+  }
+
+  /** Reports that the last connection to {@code peer} has closed. */
+  public final void reportDisconnect(NodeId peer) {
+    disconnectListener.accept(peer);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.nereid.runtime.net;
 
 import io.nereid.protocol.codec.MalformedException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,6 +22,12 @@ public interface Network {
 
   /** Sets the only receiver of {@code topicId}. Messages without a receiver are dropped. */
   void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver);
+
+  /**
+   * Sets the only listener for the close of a peer's last connection. That is a hint that its
+   * process has ended: it can be wrong, and a machine that fails gives none.
+   */
+  default void setDisconnectListener(Consumer<NodeId> listener) {}
 
   /**
    * Returns the protocol version to use in messages for {@code peer}: the highest that both speak,

@@ -217,6 +217,10 @@ final class Peer implements PeerConnection.Listener {
   @Override
   public void onClose(PeerConnection connection) {
     handshakes.remove(connection);
+    if ((connection.equals(inbound) || connection.equals(outbound))
+        && getActiveConnection() == null) {
+      loop.execute(() -> network.reportDisconnect(node));
+    }
     if (connection.equals(inbound)) {
       inbound = null;
     } else if (connection.equals(outbound)) {

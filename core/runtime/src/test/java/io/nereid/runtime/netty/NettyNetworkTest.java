@@ -140,6 +140,16 @@ class NettyNetworkTest {
   }
 
   @Test
+  void reportsTheCloseOfAPeersLastConnection() throws Exception {
+    BlockingQueue<NodeId> disconnectedPeers = new LinkedBlockingQueue<>();
+    first.loop.runAndWait(() -> first.network.setDisconnectListener(disconnectedPeers::add));
+    connect();
+    assertThat(disconnectedPeers).isEmpty();
+    second.loop.close();
+    assertThat(takeNext(disconnectedPeers)).isEqualTo(SECOND);
+  }
+
+  @Test
   void reachesRestartedPeer() throws Exception {
     connect();
     second.loop.close();

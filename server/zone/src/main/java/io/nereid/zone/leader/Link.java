@@ -8,6 +8,7 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
@@ -60,6 +61,7 @@ final class Link {
 
   private LinkTotals released = LinkTotals.ZERO;
   private @Nullable NodeId peerLeader;
+  private boolean hasHeardPeer;
   private long sentEpoch;
   private long lastHeardNanos;
   private long lastSentNanos;
@@ -114,7 +116,13 @@ final class Link {
     lastPollNanos = lastHeardNanos;
     // A new leader is connected to its peers' leaders only. Dialling all their followers at once
     // would delay the failover by the handshakes (journal/tail-latency.md).
-    peerLeader = context.peerLeaders().get(peer);
+    NodeId localNode = context.env().network().getLocalNode();
+    NodeId sibling = NodeId.ofReplica(peer, localNode.index());
+    Topology topology = context.topology();
+    peerLeader =
+        topology.getGroupReplica(sibling).equals(topology.getGroupReplica(localNode))
+            ? sibling
+            : context.peerLeaders().get(peer);
     lastBroadcastNanos = lastHeardNanos - BROADCAST_NANOS * 3 / 4 * peer / context.getZoneCount();
   }
 
@@ -172,7 +180,8 @@ final class Link {
 
   void onUpdate(NodeId sender, LinkUpdate update) {
     lastHeardNanos = loop.nanoTime();
-    if (!sender.equals(peerLeader)) {
+    if (!hasHeardPeer || !sender.equals(peerLeader)) {
+      hasHeardPeer = true;
       peerLeader = sender;
       send(null, null, true);
     }
@@ -189,8 +198,10 @@ final class Link {
       LinkTotals totals,
       @Nullable DebitSegment debitSegment,
       @Nullable CreditSegment creditSegment) {
+    // A new leader's first totals tell the peer which of its predecessor's segments were lost.
+    boolean hasNewTotals = !totals.equals(released);
     released = totals;
-    if (debitSegment != null || creditSegment != null) {
+    if (hasNewTotals || debitSegment != null || creditSegment != null) {
       send(debitSegment, creditSegment, false);
     }
   }
@@ -202,8 +213,10 @@ final class Link {
       return;
     }
     boolean silent = now - lastHeardNanos > SILENT_NANOS;
-    if (silent) {
+    // The peer's leader may have changed together with this zone's, and then knows no better.
+    if (peerLeader != null && (silent || !hasHeardPeer)) {
       peerLeader = null;
+      announce();
     }
     channels.tick(isDown());
     if (markedSequence < credits.getNextSequence()) {
