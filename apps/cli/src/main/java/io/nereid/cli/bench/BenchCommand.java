@@ -15,8 +15,10 @@ import io.nereid.testkit.bench.BenchOptions;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.bench.Benchmark;
+import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.ProgressPrinter;
 import io.nereid.testkit.load.Shard;
+import io.nereid.testkit.load.SurgeWorkload;
 import io.nereid.testkit.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,6 +114,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "batch (default), or json for one JSON request a payment.")
   private WireFormat api = WireFormat.BATCH;
 
+  @Option(
+      names = "--surge-rate",
+      paramLabel = "N",
+      description =
+          "Payments a second in the middle half of --seconds, from clients that obey backpressure.")
+  private @Nullable Double surgeRate;
+
   @Option(names = "--no-backoff", description = "Retry and poll without delay, to test overload.")
   private boolean noBackoff;
 
@@ -201,6 +210,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
     int zoneCount = target == null ? workloadOptions.getZoneCount() : target.getZoneCount();
     Workload workload = workloadOptions.createWorkload(zoneCount);
+    if (surgeRate != null) {
+      if (!(workload instanceof GeneratedWorkload generated)) {
+        throw new CommandException("--surge-rate excludes --trace");
+      }
+      workload = new SurgeWorkload(generated, surgeRate);
+    }
     int loops = Objects.requireNonNullElse(loopCount, chooseLoopCount(zoneCount, workload));
     SubmitterOptions submitter = SubmitterOptions.DEFAULT.withFormat(api);
     return new BenchOptions(

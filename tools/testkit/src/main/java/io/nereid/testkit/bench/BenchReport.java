@@ -74,6 +74,7 @@ public record BenchReport(
       @Nullable Double rate,
       @Nullable Double hotRate,
       @Nullable Double hotSendRate,
+      @Nullable Double surgeRate,
       @Nullable Double skew,
       double seconds,
       double warmupSeconds,

@@ -11,6 +11,7 @@ import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadRuntime;
 import io.nereid.testkit.load.ProgressPrinter;
+import io.nereid.testkit.load.SurgeWorkload;
 import io.nereid.testkit.load.WalletVisits;
 import io.nereid.testkit.load.Workload;
 import java.io.BufferedWriter;
@@ -257,7 +258,9 @@ public final class Benchmark {
   }
 
   private BenchReport.Settings describeSettings() {
-    GeneratedWorkload generated = workload instanceof GeneratedWorkload value ? value : null;
+    SurgeWorkload surge = workload instanceof SurgeWorkload value ? value : null;
+    Workload base = surge == null ? workload : surge.getBase();
+    GeneratedWorkload generated = base instanceof GeneratedWorkload value ? value : null;
     Topology topology = target.config().topology();
     return new BenchReport.Settings(
         target.config().genesis().computeNetworkId().toString(),
@@ -268,6 +271,7 @@ public final class Benchmark {
         generated == null ? null : generated.rate(),
         generated == null ? null : generated.hotRate(),
         generated == null ? null : generated.hotSendRate(),
+        surge == null ? null : surge.getSurgeRate(),
         generated == null ? null : generated.skew(),
         workload.getDuration().toNanos() / 1e9,
         workload.getWarmUp().toNanos() / 1e9,

@@ -7,7 +7,6 @@ import io.nereid.testkit.load.PaymentResult;
 import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.WalletVisits;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -70,13 +69,12 @@ final class WalletRecorder implements WalletVisits.ReadObserver, Merchants.Liste
 
   /**
    * Waits for the merchants after the last payment. One of several shards does not know how many
-   * credits are due, so it waits until none has arrived for a while.
+   * credits are due, so it waits for as long as another shard's last payment can take.
    */
   void waitForMerchants(Shard shard) throws InterruptedException {
-    Duration maxSilence = shard.count() == 1 ? LoadEngine.PAYMENT_TIMEOUT : Duration.ofSeconds(10);
     lastVerifiedTime = System.nanoTime();
     while ((shard.count() > 1 || unverifiedCount.get() > 0)
-        && System.nanoTime() - lastVerifiedTime < maxSilence.toNanos()) {
+        && System.nanoTime() - lastVerifiedTime < LoadEngine.PAYMENT_TIMEOUT.toNanos()) {
       Thread.sleep(100);
     }
   }

@@ -24,17 +24,7 @@ final class ControlledWorkload implements Workload {
   /** Returns a generated workload that goes on until it is stopped, and a trace unchanged. */
   static Workload extendDuration(Workload workload) {
     return workload instanceof GeneratedWorkload it
-        ? new GeneratedWorkload(
-            it.zones(),
-            it.shoppers(),
-            it.merchants(),
-            it.rate(),
-            it.hotRate(),
-            it.hotSendRate(),
-            it.skew(),
-            Duration.ZERO,
-            it.duration().plus(EXTENSION),
-            it.seed())
+        ? it.withDurations(Duration.ZERO, it.duration().plus(EXTENSION))
         : workload;
   }
 
@@ -73,14 +63,7 @@ final class ControlledWorkload implements Workload {
         Payment it = payments.next();
         scaledOffset += (it.offsetNanos() - sourceOffset) / speed;
         sourceOffset = it.offsetNanos();
-        return new Payment(
-            it.index(),
-            (long) scaledOffset,
-            it.sender(),
-            it.recipient(),
-            it.amount(),
-            it.creditLimit(),
-            it.funded());
+        return it.withOffset((long) scaledOffset);
       }
     };
   }

@@ -89,18 +89,26 @@ public record GeneratedWorkload(
     return shoppers % zones;
   }
 
-  /** Every shard draws the same sequence, so their union does not depend on the shard count. */
+  public GeneratedWorkload withDurations(Duration newWarmUp, Duration newDuration) {
+    return new GeneratedWorkload(
+        zones, shoppers, merchants, rate, hotRate, hotSendRate, skew, newWarmUp, newDuration, seed);
+  }
+
   @Override
   public Iterator<Payment> iteratePayments(Shard shard) {
+    return streamPayments(shard).iterator();
+  }
+
+  /** Every shard draws the same sequence, so their union does not depend on the shard count. */
+  Stream<Payment> streamPayments(Shard shard) {
     Generator generator = new Generator(this);
     long endNanos = duration.toNanos();
     return Stream.generate(generator::drawPayment)
         .takeWhile(payment -> payment.offsetNanos() < endNanos)
-        .filter(payment -> shard.ownsAccount(payment.sender()))
-        .iterator();
+        .filter(payment -> shard.ownsAccount(payment.sender()));
   }
 
-  private static void requireRate(String name, double value, double min, double max) {
+  static void requireRate(String name, double value, double min, double max) {
     if (!(value >= min && value <= max)) {
       throw new IllegalArgumentException(
           name + " is " + value + ", expected " + min + " to " + max + " payments per second");

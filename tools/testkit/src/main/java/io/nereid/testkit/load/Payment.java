@@ -24,4 +24,8 @@ public record Payment(
   public static Payment of(long index, long offsetNanos, int sender, int recipient, long amount) {
     return new Payment(index, offsetNanos, sender, recipient, amount, NO_CREDIT_LIMIT, true);
   }
+
+  public Payment withOffset(long newOffsetNanos) {
+    return new Payment(index, newOffsetNanos, sender, recipient, amount, creditLimit, funded);
+  }
 }

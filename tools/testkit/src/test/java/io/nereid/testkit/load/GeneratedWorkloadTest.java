@@ -41,6 +41,23 @@ class GeneratedWorkloadTest {
   }
 
   @Test
+  void surgeRaisesTheRateOfTheMiddleHalf() {
+    GeneratedWorkload base = createWorkload(0, 0);
+    List<Payment> payments = new ArrayList<>();
+    new SurgeWorkload(base, 30_000).iteratePayments(Shard.ALL).forEachRemaining(payments::add);
+
+    long quarterNanos = base.duration().toNanos() / 4;
+    assertThat(payments).isSortedAccordingTo(Comparator.comparingLong(Payment::offsetNanos));
+    assertThat(payments.getLast().offsetNanos()).isLessThanOrEqualTo(4 * quarterNanos);
+    for (int quarter : List.of(0, 1, 2, 3)) {
+      assertThat(
+              countPayments(
+                  payments, it -> Math.floorDiv(it.offsetNanos(), quarterNanos) == quarter))
+          .isCloseTo(quarter % 3 == 0 ? 25_000 : 75_000, withinPercentage(3));
+    }
+  }
+
+  @Test
   void makesMerchantsEquallyBusyWithoutSkew() {
     List<Payment> payments = listPayments(createWorkload(0, 0, 0), Shard.ALL);
 
