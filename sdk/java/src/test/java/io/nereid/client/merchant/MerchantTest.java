@@ -51,6 +51,8 @@ import java.util.stream.LongStream;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class MerchantTest {
@@ -154,8 +156,9 @@ class MerchantTest {
         .isEqualTo(Long.toString(shop.getBalance()));
   }
 
-  @Test
-  void payoutsResumeAfterPowerLoss() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void payoutsResumeAfterPowerLoss(boolean restartsWithTransfersInFlight) {
     List<PayoutRow> rows =
         IntStream.range(0, 1_000)
             .mapToObj(i -> new PayoutRow(i + 2, new Payment(alice.getAddress(), 2, "row" + i)))
@@ -165,6 +168,7 @@ class MerchantTest {
     PayoutRun.start(shop.getCore(), rows, firstPlan, TIMEOUT, count -> finished[0] = count);
     simulation.runUntil(() -> finished[0] > 100, TIMEOUT);
     shop.getHost().losePower();
+    simulation.runFor(Duration.ofSeconds(restartsWithTransfersInFlight ? 0 : 1));
     shop.getHost().start();
 
     PayoutPlan plan = shop.join(PayoutPlan.compute(shop.getCore(), rows, TIMEOUT));
@@ -173,7 +177,11 @@ class MerchantTest {
 
     assertThat(plan.alreadyPaidCount()).isBetween(101, 999);
     assertThat(results).hasSize(1_000).allMatch(result -> result.status() == Status.FINAL);
-    assertThat(results).filteredOn(PayoutRun.RowResult::duplicate).hasSize(plan.alreadyPaidCount());
+    assertThat(results)
+        .filteredOn(PayoutRun.RowResult::duplicate)
+        // A transfer in flight can commit after the plan's read.
+        .hasSizeBetween(
+            plan.alreadyPaidCount(), restartsWithTransfersInFlight ? 999 : plan.alreadyPaidCount());
     assertThat(alice.getBalance()).isEqualTo(12_000);
 
     List<PayoutRow> edited =

@@ -93,11 +93,11 @@ class GeneratedWorkloadTest {
     assertThatThrownBy(() -> createWorkload(10_001, 0)).hasMessageContaining("hot-rate is 10001");
   }
 
-  private static Workload createWorkload(double hotRate, double hotSendRate) {
+  private static GeneratedWorkload createWorkload(double hotRate, double hotSendRate) {
     return createWorkload(hotRate, hotSendRate, GeneratedWorkload.DEFAULT_SKEW);
   }
 
-  private static Workload createWorkload(double hotRate, double hotSendRate, double skew) {
+  private static GeneratedWorkload createWorkload(double hotRate, double hotSendRate, double skew) {
     return new GeneratedWorkload(
         4,
         SHOPPERS,

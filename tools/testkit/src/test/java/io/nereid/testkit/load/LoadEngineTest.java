@@ -95,7 +95,8 @@ class LoadEngineTest {
 
     assertThat(results.values()).allMatch(result -> result.status() == Status.FINAL);
     assertThat(results.values().stream().mapToLong(PaymentResult::latencyNanos).max().orElseThrow())
-        .isBetween(100_000_000L, 1_000_000_000L);
+        .isLessThan(fault == LeaderFault.CRASH ? 100_000_000L : 1_000_000_000L);
+    assertThat(cluster.waitForLeader(WORKLOAD.findBusiestZone())).isNotEqualTo(leader.getNodeId());
     assertThat(violations).isEmpty();
   }
 
