@@ -298,3 +298,29 @@ With the zone's chain every verdict agreed. The check now reads a live zone line
 a delivery to it: `LostCreditsTest` pays 846 of 923. `refreshEvidence` now also stores the covered credit and the later ones. A balance and `synchronize` do not, because they would then wait for the ledger.
 
 The TypeScript SDK also called evidence forged on a watchtower's old head, and now asks the ledger first. Its exit already submitted each proof until a block included it.
+
+## A simulated gateway forwarded a request to itself without end
+
+Seeds had become about four times as expensive: 200 took 702 core-seconds. The first guesses were the wallet's new evidence reads and slow hosts. A profile showed the gateway's tunnel instead, and a count
+by topic found 8.7 million requests from gateways to gateways in 16 seeds, against 93,000 messages of the next topic.
+
+A gateway's front forwards `/v1/topology` to its core. A real process has a router for each. The simulated one shared one router, which lacked that route, so the request fell through to the front again.
+The SDK began to ask for the topology when zones could be added. No check failed, since the call only timed out. The simulated gateway now has two routers too.
+
+| Change | Seeds | Core-seconds a seed, with compilation |
+| --- | --- | --- |
+| Before, under the profiler | 200 | 3.5 |
+| Two routers | 1,000 | 0.81 |
+| Also a 6 GiB young generation and huge pages | 1,500 | 0.48 |
+| Also `String.contains` in `SyncedWrites`, a 14 GiB young generation, and 28 threads on the same 8 cores | 6,000 | 0.54 |
+
+These are single runs of different seeds and lengths on a loaded machine, so only the first step is clearly a gain. The byte-wise search of synced writes had 8% of the Java samples; its replacement was not timed alone.
+Signature verification has 21%. A cache for it would need a hook in the production verifier, and was not built.
+
+## Directed scenarios
+
+Four defects were caught by at most 6% of selected seeds and ran outside CI, where one stopped being caught unnoticed. The attestation quorum and lost slots had no defect at all.
+A narrower seed filter would still depend on luck after each change to the servers, so each now has a script that builds its state.
+
+The first script for `last_books` only withheld the zone's books until the seal, and caught nothing: that claim is filed only for blocks whose release is unknown. The script now leaves the last blocks
+on one watchtower. Ignoring a lost slot or `last_books` leads to the fallback, which usually still pays exactly, so those scripts check that it does not begin.

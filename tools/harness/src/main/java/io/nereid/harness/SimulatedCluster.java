@@ -18,9 +18,12 @@ import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.replication.ServerLatency;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.http.Router;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
@@ -128,6 +131,7 @@ public final class SimulatedCluster {
   private Topology topology;
   private SupportAgents supportAgents = SupportAgents.NONE;
   private final Host client;
+  private final Map<NodeId, GroupNode> groupNodes = new HashMap<>();
   private final Set<NodeId> upgradedNodes = new HashSet<>();
 
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
@@ -189,12 +193,14 @@ public final class SimulatedCluster {
       }
       simulation.addNode(
           node,
-          env -> {
+          process -> {
+            Environment env =
+                node.name().role() == NodeId.Role.GATEWAY ? createGatewayCore(process) : process;
             TunnelEndpoint.start(env);
             switch (node.name().role()) {
               case GATEWAY ->
                   GatewayNode.start(env, genesis, topology, GatewayOptions.DEFAULT, () -> true)
-                      .addFront(env.loop(), env.router());
+                      .addFront(env.loop(), process.router());
               case LEDGER ->
                   LedgerNode.start(
                       env,
@@ -212,13 +218,15 @@ public final class SimulatedCluster {
                       Objects.requireNonNull(watchtowerCredentials.get(node.name())),
                       () -> supportAgents);
               case ZONE ->
-                  GroupNode.start(
-                      env,
-                      genesis,
-                      topology,
-                      getZoneOptions(node.name()),
-                      (zone, generation) -> zoneKeys.get(zone).get(generation),
-                      new ServerLatency());
+                  groupNodes.put(
+                      node.name(),
+                      GroupNode.start(
+                          env,
+                          genesis,
+                          topology,
+                          getZoneOptions(node.name()),
+                          (zone, generation) -> zoneKeys.get(zone).get(generation),
+                          new ServerLatency()));
             }
           });
     }
@@ -227,6 +235,22 @@ public final class SimulatedCluster {
         simulation.addZoneNode(node, simulation.getHost(topology.getGroupReplica(node.name())));
       }
     }
+  }
+
+  /**
+   * A gateway's front forwards some paths to its core. With one router for both, a path that the
+   * core lacks would be forwarded again without end.
+   */
+  private static Environment createGatewayCore(Environment process) {
+    return new Environment(
+        process.loop(), process.network(), process.disk(), new Router(), process.metrics());
+  }
+
+  /** Starts what SIGTERM does to the running {@code replica}, which stops when that is done. */
+  public void shutDownReplica(Host replica) {
+    GroupNode node = Objects.requireNonNull(groupNodes.get(replica.getNodeId()));
+    EventLoop loop = replica.getLoop();
+    loop.execute(() -> node.prepareShutdown(() -> loop.execute(replica::crash)));
   }
 
   /** Lists one more zone and starts its replicas. The other nodes learn of it as they restart. */

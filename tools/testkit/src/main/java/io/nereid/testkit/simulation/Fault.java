@@ -3,6 +3,8 @@ package io.nereid.testkit.simulation;
 /** A fault of a host or of the network. Each ends within its round. */
 public enum Fault {
   CRASH,
+  /** A replica gets SIGTERM, in some cases while a second is down or before it loses its disk. */
+  CLEAN_SHUTDOWN,
   /** Unsynced writes are dropped, kept or torn. */
   POWER_LOSS,
   /** Power is lost between two disk operations of one task. */

@@ -82,6 +82,7 @@ final class FaultInjector {
     Host host = drawHost(zone);
     switch (fault) {
       case CRASH -> holdHost(fault, host, host::crash);
+      case CLEAN_SHUTDOWN -> shutDownReplica(zone);
       case POWER_LOSS -> holdHost(fault, host, host::losePower);
       case POWER_LOSS_IN_WRITE -> losePowerInWrite(host);
       case GROUP_POWER_LOSS ->
@@ -123,6 +124,34 @@ final class FaultInjector {
       action.run();
       scheduleEnd(fault, host, () -> supervisor.release(host));
     }
+  }
+
+  private void shutDownReplica(int zone) {
+    List<Host> replicas = new ArrayList<>(context.cluster().listReplicas(zone));
+    Collections.shuffle(replicas, random);
+    Host replica = replicas.getFirst();
+    if (!replica.isRunning() || !supervisor.tryHold(replica)) {
+      return;
+    }
+    if (random.nextBoolean()) {
+      holdHost(Fault.CRASH, replicas.getLast(), replicas.getLast()::crash);
+    }
+    context.cluster().shutDownReplica(replica);
+    scheduleEnd(
+        Fault.CLEAN_SHUTDOWN,
+        replica,
+        () -> {
+          if (!replica.isRunning() && !replicas.getLast().isRunning()) {
+            context.coverage().increment("raft.clean_restarts_with_peer_down");
+          }
+          // A shutdown that is still in progress has timed out.
+          replica.crash();
+          if (random.nextInt(4) == 0 && disks.isLossAllowed(replica)) {
+            replica.losePower();
+            disks.loseDisk(replica, random.nextBoolean() ? Fault.EMPTY_DISK : Fault.OLD_DISK);
+          }
+          supervisor.release(replica);
+        });
   }
 
   private void losePowerInWrite(Host host) {

@@ -28,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** One seed: a start, rounds of faults under a workload, and a healed phase. */
 public final class SimulationRun {
@@ -46,6 +48,10 @@ public final class SimulationRun {
 
   private static final int MAX_FINAL_READS = 5;
 
+  /** What a script acts on. */
+  record Controls(
+      RunContext context, Supervisor supervisor, Partitions partitions, Wallets wallets) {}
+
   private final RunContext context;
   private final Simulation simulation;
   private final Supervisor supervisor;
@@ -60,9 +66,10 @@ public final class SimulationRun {
   private final LedgerProbe ledger;
   private boolean isHealed;
 
-  private SimulationRun(long seed, Consumer<String> trace) {
+  private SimulationRun(
+      long seed, Function<RandomGenerator, Scenario> scenarioSource, Consumer<String> trace) {
     simulation = new Simulation(seed);
-    Scenario scenario = Scenario.draw(simulation.getRandom());
+    Scenario scenario = scenarioSource.apply(simulation.getRandom());
     trace.accept(scenario.toString());
     SimulatedCluster cluster =
         new SimulatedCluster(
@@ -100,15 +107,26 @@ public final class SimulationRun {
 
   /** Runs {@code seed} on the calling thread, and describes its events to {@code trace}. */
   public static RunResult runSeed(long seed, Consumer<String> trace) {
-    return new SimulationRun(seed, trace).runPhases();
+    SimulationRun run = new SimulationRun(seed, Scenario::draw, trace);
+    return run.runPhases(run::injectRandomFaults);
   }
 
-  private RunResult runPhases() {
+  /**
+   * Runs {@code script} instead of the random workload and faults, before the same healed phase.
+   */
+  static RunResult runScript(long seed, Scenario scenario, Consumer<Controls> script) {
+    SimulationRun run = new SimulationRun(seed, _ -> scenario, _ -> {});
+    return run.runPhases(
+        () ->
+            script.accept(new Controls(run.context, run.supervisor, run.partitions, run.wallets)));
+  }
+
+  private RunResult runPhases(Runnable injectFaults) {
     try {
       fundChannels();
       StreamMonitor streams =
           new StreamMonitor(context, probes, context.drawElement(wallets.listChannels()));
-      runFaultPhase();
+      runFaultPhase(injectFaults);
       runHealedPhase(streams);
     } catch (RuntimeException | SimulationFailure e) {
       StringWriter stackTrace = new StringWriter();
@@ -152,13 +170,22 @@ public final class SimulationRun {
     }
   }
 
-  private void runFaultPhase() {
-    Duration roundLength = context.scenario().getChallengeWindow().multipliedBy(2).dividedBy(5);
+  private void runFaultPhase(Runnable injectFaults) {
     List<Address> channels = wallets.listChannels();
     ReadProbe reads = new ReadProbe(probes);
     List<Cancellable> clients =
         List.of(ledger.start(), reads.start(READ_PERIOD, () -> context.drawElement(channels)));
     context.checker().recordFault();
+    injectFaults.run();
+    isHealed = true;
+    clients.forEach(Cancellable::cancel);
+    context.checker().recordHeal();
+    context.traceEvent("all faults have ended");
+    context.coverage().add("read.answers", reads.getAnswerCount());
+  }
+
+  private void injectRandomFaults() {
+    Duration roundLength = context.scenario().getChallengeWindow().multipliedBy(2).dividedBy(5);
     wallets.startWorkload(() -> !isHealed, roundLength);
     for (int zone = 0; zone < incidents.size(); zone++) {
       incidents.get(zone).start(roundLength);
@@ -177,11 +204,6 @@ public final class SimulationRun {
       upgrade.start(roundLength);
     }
     runRounds(roundLength);
-    isHealed = true;
-    clients.forEach(Cancellable::cancel);
-    context.checker().recordHeal();
-    context.traceEvent("all faults have ended");
-    context.coverage().add("read.answers", reads.getAnswerCount());
   }
 
   private void runRounds(Duration roundLength) {

@@ -1,11 +1,10 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Signature;
 import io.nereid.simulator.Host;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -20,30 +19,31 @@ import java.util.Objects;
 final class SyncedWrites {
   static final int QUORUM = 2;
 
-  private final Map<Host, List<Bytes>> writesByHost = new HashMap<>();
+  private final Map<Host, List<String>> writesByHost = new HashMap<>();
 
   SyncedWrites(List<Host> servers) {
     for (Host server : servers) {
-      List<Bytes> writes = new ArrayList<>();
+      List<String> writes = new ArrayList<>();
       writesByHost.put(server, writes);
-      server.getDrive().addSyncObserver(writes::add);
+      server.getDrive().addSyncObserver(bytes -> writes.add(decodeLatin1(bytes.array())));
     }
   }
 
   /** Returns how many of {@code group}, up to a quorum, have synced {@code signature}. */
   int countCopies(List<Host> group, Signature signature) {
     // The newest writes come first, on all disks in turn, so a disk without a copy costs little.
-    Deque<Iterator<Bytes>> disks = new ArrayDeque<>();
+    Deque<Iterator<String>> disks = new ArrayDeque<>();
     for (Host host : group) {
       disks.add(Objects.requireNonNull(writesByHost.get(host)).reversed().iterator());
     }
+    String pattern = decodeLatin1(signature.toBytes());
     int copyCount = 0;
     while (copyCount < QUORUM && !disks.isEmpty()) {
-      Iterator<Bytes> writes = disks.remove();
+      Iterator<String> writes = disks.remove();
       if (!writes.hasNext()) {
         continue;
       }
-      if (containsBytes(writes.next().array(), signature.toBytes())) {
+      if (writes.next().contains(pattern)) {
         copyCount++;
       } else {
         disks.add(writes);
@@ -52,13 +52,8 @@ final class SyncedWrites {
     return copyCount;
   }
 
-  private static boolean containsBytes(byte[] data, byte[] pattern) {
-    for (int offset = 0; offset <= data.length - pattern.length; offset++) {
-      if (data[offset] == pattern[0]
-          && Arrays.equals(data, offset, offset + pattern.length, pattern, 0, pattern.length)) {
-        return true;
-      }
-    }
-    return false;
+  /** One character a byte, so that the JDK's vectorized {@code String.contains} does the search. */
+  private static String decodeLatin1(byte[] bytes) {
+    return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 }

@@ -10,6 +10,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Deliberate defects. They exist only as patches to the compiled servers, inside one test. */
 enum Defect {
@@ -24,6 +25,9 @@ enum Defect {
   RETIRED_KEY_TRUSTED,
   NO_ACKNOWLEDGEMENT,
   SILENCE_PAYS,
+  ONE_ATTESTATION_SUFFICES,
+  LOST_SLOT_IGNORED,
+  SILENT_SLOT_COUNTED_AS_LOST,
   NO_FALLBACK,
   NO_LAST_BOOKS,
   PROVEN_DEBIT_NOT_NETTED,
@@ -116,6 +120,26 @@ enum Defect {
           List.of(
               new CodePatch(LEDGER + "Exits", "advanceWindows", "isSealed", returnValue(true)),
               new CodePatch(LEDGER + "Exits", "isPayable", "isInFallback", returnValue(true)));
+      case ONE_ATTESTATION_SUFFICES ->
+          List.of(
+              new CodePatch(LEDGER + "Approvals", "applyAttestation", "size", Defect::addOne),
+              new CodePatch(
+                  LEDGER + "Approvals", "lambda$findAgreement$0", "frequency", Defect::addOne));
+      case LOST_SLOT_IGNORED ->
+          List.of(
+              new CodePatch(
+                  WATCHTOWER + "duty.AttestationDuty",
+                  "holdsWholeChain",
+                  "lost",
+                  returnValue(false)));
+      case SILENT_SLOT_COUNTED_AS_LOST ->
+          // An attestation does not wait for a peer, although no order has declared it lost.
+          List.of(
+              new CodePatch(
+                  WATCHTOWER + "duty.AttestationDuty",
+                  "holdsWholeChain",
+                  "hasRecovered",
+                  (code, _) -> code.pop2().iconst_1()));
       case NO_FALLBACK ->
           List.of(
               new CodePatch(
@@ -207,13 +231,7 @@ enum Defect {
           case RETIRED_KEY_TRUSTED ->
               scenario.hasExits() && !scenario.incidents().contains(Scenario.Incident.NONE);
           case RULES_CHANGE_BEFORE_LAST_UPGRADE -> scenario.hasUpgrade();
-          case SILENCE_PAYS,
-              NO_FALLBACK,
-              NO_LAST_BOOKS,
-              PROVEN_DEBIT_NOT_NETTED,
-              NO_DELIVERY,
-              DELIVERY_COUNTED_TWICE,
-              DELIVERY_BEFORE_LINK_CLOSE ->
+          case NO_FALLBACK, PROVEN_DEBIT_NOT_NETTED, NO_DELIVERY, DELIVERY_COUNTED_TWICE ->
               scenario.incidents().contains(Scenario.Incident.NONE);
           default -> !scenario.hasExits();
         };
@@ -222,8 +240,6 @@ enum Defect {
   private Scenario.Incident getIncident() {
     return switch (this) {
       case RETIRED_KEY_TRUSTED -> Scenario.Incident.KEY_ROTATION;
-      case SILENCE_PAYS -> Scenario.Incident.LEDGER_CUTOFF;
-      case NO_LAST_BOOKS, DELIVERY_BEFORE_LINK_CLOSE -> Scenario.Incident.LONE_WATCHTOWER;
       case NO_FALLBACK, PROVEN_DEBIT_NOT_NETTED, NO_DELIVERY, DELIVERY_COUNTED_TWICE ->
           Scenario.Incident.ALL_DISKS_LOST;
       default -> Scenario.Incident.NONE;
@@ -233,6 +249,11 @@ enum Defect {
   /** Replaces a call that has no argument, and that returns a boolean or an int. */
   private static BiConsumer<CodeBuilder, InvokeInstruction> returnValue(boolean value) {
     return (code, _) -> code.pop().loadConstant(value ? 1 : 0);
+  }
+
+  /** Adds 1 to the result of a call that returns an int. */
+  private static void addOne(CodeBuilder code, InvokeInstruction call) {
+    code.with(call).iconst_1().iadd();
   }
 
   /** Calls the method {@code name} of the same class and type instead. */
@@ -268,21 +289,33 @@ enum Defect {
         .lsub();
   }
 
-  /** Returns a function from a seed to the violations in its run. */
+  /**
+   * Returns a function from a seed to the violations in its run, which is random if {@code
+   * scenario} is null.
+   */
   @SuppressWarnings("unchecked")
-  LongFunction<List<String>> loadSimulation() throws ReflectiveOperationException {
+  LongFunction<List<String>> loadSimulation(@Nullable DirectedScenario scenario)
+      throws ReflectiveOperationException {
     return (LongFunction<List<String>>)
         new PatchingClassLoader(listPatches())
             .loadClass(EntryPoint.class.getName())
-            .getConstructor()
-            .newInstance();
+            .getConstructor(String.class)
+            .newInstance(scenario == null ? null : scenario.name());
   }
 
   /** Runs in the patched classes. Its signature has only JDK types, which both loaders share. */
   public static final class EntryPoint implements LongFunction<List<String>> {
+    private final @Nullable DirectedScenario scenario;
+
+    public EntryPoint(@Nullable String scenarioName) {
+      scenario = scenarioName == null ? null : DirectedScenario.valueOf(scenarioName);
+    }
+
     @Override
     public List<String> apply(long seed) {
-      return SimulationRun.runSeed(seed, _ -> {}).violations().stream()
+      RunResult result =
+          scenario == null ? SimulationRun.runSeed(seed, _ -> {}) : scenario.runSeed(seed);
+      return result.violations().stream()
           .map(violation -> violation.invariant() + ": " + violation.description())
           .toList();
     }

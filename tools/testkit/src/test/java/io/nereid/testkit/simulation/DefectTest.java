@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,26 +24,26 @@ class DefectTest {
 
   @ParameterizedTest
   @CsvSource({
-    "SIGNING_BEFORE_COMMIT,                CommitThenSign,    2",
-    "RELEASING_BEFORE_QUORUM,              StoreThenRelease,  2",
-    "REPLICA_ACKNOWLEDGING_BEFORE_SYNC,    CommitThenSign,    2",
-    "WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC, StoreThenRelease,  2",
+    "SIGNING_BEFORE_COMMIT,                CommitThenSign,    3",
+    "RELEASING_BEFORE_QUORUM,              StoreThenRelease,  3",
+    "REPLICA_ACKNOWLEDGING_BEFORE_SYNC,    CommitThenSign,    3",
+    "WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC, StoreThenRelease,  3",
     // A replica that meets a forked log usually throws before anyone signs twice.
-    "NO_STARTUP_GUARD,                     NoEquivocation|NoException.*zone-.*(IndexOutOfBounds|replace a committed), 119806",
-    "LINK_ENTRY_APPLIED_TWICE,             Conservation,      2",
-    "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 68159",
-    "APPROVAL_WITHOUT_TOTALS,              ExactExits,        58",
-    "RETIRED_KEY_TRUSTED,                  ExactExits|Settlement|ValidEvidence.*overpaid, 1",
-    "NO_ACKNOWLEDGEMENT,                   NoAvoidableSeal,   58",
-    "NO_FALLBACK,                          Settlement|Progress, 77",
-    "PROVEN_DEBIT_NOT_NETTED,              Settlement,        77",
-    "NO_DELIVERY,                          Settlement|Progress, 77",
-    "DELIVERY_COUNTED_TWICE,               Settlement,        77",
-    "RULES_CHANGE_BEFORE_LAST_UPGRADE,     RollingUpgrade,    125",
-    "NO_READ_PRIORITIES,                   OverloadProgress,  158"
+    "NO_STARTUP_GUARD,                     NoEquivocation|NoException.*zone-.*(IndexOutOfBounds|replace a committed), 126830",
+    "LINK_ENTRY_APPLIED_TWICE,             Conservation,      3",
+    "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 152134",
+    "APPROVAL_WITHOUT_TOTALS,              ExactExits,        52",
+    "RETIRED_KEY_TRUSTED,                  ExactExits|Settlement|ValidEvidence.*overpaid, 2952",
+    "NO_ACKNOWLEDGEMENT,                   NoAvoidableSeal,   52",
+    "NO_FALLBACK,                          Settlement|Progress, 305",
+    "PROVEN_DEBIT_NOT_NETTED,              Settlement,        305",
+    "NO_DELIVERY,                          Settlement|Progress, 305",
+    "DELIVERY_COUNTED_TWICE,               Settlement,        305",
+    "RULES_CHANGE_BEFORE_LAST_UPGRADE,     RollingUpgrade,    58",
+    "NO_READ_PRIORITIES,                   OverloadProgress,  47"
   })
   void catchesTheDefect(Defect defect, String violationRegex, long knownSeed) throws Exception {
-    LongFunction<List<String>> listViolations = defect.loadSimulation();
+    LongFunction<List<String>> listViolations = defect.loadSimulation(null);
     Predicate<String> isExpected = Pattern.compile("^(" + violationRegex + ")").asPredicate();
 
     long catchingSeed =
@@ -60,17 +59,22 @@ class DefectTest {
         .isEmpty();
   }
 
-  /** About one selected seed in 25 catches each of these, which takes too long for every build. */
   @ParameterizedTest
-  @EnabledIfSystemProperty(named = "nereid.rareDefects", matches = "true")
   @CsvSource({
-    "SILENCE_PAYS,                         ExactExits|Settlement|ValidEvidence.*overpaid, 2204",
-    "NO_LAST_BOOKS,                        Settlement,        2265",
-    "DELIVERY_BEFORE_LINK_CLOSE,           Finality,          1452",
-    "STALE_WATCHTOWER_READ,                ReadYourWrites|LinearizableReads, 452"
+    "STALE_WATCHTOWER_READ,       LAGGING_WATCHTOWER,   ReadYourWrites|LinearizableReads",
+    "SILENCE_PAYS,                EXIT_WITHOUT_LEDGER,  ExactExits",
+    "NO_LAST_BOOKS,               UNRELEASED_BLOCKS,    NoAvoidableFallback",
+    "DELIVERY_BEFORE_LINK_CLOSE,  CREDIT_ABOVE_BOOKS,   Finality",
+    // A read of the truncated chain can end these two runs before their exits are checked.
+    "ONE_ATTESTATION_SUFFICES,    LAGGING_ATTESTER,     ExactExits|ReadYourWrites",
+    "SILENT_SLOT_COUNTED_AS_LOST, UNRECOVERED_ATTESTER, ExactExits|ReadYourWrites",
+    "LOST_SLOT_IGNORED,           LOST_SLOT,            NoAvoidableFallback"
   })
-  void catchesTheRareDefect(Defect defect, String violationRegex, long knownSeed) throws Exception {
-    catchesTheDefect(defect, violationRegex, knownSeed);
+  void catchesTheDefectInADirectedScenario(
+      Defect defect, DirectedScenario scenario, String violationRegex) throws Exception {
+    assertThat(scenario.runSeed(1).violations()).as("without the defect").isEmpty();
+    assertThat(defect.loadSimulation(scenario).apply(1))
+        .anyMatch(Pattern.compile("^(" + violationRegex + ")").asPredicate());
   }
 
   @Test

@@ -51,6 +51,7 @@ class SimulationTest {
             "ledger.seals",
             "outcome.conflict",
             "payment.final",
+            "raft.clean_restarts_with_peer_down",
             "raft.snapshots_installed",
             "response.gateway",
             "damaged_file.ledger",
