@@ -5,9 +5,11 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerSessions {
   static final Topic<Packet> TOPIC = Topic.of(10, Packet.class);
+
+  private static final Duration SHUTDOWN_PROBE_TIMEOUT = Duration.ofMillis(200);
 
   /** The wire format. Probes, their replies and {@code SessionExpired} need no valid token. */
   record Packet(Hash logHash, long token, Message message) {}
@@ -57,6 +61,9 @@ final class PeerSessions {
   private NodeId lastSender;
   private boolean stopped;
 
+  /** Non-null while a shutdown waits for the first probe reply. */
+  private @Nullable Consumer<NodeId> pendingShutdown;
+
   PeerSessions(
       Environment env,
       List<NodeId> peers,
@@ -89,9 +96,31 @@ final class PeerSessions {
     env.network().sendBytes(peer, TOPIC.id(), encoder.toByteArray());
   }
 
-  /** Sends {@code message} to the peer that is likeliest to run. */
-  void sendToLastSender(Message message) {
-    send(lastSender, message);
+  /**
+   * Stops, and sends {@code shutdown} to exactly one peer: the first to answer a probe, since the
+   * last sender may be a leader that has just crashed.
+   */
+  void announceShutdown(Message.Shutdown shutdown, Runnable onDone) {
+    if (stopped) {
+      onDone.run();
+      return;
+    }
+    stop();
+    pendingShutdown =
+        peer -> {
+          send(peer, shutdown);
+          onDone.run();
+        };
+    sessions.keySet().forEach(this::sendProbe);
+    env.loop().schedule(SHUTDOWN_PROBE_TIMEOUT, () -> sendPendingShutdown(lastSender));
+  }
+
+  private void sendPendingShutdown(NodeId peer) {
+    Consumer<NodeId> pending = pendingShutdown;
+    pendingShutdown = null;
+    if (pending != null) {
+      pending.accept(peer);
+    }
   }
 
   void stop() {
@@ -104,7 +133,16 @@ final class PeerSessions {
 
   private void receive(NodeId peer, Packet packet) {
     Session session = sessions.get(peer);
-    if (stopped || session == null || !packet.logHash().equals(logHash)) {
+    if (session == null || !packet.logHash().equals(logHash)) {
+      return;
+    }
+    if (stopped) {
+      if (packet.message() instanceof Message.ProbeReply reply
+          && reply.incarnation() == incarnation
+          && pendingShutdown != null) {
+        session.outboundToken = reply.token();
+        sendPendingShutdown(peer);
+      }
       return;
     }
     switch (packet.message()) {

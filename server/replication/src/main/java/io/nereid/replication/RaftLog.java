@@ -250,13 +250,23 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     peers.forEach(peer -> sessions.send(peer, new Message.Withdrawal()));
-    if (guard.isCaughtUp()) {
-      sessions.sendToLastSender(
-          new Message.Shutdown(store.getTerm(), store.getLastPosition(), guard.getLowestVersion()));
-    }
-    sessions.stop();
     ticker.cancel();
-    store.flush(onDone);
+    if (guard.isCaughtUp()) {
+      sessions.announceShutdown(
+          new Message.Shutdown(store.getTerm(), store.getLastPosition(), guard.getLowestVersion()),
+          () -> finishShutdown(onDone));
+    } else {
+      sessions.stop();
+      finishShutdown(onDone);
+    }
+  }
+
+  private void finishShutdown(Runnable onDone) {
+    if (stopped) {
+      loop.execute(onDone);
+    } else {
+      store.flush(onDone);
+    }
   }
 
   private boolean isLeaderOrCandidate() {

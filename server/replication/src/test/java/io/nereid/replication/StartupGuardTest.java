@@ -8,6 +8,7 @@ import io.nereid.simulator.SentMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,29 @@ class StartupGuardTest extends RunningGroupFixture {
 
     group.waitForCommands(10);
     assertThat(group.isCaughtUp(target)).isTrue();
+  }
+
+  @Test
+  void announcesItsShutdownToTheRunningPeerJustAfterTheLeadersCrash() {
+    leader.crash();
+    runMillis(5);
+    shutDown(follower);
+    runMillis(100);
+
+    follower.restart();
+
+    group.waitForCommands(10);
+    assertThat(group.isCaughtUp(follower)).isTrue();
+  }
+
+  @Test
+  void completesAShutdownThatNoPeerAnswers() {
+    network.isolate(follower);
+    AtomicInteger completionCount = new AtomicInteger();
+    ReplicatedLog log = group.getReplica(follower).log;
+    follower.getLoop().execute(() -> log.prepareShutdown(completionCount::incrementAndGet));
+    runMillis(1_000);
+    assertThat(completionCount).hasValue(1);
   }
 
   @Test
