@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -56,6 +57,25 @@ class LostDisksTest extends ZoneFixture {
     replicas.forEach(ZoneFixture::wipeDisk);
     replicas.forEach(Host::start);
     simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void signsTheSameBlockAfterTheCutIfNoWatchtowerStoredIt() {
+    pay(alice, bob, 300);
+    network.dropMessages(
+        message ->
+            message.decode(ReleaseTopics.BLOCKS).stream()
+                .anyMatch(block -> block.header().generation() == 1));
+    rebuildZone();
+    assertThat(sentBlocks.lastEntry().getValue().header().generation()).isEqualTo(1);
+
+    replicas.forEach(ZoneFixture::wipeDisk);
+    network.heal();
+    replicas.forEach(Host::start);
+    ledger.runForBlocks(8);
+
+    pay(alice, bob, 5);
+    assertThat(bob.readBalance()).isEqualTo(305);
   }
 
   @Test

@@ -62,10 +62,12 @@ public final class Leader {
 
   /**
    * Starts to lead. {@code group} proposes a batch, and {@link #applyProposal} follows its commit.
+   * It takes no input until block {@code firstHeight} is released.
    */
   public Leader(
       ZoneContext context,
       int generation,
+      long firstHeight,
       SigningKey key,
       ZoneStateMachine machine,
       GroupSequencer group) {
@@ -105,6 +107,8 @@ public final class Leader {
         new Sequencer(
             context,
             generation,
+            firstHeight,
+            state.getHead().height(),
             clock,
             ledger,
             links,

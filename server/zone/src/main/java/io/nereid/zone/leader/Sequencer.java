@@ -4,15 +4,20 @@ import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.Batch;
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers one zone's inputs into a batch for each round of its group. Owned by the event loop. */
+/**
+ * Gathers one zone's inputs into a batch for each round of its group. Owned by the event loop.
+ *
+ * <p>It takes no input until the key's first block is released. Until then, replicas that lost all
+ * three disks look like new ones, so they must sign nothing that a second start would not repeat.
+ */
 final class Sequencer {
   /** A batch holds up to twice as many, with the held requests. See {@link SegmentSizes}. */
   static final int MAX_SUBMISSIONS = 1_024;
@@ -28,6 +33,7 @@ final class Sequencer {
   private final ZoneContext context;
   private final EventLoop loop;
   private final int generation;
+  private final long firstHeight;
   private final ZoneClock clock;
   private final LedgerFollower ledger;
   private final Links links;
@@ -38,12 +44,17 @@ final class Sequencer {
   private final GroupSequencer group;
   private final Deque<Proposal> uncommitted = new ArrayDeque<>();
 
+  /** Null between rounds, and in the round of the first batch. */
   private @Nullable Round round;
+
+  private boolean isFirstBatchProposed;
   private long lastStartNanos;
 
   Sequencer(
       ZoneContext context,
       int generation,
+      long firstHeight,
+      long headHeight,
       ZoneClock clock,
       LedgerFollower ledger,
       Links links,
@@ -55,6 +66,8 @@ final class Sequencer {
     this.context = context;
     this.loop = context.env().loop();
     this.generation = generation;
+    this.firstHeight = firstHeight;
+    this.isFirstBatchProposed = headHeight >= firstHeight;
     this.clock = clock;
     this.ledger = ledger;
     this.links = links;
@@ -84,6 +97,9 @@ final class Sequencer {
   }
 
   boolean isReady() {
+    if (isAwaitingFirstRelease()) {
+      return !isFirstBatchProposed;
+    }
     return !releases.isFull()
         && (admission.getQueueLength() > 0
             || reads.hasInput()
@@ -95,11 +111,14 @@ final class Sequencer {
   }
 
   boolean hasFullBatch() {
-    return !releases.isFull() && admission.getQueueLength() >= MAX_SUBMISSIONS;
+    return !releases.isFull() && admission.getQueueLength() >= MAX_SUBMISSIONS && !isAwaitingFirstRelease();
   }
 
   void startRound(Verifier verifier) {
     lastStartNanos = loop.nanoTime();
+    if (isAwaitingFirstRelease()) {
+      return;
+    }
     Round started = new Round(context.getZone(), ledger.getRegistry(), verifier);
     round = started;
     links.takeSegments(started, MAX_SEGMENT_TRANSFERS);
@@ -110,7 +129,16 @@ final class Sequencer {
 
   /** Returns the batch of the verified round, which must be proposed, or null if it is empty. */
   @Nullable ZoneBatch finishRound() {
-    Round verified = Objects.requireNonNull(round);
+    Round verified = round;
+    if (verified == null) {
+      isFirstBatchProposed = true;
+      return addProposal(
+          Batch.createFirst(
+              group.getLog().getRulesVersion(),
+              Hash.generate(loop.getRandom()),
+              ledger.getNetDebitCap()),
+          List.of());
+    }
     round = null;
     verified.collectResults();
     context.metrics().verificationTime.accept(loop.nanoTime() - lastStartNanos);
@@ -140,6 +168,16 @@ final class Sequencer {
             requests.stream().map(request -> request.submission).toList(),
             Admission.listRefusals(requests),
             accepted);
+    return addProposal(batch, requests);
+  }
+
+  /** The first version of the rules has no block that is independent of its inputs. */
+  private boolean isAwaitingFirstRelease() {
+    return releases.getReleasedHeight() < firstHeight
+        && group.getLog().getRulesVersion() >= ExecutionRules.V2.getVersion();
+  }
+
+  private ZoneBatch addProposal(Batch batch, List<Request> requests) {
     uncommitted.add(new Proposal(batch, requests, loop.nanoTime()));
     context.metrics().batchCount++;
     return new ZoneBatch(context.getZone(), generation, batch);

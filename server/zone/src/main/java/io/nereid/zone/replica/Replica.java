@@ -314,7 +314,14 @@ public final class Replica {
         current.getState().getHead().height());
     chainConflict = null;
     guard = null;
-    leader = new Leader(context, generation, key, current, Objects.requireNonNull(sequencer));
+    leader = new Leader(context, generation, computeFirstHeight(current), key, current, Objects.requireNonNull(sequencer));
+  }
+
+  /** Returns the height of this generation's first block, or an upper bound if the cut is unknown. */
+  private long computeFirstHeight(ZoneStateMachine current) {
+    return generation <= keyring.getRegisteredGeneration(context.getZone())
+        ? keyring.getCut(context.getZone(), generation).height() + 1
+        : current.getState().getHead().height() + 1;
   }
 
   /** The files of the first release name no network, but the ledger headers in them do. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The inputs of one step of the state machine. The leader has verified every signature and proof.
  *
  * @param rulesVersion the newest {@link ExecutionRules} that every replica supports
- * @param time the leader's clock, in Unix milliseconds
+ * @param time the leader's clock, in Unix milliseconds; 0 marks {@link #createFirst}
  * @param seed the secret from which this batch's salts are derived
  * @param releasedHeight a height up to which two watchtowers hold every block
  * @param epochHeader a ledger header that starts a new epoch
@@ -42,4 +42,17 @@ public record Batch(
 
   /** This zone's events in the ledger blocks {@code fromHeight} to {@code toHeight} inclusive. */
   public record LedgerUpdate(long fromHeight, long toHeight, List<LedgerEvent> events) {}
+
+  /**
+   * Returns the first batch of a key generation. Its one block holds only the state's digest, and
+   * depends on neither the clock nor {@code seed}.
+   */
+  public static Batch createFirst(int rulesVersion, Hash seed, Int128 netDebitCap) {
+    return new Batch(
+        rulesVersion, 0, seed, 0, netDebitCap, null, null, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+  }
+
+  boolean isFirst() {
+    return time == 0 && rulesVersion >= ExecutionRules.V2.getVersion();
+  }
 }

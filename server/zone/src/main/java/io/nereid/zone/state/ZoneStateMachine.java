@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ZoneStateMachine {
   /**
-   * A block if the rules changed, a checkpoint if the epoch did, then the batch's entries, if any.
+   * A block if the key or the rules changed, a checkpoint if the epoch did, then the batch's entries, if any.
    */
   public record Result(List<Block> blocks, List<Decision> decisions) {}
 
@@ -139,7 +139,7 @@ public final class ZoneStateMachine {
     }
     long time = Math.max(state.getHead().time(), batch.time());
     List<Block> blocks = new ArrayList<>(2);
-    if (!state.getRules().isAtLeast(rules)) {
+    if (batch.isFirst() || !state.getRules().isAtLeast(rules)) {
       blocks.add(createBlock(state.createDigestEntry(rules), time));
     }
     BatchExecution execution = new BatchExecution(state, batch, time, minimumWithdrawal);
