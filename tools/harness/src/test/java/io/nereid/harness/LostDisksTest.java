@@ -6,6 +6,8 @@ import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.SignedBlock;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import java.time.Duration;
@@ -76,6 +78,35 @@ class LostDisksTest extends ZoneFixture {
 
     pay(alice, bob, 5);
     assertThat(bob.readBalance()).isEqualTo(305);
+  }
+
+  /** Outside the fault model: nothing distinguishes these disks from current ones. */
+  @Test
+  void releasesOneOfTwoSuccessorsIfThreeOldDisksLackOnlyUnstoredBlocks() {
+    Submission first = alice.sign(carol, 10_000);
+    Submission second = alice.sign(bob, 10_000);
+    network.dropMessages(message -> message.topicId() == ReleaseTopics.BLOCKS.id());
+    simulation.runFor(Duration.ofMillis(50));
+    List<DiskImage> images = replicas.stream().map(host -> host.getDrive().copyImage()).toList();
+    var response = alice.send(cluster.waitForLeader(0), first);
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(response).isNotDone();
+    assertThat(sentBlocks.values())
+        .flatExtracting(SignedBlock::entries)
+        .anyMatch(Entry.Debit.class::isInstance);
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get(index).losePower();
+      replicas.get(index).getDrive().restoreImage(images.get(index));
+    }
+    network.heal();
+    replicas.forEach(Host::start);
+    ledger.runForBlocks(8);
+
+    assertThat(alice.submit(second)).isInstanceOf(Outcome.Final.class);
+    assertThat(alice.submit(first)).isNotInstanceOf(Outcome.Final.class);
+    assertThat(carol.readBalance()).isZero();
+    assertThat(conflictingHeaders).isNotEmpty();
+    conflictingHeaders.clear();
   }
 
   @Test

@@ -24,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A zone is destroyed with all its watchtowers, and its books on the ledger lack its last credits.
@@ -115,6 +117,36 @@ class LostCreditsTest {
     assertBalances(1_000 - 500 - 300 - 40, 1_000 - 1 - 5 - 77, 846, 77);
   }
 
+  /**
+   * Both histories give the ledger equal books, debits and totals. The 40 that stay in the slice
+   * belong to the shop in one, and to the other payee in the other.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newestCreditDoesNotShowWhetherItIncludesADelivery(boolean isCredited) {
+    TestWallet otherPayee = new TestWallet(cluster, 0);
+    alice.pay(shop, 461, "covered");
+    alice.pay(isCredited ? otherPayee : shop, 40, "also covered");
+    runBlocks(8);
+    blockBooks();
+    simulation.getNetwork().partitionOneWay(lostHosts, cluster.listReplicas(1));
+    if (!isCredited) {
+      simulation.getNetwork().partition(lostHosts, cluster.listReplicas(1));
+      simulation.getNetwork().partition(lostHosts, cluster.listWatchtowers(1));
+    }
+    payPending(alice, 40);
+    bob.pay(shop, 5, "above the books");
+    assertThat(shop.getBalance()).isEqualTo(506);
+    assertThat(shop.getCore().exportEvidence().listAllCredits())
+        .extracting(CreditRecord::getCreditSequence)
+        .containsExactly(3L);
+    wipeLostHosts();
+
+    exitShop();
+    runUntilAfterDeliveries();
+    assertBalances(1_000 - 461 - 40 - 40, 1_000 - 5, 506, 40);
+  }
+
   @Test
   void refreshEvidenceStoresTheCreditsThatADeliveryNeeds() {
     payCoveredCredits();
@@ -180,11 +212,15 @@ class LostCreditsTest {
 
   /** Also signs a transfer that zone 0 never receives, which the ledger delivers. */
   private void destroyZone() {
+    wipeLostHosts();
+    payPending(bob, 77);
+  }
+
+  private void wipeLostHosts() {
     for (Host host : lostHosts) {
       host.losePower();
       host.getDrive().wipe();
     }
-    payPending(bob, 77);
   }
 
   private void blockBooks() {
