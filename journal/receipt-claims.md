@@ -48,3 +48,12 @@ for every reclaim, which it did not before. A model-labelled review accepted bot
 | After | `wallet-exit`, 20 runs with seeds 1 to 20, on 3 CPUs of a busy machine | Passed |
 
 The original run kept no logs. That it was the first schedule is an inference: the directed scenario gives the same violation, and no other path to it was found.
+
+## A delivery beside a credit above the books
+
+Deliveries later replaced reclaims. A payee who holds only a credit above the frozen books is paid its total, and no delivery on top of it.
+`LostCreditsTest.newestCreditDoesNotShowWhetherItIncludesADelivery` builds two histories with equal books, proven debits, credit sequence and credit total (506).
+One owes the payee 546. The other owes 506, and 40 to another owner, so adding the delivery would pay out that owner's money.
+
+Two further rules would narrow the limit, on paper: a credit cannot include a later position of its own link, nor a debit of a later epoch. They were not built.
+Neither decides a transfer that was in flight on another link, and both need new fields in the ledger's stored instructions and snapshots.

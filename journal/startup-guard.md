@@ -82,6 +82,10 @@ and returns them to the next incarnation, in the place of the other peer's reply
 `FaultSchedule` draws clean restarts, with a peer cut off and a damaged disk. Leaving the group also ended a race: a follower could be elected while its
 process waited for another group's handover, which the process had answered by handing over twice.
 
+At first the message went to the peer that had sent last. Just after a leader's crash that is the leader, so the message was lost, and the group stopped until
+the leader returned. Safety needs only that there is one copy, whichever peer has it. The replica now probes both peers and tells the first that answers, or
+the last sender after 200 ms. If that peer then crashes, the next start still waits for both, as it must.
+
 ## A witness (not built)
 
 A replica that crashes while another is down still stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
