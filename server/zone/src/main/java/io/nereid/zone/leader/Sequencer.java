@@ -111,7 +111,9 @@ final class Sequencer {
   }
 
   boolean hasFullBatch() {
-    return !releases.isFull() && admission.getQueueLength() >= MAX_SUBMISSIONS && !isAwaitingFirstRelease();
+    return !releases.isFull()
+        && admission.getQueueLength() >= MAX_SUBMISSIONS
+        && !isAwaitingFirstRelease();
   }
 
   void startRound(Verifier verifier) {

@@ -314,10 +314,19 @@ public final class Replica {
         current.getState().getHead().height());
     chainConflict = null;
     guard = null;
-    leader = new Leader(context, generation, computeFirstHeight(current), key, current, Objects.requireNonNull(sequencer));
+    leader =
+        new Leader(
+            context,
+            generation,
+            computeFirstHeight(current),
+            key,
+            current,
+            Objects.requireNonNull(sequencer));
   }
 
-  /** Returns the height of this generation's first block, or an upper bound if the cut is unknown. */
+  /**
+   * Returns the height of this generation's first block, or an upper bound if the cut is unknown.
+   */
   private long computeFirstHeight(ZoneStateMachine current) {
     return generation <= keyring.getRegisteredGeneration(context.getZone())
         ? keyring.getCut(context.getZone(), generation).height() + 1

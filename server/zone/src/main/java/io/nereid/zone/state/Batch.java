@@ -49,7 +49,19 @@ public record Batch(
    */
   public static Batch createFirst(int rulesVersion, Hash seed, Int128 netDebitCap) {
     return new Batch(
-        rulesVersion, 0, seed, 0, netDebitCap, null, null, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+        rulesVersion,
+        0,
+        seed,
+        0,
+        netDebitCap,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   boolean isFirst() {

@@ -14,7 +14,10 @@ import io.nereid.protocol.core.Ranges;
 public enum ExecutionRules {
   /** The first release. Every chain starts here. */
   V1,
-  /** Signs a digest of the state in a key's first block and after each checkpoint, and revocations of delegates. */
+  /**
+   * Signs a digest of the state in a key's first block and after each checkpoint, and revocations
+   * of delegates.
+   */
   V2;
 
   public static final ExecutionRules LATEST = values()[values().length - 1];

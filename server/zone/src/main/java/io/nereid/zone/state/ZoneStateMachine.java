@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ZoneStateMachine {
   /**
-   * A block if the key or the rules changed, a checkpoint if the epoch did, then the batch's entries, if any.
+   * A block if the key or the rules changed, a checkpoint if the epoch did, then the batch's
+   * entries, if any.
    */
   public record Result(List<Block> blocks, List<Decision> decisions) {}
 
