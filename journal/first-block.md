@@ -9,7 +9,8 @@ unavoidable, and the simulation's faults were delayed instead.
 Both guesses were wrong. A leader signs up to 16 blocks ahead of the release, so those blocks can hold a deposit and a payment. In `FirstBlockTest` the zone signed two
 debits with sequence 1 of one channel, which breaks P2, whether the first blocks were dropped, delayed, or stored by one unreachable watchtower.
 `LostDisksTest` showed two headers of one height after a rebuild's cut. Only watchtowers receive an unreleased block. By reading, one that sees both headers
-files them, which retires the key, and one that is cut off from its peers releases its own once the ledger's books pass that height.
+files them, which retires the key. One that was cut off from its peers released its own once the ledger's books passed that height, since it
+compared no hash. It now does (`ReleaseTest`).
 
 ## Options
 

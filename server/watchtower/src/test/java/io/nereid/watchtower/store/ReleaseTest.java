@@ -40,6 +40,23 @@ class ReleaseTest {
   private final List<Host> watchtowers = fixture.watchtowers;
   private final Leader leader = fixture.startLeader();
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void booksOfAnotherChainDoNotReleaseAFork(int settledBlockCount) {
+    ScriptedZone settled = leader.zone.fork(fixture.genesis, 5, 0, fixture.zoneKeys.getFirst());
+    network.partition(List.of(leader.host, watchtowers.getFirst()), watchtowers.subList(1, 3));
+    leader.appendBlocks(1);
+    simulation.runFor(SECOND);
+    for (int i = 0; i < settledBlockCount; i++) {
+      settled.signPayments(1);
+    }
+
+    fixture.settleBooks(settled);
+
+    assertThat(fixture.getStatus(0).stored()).isEqualTo(leader.zone.getId(6));
+    assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(5);
+  }
+
   @Test
   void releasesWithTwoWatchtowersButNotWithOne() {
     watchtowers.get(2).crash();

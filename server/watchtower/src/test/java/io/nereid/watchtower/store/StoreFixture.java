@@ -7,6 +7,7 @@ import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
@@ -226,8 +227,18 @@ final class StoreFixture {
 
   /** Submits {@code action} for zone 0 until the ledger's head satisfies {@code isApplied}. */
   void submitOrder(OperatorOrder.Action action, Predicate<ZoneAccount> isApplied) {
-    operatorClient.submit(
-        new OperatorOrder(genesis.computeNetworkId(), 0, action).sign(operatorKey));
+    submitClaim(
+        new OperatorOrder(genesis.computeNetworkId(), 0, action).sign(operatorKey), isApplied);
+  }
+
+  void settleBooks(ScriptedZone zone) {
+    submitClaim(
+        new Claim.Settlement(zone.getBlock(zone.getHeight()).signedHeader(), zone.books.getLast()),
+        account -> account.booksHeight() == zone.getHeight());
+  }
+
+  private void submitClaim(Claim claim, Predicate<ZoneAccount> isApplied) {
+    operatorClient.submit(claim);
     simulation.runUntil(
         () ->
             operatorClient.getHead() instanceof LedgerHead head && isApplied.test(head.getZone(0)),

@@ -279,13 +279,20 @@ public final class ZoneStore {
   }
 
   /**
-   * No cut can void the blocks up to the zone's books on the ledger. Those books may have started
-   * an exit's window, so its challenge must not wait for a quorum that is gone.
+   * No cut can void the blocks up to the zone's books on the ledger, so they need no quorum. A
+   * chain that ends below those books could be a fork. It is released only after the seal, when it
+   * may be the last evidence left.
    */
   private void releaseSettledBlocks() {
     ZoneFence fence = tracker.getFence();
-    if (fence != null) {
-      releaseUpTo(Math.min(chain.getSyncedHeight(), fence.account().booksHeight()));
+    if (fence == null) {
+      return;
+    }
+    BlockId books = new BlockId(fence.account().booksHeight(), fence.disputes().booksHash());
+    if (chain.getLastHeight() < books.height()
+        ? fence.account().isSealed()
+        : chain.containsRecent(books)) {
+      releaseUpTo(Math.min(chain.getSyncedHeight(), books.height()));
     }
   }
 
