@@ -167,8 +167,8 @@ final class RestoreCommand implements Callable<Integer> {
     List<ChannelLocator.Location> found =
         connection.await(
             () ->
-                new ChannelLocator(client, key)
-                    .findChannels(Deadline.after(client.getLoop(), options.timeout)));
+                new ChannelLocator(client, key, Deadline.after(client.getLoop(), options.timeout))
+                    .findChannels());
     List<Integer> allZones = found.stream().map(ChannelLocator.Location::zone).toList();
     if (zone != null) {
       if (!allZones.contains(zone)) {

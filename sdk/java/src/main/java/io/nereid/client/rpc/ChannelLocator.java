@@ -3,19 +3,26 @@ package io.nereid.client.rpc;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the zones in which a key has a channel. Owned by the event loop. */
-public record ChannelLocator(NetworkClient network, SigningKey key) {
+public final class ChannelLocator {
   private static final Duration MAX_SERVER_WAIT = Duration.ofSeconds(4);
+
+  /** Each takes a TLS connection, and many handshakes time out on a slow link. */
+  private static final int MAX_CONCURRENT_SEARCHES = 6;
 
   /**
    * A channel that has been credited.
@@ -24,50 +31,62 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
    */
   public record Location(int zone, boolean isClosed) {}
 
+  private final NetworkClient network;
+  private final SigningKey key;
+  private final Deadline deadline;
+  private final Duration maxServerWait;
+  private @Nullable CompletableFuture<LedgerHead> currentHead;
+
+  /** Creates the locator for one search, which ends at {@code deadline}. */
+  public ChannelLocator(NetworkClient network, SigningKey key, Deadline deadline) {
+    this.network = network;
+    this.key = key;
+    this.deadline = deadline;
+    this.maxServerWait =
+        Collections.min(List.of(MAX_SERVER_WAIT, deadline.getRemaining().dividedBy(3)));
+  }
+
   /** Searches every zone. It omits those about which no server answers. */
-  public CompletableFuture<List<Location>> findChannels(Deadline deadline) {
+  public CompletableFuture<List<Location>> findChannels() {
     int knownCount = network.getTopology().getZoneCount();
     List<Location> found = new ArrayList<>();
     return forEachZone(
             network
                 .getTopologyFollower()
-                .fetchListedZoneCount(getServerTimeout(deadline))
+                .fetchListedZoneCount(getServerTimeout())
                 .exceptionally(unused -> knownCount),
             zone ->
-                findChannel(zone, deadline)
+                findChannel(zone)
                     .thenAccept(it -> it.ifPresent(found::add))
                     .exceptionally(unused -> null))
         .thenApply(
             unused -> found.stream().sorted(Comparator.comparingInt(Location::zone)).toList());
   }
 
-  /** Runs {@code search} for the known zones at once, and later for the others. */
+  /** Runs {@code search} for the known zones, and for the others once they are counted. */
   public CompletableFuture<Void> forEachZone(
       CompletableFuture<Integer> zoneCount, IntFunction<CompletableFuture<?>> search) {
     int knownCount = network.getTopology().getZoneCount();
     return CompletableFuture.allOf(
-        Futures.joinAll(IntStream.range(0, knownCount).mapToObj(search).toList()),
-        zoneCount.thenCompose(
-            count ->
-                Futures.joinAll(IntStream.range(knownCount, count).mapToObj(search).toList())));
-  }
-
-  private static Duration getServerTimeout(Deadline deadline) {
-    return Collections.min(List.of(MAX_SERVER_WAIT, deadline.getRemaining().dividedBy(3)));
+        searchRange(0, knownCount, search),
+        zoneCount.thenCompose(count -> searchRange(knownCount, count, search)));
   }
 
   /** Returns the key's channel in {@code zone}, which may be listed but not registered yet. */
-  public CompletableFuture<Optional<Location>> findChannel(int zone, Deadline deadline) {
-    CompletableFuture<Optional<Location>> search = queryServers(zone, deadline);
-    if (zone < network.getGenesis().zones().size()) {
+  public CompletableFuture<Optional<Location>> findChannel(int zone) {
+    CompletableFuture<Optional<Location>> search = queryServers(zone);
+    if (zone < network.getVerifier().getCurrent().getRegistry().getZoneCount()) {
       return search;
+    }
+    // A watchtower's head may predate the zone's registration.
+    if (currentHead == null) {
+      currentHead = network.getLedger().getCurrentHead(getServerTimeout());
     }
     // An unregistered zone never answers, and a registered one must not wait for the ledger.
     CompletableFuture<Optional<Location>> result = new CompletableFuture<>();
     CompletableFuture<Optional<Location>> fallback =
-        network
-            .fetchZoneCount(getServerTimeout(deadline))
-            .handle((count, failure) -> failure == null && zone >= count)
+        currentHead
+            .handle((head, failure) -> failure == null && !head.hasZone(zone))
             .thenCompose(
                 isUnregistered ->
                     isUnregistered ? CompletableFuture.completedFuture(Optional.empty()) : search);
@@ -76,32 +95,93 @@ public record ChannelLocator(NetworkClient network, SigningKey key) {
     return result;
   }
 
+  private CompletableFuture<Void> searchRange(
+      int startZone, int endZone, IntFunction<CompletableFuture<?>> search) {
+    Iterator<Integer> zones = IntStream.range(startZone, endZone).iterator();
+    return Futures.joinAll(
+        IntStream.range(0, MAX_CONCURRENT_SEARCHES)
+            .mapToObj(unused -> searchRemaining(zones, search))
+            .toList());
+  }
+
+  /** Continues after a failed search, and then fails. */
+  private CompletableFuture<Void> searchRemaining(
+      Iterator<Integer> zones, IntFunction<CompletableFuture<?>> search) {
+    if (!zones.hasNext()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (deadline.isExpired()) {
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              ErrorCode.UNAVAILABLE,
+              "the search for the key's earlier payments timed out before zone " + zones.next()));
+    }
+    CompletableFuture<?> current = search.apply(zones.next());
+    return CompletableFuture.allOf(
+        current,
+        current
+            .handle((unused, ignored) -> zones)
+            .thenCompose(remaining -> searchRemaining(remaining, search)));
+  }
+
+  private Duration getServerTimeout() {
+    return deadline.clamp(maxServerWait);
+  }
+
   /** Asks {@code zone}, or else its watchtowers, or else the ledger, which knows only exits. */
-  private CompletableFuture<Optional<Location>> queryServers(int zone, Deadline deadline) {
+  private CompletableFuture<Optional<Location>> queryServers(int zone) {
     ReadCredentials owner = ReadCredentials.ofOwner(zone, key);
-    Duration timeout = getServerTimeout(deadline);
+    return addFallback(
+        network.getSeals().isSealed(zone)
+            ? queryWatchtowers(owner)
+            : addFallback(queryZone(owner), () -> queryWatchtowers(owner)),
+        () -> queryLedger(owner));
+  }
+
+  private <T> CompletableFuture<T> addFallback(
+      CompletableFuture<T> query, Supplier<CompletableFuture<T>> fallback) {
+    return query.exceptionallyCompose(unused -> deadline.isExpired() ? query : fallback.get());
+  }
+
+  /** Its reader does not check for a seal, whose ledger head would saturate a slow link. */
+  private CompletableFuture<Optional<Location>> queryZone(ReadCredentials owner) {
+    int zone = owner.channel().zone();
     return network
-        .createReader(owner)
-        .getView(timeout)
+        .createReader(owner, network.getZone(zone).getServers())
+        .getView(getServerTimeout())
         .thenApply(
             view ->
                 Optional.of(new Location(zone, view.exiting()))
-                    .filter(unused -> view.creditSequence() > 0))
-        .exceptionallyCompose(
-            unused ->
-                network
-                    .createStaleReader(owner, network.getWatchtowers(zone))
-                    .getEvidence(timeout)
-                    .thenApply(
-                        evidence ->
-                            Optional.of(new Location(zone, network.getSeals().isSealed(zone)))
-                                .filter(ignored -> evidence.credit() != null)))
-        .exceptionallyCompose(unused -> queryLedger(owner, timeout));
+                    .filter(unused -> view.creditSequence() > 0));
+  }
+
+  /** Any watchtower's credit proves a channel, but one that has none may lag. */
+  private CompletableFuture<Optional<Location>> queryWatchtowers(ReadCredentials owner) {
+    int zone = owner.channel().zone();
+    Deadline readDeadline = Deadline.after(network.getLoop(), getServerTimeout());
+    return network
+        .createStaleReader(owner, network.getWatchtowers(zone))
+        .getEvidence(readDeadline.getRemaining())
+        .thenCompose(
+            evidence ->
+                evidence.credit() != null
+                    ? CompletableFuture.completedFuture(evidence)
+                    : network
+                        .createWatchtowerReader(owner)
+                        .getEvidence(readDeadline.getRemaining()))
+        .thenCompose(
+            evidence ->
+                evidence.credit() == null
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : network
+                        .getSeals()
+                        .checkSeal(zone, getServerTimeout())
+                        .thenApply(isSealed -> Optional.of(new Location(zone, isSealed))));
   }
 
   /** A channel may have payments and no exit, so an empty result requires a sealed zone. */
-  private CompletableFuture<Optional<Location>> queryLedger(
-      ReadCredentials owner, Duration timeout) {
+  private CompletableFuture<Optional<Location>> queryLedger(ReadCredentials owner) {
+    Duration timeout = getServerTimeout();
     int zone = owner.channel().zone();
     return Futures.emptyOn(
             ErrorCode.UNAVAILABLE, network.getLedger().findExit(owner.channel(), timeout))

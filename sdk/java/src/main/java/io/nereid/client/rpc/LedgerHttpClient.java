@@ -54,7 +54,17 @@ public final class LedgerHttpClient {
   }
 
   public CompletableFuture<LedgerHead> getHead(Duration timeout) {
-    return get("/v1/ledger/head", LedgerHead.class, timeout)
+    return fetchHead(Map.of(), timeout);
+  }
+
+  /** Like {@link #getHead}, but a gateway may not answer with a watchtower's older head. */
+  CompletableFuture<LedgerHead> getCurrentHead(Duration timeout) {
+    return fetchHead(Map.of("consistency", "current"), timeout);
+  }
+
+  private CompletableFuture<LedgerHead> fetchHead(Map<String, String> query, Duration timeout) {
+    return server
+        .getJson("/v1/ledger/head", query, LedgerHead.class, timeout)
         .thenApply(
             head -> {
               verifier.acceptHead(head);

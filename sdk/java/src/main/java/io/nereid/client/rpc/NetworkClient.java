@@ -56,7 +56,7 @@ public final class NetworkClient {
         new ServerGroup(
             loop, http, new ServerSelector("the ledger", bindUrls(List.of(NodeId.LEDGER)), 0));
     this.ledgerServer = preferGateways(ledgerNode);
-    this.verifier = new RefreshingVerifier(loop, genesis, this::listHeadSources);
+    this.verifier = new RefreshingVerifier(loop, genesis, this.topology, this::listHeadSources);
     this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
 
     this.clock = new NetworkClock(preferGateways(getAllWatchtowers()));

@@ -29,11 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RefreshingVerifier {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
   private static final int MIN_ITEMS_PER_TASK = 32;
 
   private final EventLoop loop;
   private final Genesis genesis;
+  private final TopologyFollower topology;
   private final IntFunction<List<ServerGroup>> headSourcesOfZone;
   private final Map<Integer, CompletableFuture<Void>> refreshesByZone = new HashMap<>();
   private EvidenceVerifier verifier;
@@ -41,9 +43,13 @@ public final class RefreshingVerifier {
 
   /** The first of a zone's head sources is the ledger. */
   RefreshingVerifier(
-      EventLoop loop, Genesis genesis, IntFunction<List<ServerGroup>> headSourcesOfZone) {
+      EventLoop loop,
+      Genesis genesis,
+      TopologyFollower topology,
+      IntFunction<List<ServerGroup>> headSourcesOfZone) {
     this.loop = loop;
     this.genesis = genesis;
+    this.topology = topology;
     this.headSourcesOfZone = headSourcesOfZone;
     this.verifier = new EvidenceVerifier(KeyRegistry.fromGenesis(genesis));
   }
@@ -141,8 +147,29 @@ public final class RefreshingVerifier {
       return running;
     }
     EvidenceVerifier initial = verifier;
-    CompletableFuture<Void> refresh = new CompletableFuture<>();
+    CompletableFuture<Void> refresh =
+        readGatewayHead()
+            .handle((unused, ignored) -> verifier != initial)
+            .thenCompose(
+                isChanged ->
+                    isChanged ? CompletableFuture.completedFuture(null) : readAllHeads(zone));
     refreshesByZone.put(zone, refresh);
+    return refresh;
+  }
+
+  /** A gateway falls back to a watchtower by itself, which saves downloading a head from each. */
+  private CompletableFuture<Void> readGatewayHead() {
+    return topology.getGateways().isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : topology
+            .getHeadSources()
+            .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, GATEWAY_TIMEOUT)
+            .thenAccept(this::acceptHead);
+  }
+
+  private CompletableFuture<Void> readAllHeads(int zone) {
+    EvidenceVerifier initial = verifier;
+    CompletableFuture<Void> refresh = new CompletableFuture<>();
     List<CompletableFuture<Void>> requests = new ArrayList<>();
     for (ServerGroup source : headSourcesOfZone.apply(zone)) {
       boolean isLedger = requests.isEmpty();

@@ -13,8 +13,11 @@ import java.util.function.Supplier;
  * caller waiting. Owned by the event loop.
  */
 public final class SealMonitor {
-  /** How long a zone is silent before the ledger is asked, and how long that answer is used. */
+  /** How long the ledger's answer is used. */
   public static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  /** Outlasts a first request at 700 ms, since a ledger head of 48 zones has 47 KB. */
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(3);
 
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(4);
 
@@ -57,8 +60,7 @@ public final class SealMonitor {
     CompletableFuture<T> result = call.get();
     Cancellable timer =
         loop.scheduleRepeating(
-            Duration.ofMillis(
-                Backports.clamp(timeout.toMillis() / 2, 1, CHECK_INTERVAL.toMillis())),
+            Duration.ofMillis(Backports.clamp(timeout.toMillis() / 2, 1, MAX_SILENCE.toMillis())),
             () ->
                 Futures.observe(
                     loop,

@@ -2,6 +2,7 @@ package io.nereid.client.store;
 
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.Submission;
@@ -83,6 +84,7 @@ public final class WalletStore implements AutoCloseable {
   private final PaymentIndex index;
   private final OrphanedTransfers orphans;
   private final StoredCredits credits;
+  private final StoredKeys keys;
   private final Set<Long> pendingSequences = new TreeSet<>();
   private final Map<Integer, OtherChannel> otherChannels = new TreeMap<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
@@ -98,14 +100,16 @@ public final class WalletStore implements AutoCloseable {
   private @Nullable StateEvidence confirmedState;
 
   /** Opens or creates the store of {@code address}. The transfers in flight become orphans. */
-  public WalletStore(EventLoop loop, Disk directory, Hash networkId, Address address) {
-    this.loop = loop;
+  public WalletStore(NetworkClient network, Disk directory, Address address) {
+    Hash networkId = network.getNetworkId();
+    this.loop = network.getLoop();
     this.log = new KeyValueLog(loop, directory);
     this.address = address;
     this.initialStateHash = Transfer.computeInitialStateHash(networkId, address);
     int version = Objects.requireNonNullElse(log.get(VERSION_KEY, Integer.class), 1);
     try {
       requireCompatible(version, new Identity(networkId, address));
+      this.keys = new StoredKeys(log, network.getVerifier(), network.getGenesis());
     } catch (RuntimeException e) {
       log.close();
       throw e;
@@ -406,6 +410,7 @@ public final class WalletStore implements AutoCloseable {
               List.copyOf(pendingSequences), listOtherChannels(), hasSearchedZones, isExiting));
     }
     orphans.writeChanges();
+    keys.writeChanges();
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();
     log.commit(() -> callbacks.forEach(Runnable::run));

@@ -50,22 +50,24 @@ final class ChannelRefresher {
 
   /** Returns the zone's view, once the store holds evidence that is at least as recent. */
   CompletableFuture<ChannelView> refreshFromZone(Deadline deadline) {
+    return refreshFromView(zoneReader.getView(deadline.getRemaining()), deadline);
+  }
+
+  private CompletableFuture<ChannelView> refreshFromView(
+      CompletableFuture<ChannelView> viewRead, Deadline deadline) {
     // An empty store needs the evidence in any case, so asking now saves a round trip.
     CompletableFuture<?> firstEvidence =
         store.getLatestSequence() == 0 && store.getCreditSequence() == 0
             ? storeEvidence(zoneReader.getEvidence(deadline.getRemaining()))
             : CompletableFuture.completedFuture(null);
     CompletableFuture<ChannelView> current =
-        zoneReader
-            .getView(deadline.getRemaining())
-            .thenCompose(
-                view ->
-                    firstEvidence
-                        .thenCompose(unused -> fetchEvidenceIfBehind(view, deadline))
-                        .thenCompose(
-                            unused ->
-                                history.indexOrphans(view.sequence(), deadline.getRemaining()))
-                        .thenApply(unused -> view));
+        viewRead.thenCompose(
+            view ->
+                firstEvidence
+                    .thenCompose(unused -> fetchEvidenceIfBehind(view, deadline))
+                    .thenCompose(
+                        unused -> history.indexOrphans(view.sequence(), deadline.getRemaining()))
+                    .thenApply(unused -> view));
     return store.commitAfter(
         current,
         view -> {
@@ -84,14 +86,18 @@ final class ChannelRefresher {
   }
 
   /**
-   * Like {@link #refreshAllChannels}, with {@code timeout} for each step. A new store searches the
-   * other zones after its own, on the same connections: each further one costs a TLS handshake.
+   * Like {@link #refreshAllChannels}, from the caller's {@code viewRead} and with {@code timeout}
+   * for each step. A new store searches the other zones after its own, on the same connections:
+   * each further one costs a TLS handshake.
    */
-  CompletableFuture<ChannelView> refreshBeforePayment(Duration timeout) {
+  CompletableFuture<ChannelView> refreshBeforePayment(
+      CompletableFuture<ChannelView> viewRead, Duration timeout) {
+    Deadline deadline = Deadline.after(loop, timeout);
+    CompletableFuture<ChannelView> view = refreshFromView(viewRead, deadline);
     if (store.hasSearchedZones()) {
-      return refreshAllChannels(Deadline.after(loop, timeout));
+      return view.thenCombine(
+          otherChannels.indexOpenChannels(deadline), (current, unused) -> current);
     }
-    CompletableFuture<ChannelView> view = refreshFromZone(Deadline.after(loop, timeout));
     return view.handle((unused, ignored) -> Deadline.after(loop, timeout))
         .thenCompose(otherChannels::indexOpenChannels)
         .thenCompose(unused -> view);

@@ -75,7 +75,7 @@ final class OtherChannels {
   }
 
   private CompletableFuture<Void> searchZones(Deadline deadline) {
-    ChannelLocator locator = new ChannelLocator(network, owner.key());
+    ChannelLocator locator = new ChannelLocator(network, owner.key(), deadline);
     CompletableFuture<Void> searches =
         locator.forEachZone(
             network.getTopologyFollower().fetchListedZoneCount(deadline.getRemaining()),
@@ -83,7 +83,7 @@ final class OtherChannels {
                 searchedZones.contains(zone) || isKnownZone(zone)
                     ? CompletableFuture.completedFuture(null)
                     : store.commitAfter(
-                        locator.findChannel(zone, deadline),
+                        locator.findChannel(zone),
                         found -> {
                           searchedZones.add(zone);
                           if (found.isPresent() && !isKnownZone(zone)) {

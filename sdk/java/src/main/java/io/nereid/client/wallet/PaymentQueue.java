@@ -5,6 +5,7 @@ import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.evidence.Receipt;
@@ -258,15 +259,21 @@ final class PaymentQueue implements Pipeline.Listener {
     }
     long number = ++startedRefreshCount;
     PaymentCall first = queue.first();
+    CompletableFuture<ChannelView> viewRead =
+        wallet.refresher().getZoneReader().getView(READ_TIMEOUT);
     // A store that may lack states would need a search next, so starting it saves a round trip.
     CompletableFuture<Void> search =
         first.searchedSequence == 0 && (store.getLatestSequence() == 0 || store.getGapEnd() > 0)
             ? searchHistory(first)
-            : CompletableFuture.completedFuture(null);
+            : viewRead.thenCompose(
+                view ->
+                    view.sequence() > store.getSignedSequence() + 1
+                        ? searchHistory(first)
+                        : CompletableFuture.completedFuture(null));
     observeRead(
         wallet
             .refresher()
-            .refreshBeforePayment(READ_TIMEOUT)
+            .refreshBeforePayment(viewRead, READ_TIMEOUT)
             .thenCompose(unused -> search)
             .thenRun(() -> lastCompletedRefresh = number));
   }

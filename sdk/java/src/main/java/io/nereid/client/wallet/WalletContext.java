@@ -21,7 +21,7 @@ record WalletContext(
     ChannelRefresher refresher) {
   static WalletContext open(NetworkClient network, Disk directory, ReadCredentials owner) {
     EventLoop loop = network.getLoop();
-    WalletStore store = new WalletStore(loop, directory, network.getNetworkId(), owner.channel());
+    WalletStore store = new WalletStore(network, directory, owner.channel());
     ZoneClock clock = new ZoneClock(loop);
     ChannelReader watchtowers = network.createWatchtowerReader(owner);
     HistoryIndexer zoneHistory = new HistoryIndexer(loop, network.createReader(owner), store);

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.TestWallet;
+import io.nereid.client.rpc.Deadline;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.NetworkConditions;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +41,29 @@ class ColdStartTest {
     assertThat(restored.joinAll(restored.startPayments(shop, "p", HISTORY_LENGTH)))
         .allMatch(PaymentResult::duplicate);
     assertThat(shop.getBalance()).isEqualTo(10_001 + HISTORY_LENGTH);
+  }
+
+  @Test
+  void paysInThreeExchangesAfterAnotherDeviceHasPaid() {
+    alice.pay(shop, 1, "own");
+    TestWallet tablet = alice.restoreFromKey();
+    tablet.joinAll(tablet.startPayments(shop, "p", HISTORY_LENGTH));
+    alice.getHost().restart();
+    alice.join(alice.getCore().getReader().getView(TIMEOUT));
+    Duration delay = Duration.ofMillis(100);
+    for (Host replica : cluster.listReplicas(0)) {
+      cluster
+          .getSimulation()
+          .getNetwork()
+          .setConditions(
+              alice.getHost(), replica, NetworkConditions.RELIABLE.withDelay(delay, delay));
+    }
+    // In simulated time. The read above has found the leader, as a gateway would have.
+    Deadline fourExchanges = Deadline.after(alice.getNetwork().getLoop(), delay.multipliedBy(4));
+
+    assertThat(alice.pay(shop, 1, "new").status()).isEqualTo(Status.FINAL);
+    assertThat(fourExchanges.isExpired()).isFalse();
+    assertThat(alice.pay(shop, 1, "p7").duplicate()).isTrue();
   }
 
   @Test

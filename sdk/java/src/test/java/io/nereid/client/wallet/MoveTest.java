@@ -11,7 +11,9 @@ import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SentResponse;
@@ -66,17 +68,8 @@ class MoveTest {
 
   @Test
   void newStoreFindsPaymentsOfAnAddedZoneWithoutTheLedger() {
-    int zone = cluster.addZone();
-    for (NodeId node : cluster.getTopology().listPeerNames()) {
-      simulation.getHost(node).restart();
-      simulation.runFor(Duration.ofSeconds(3));
-    }
-    OperatorOrder.Action addition =
-        new OperatorOrder.AddZone(cluster.getZoneKey(zone, 0).getPublicKey(), 50_000);
-    cluster.submitClaim(
-        new OperatorOrder(cluster.getGenesis().computeNetworkId(), zone, addition)
-            .sign(cluster.getOperatorKey()));
-    cluster.waitForLeader(zone);
+    int zone = startAddedZone();
+    registerZone(zone);
     alice.restoreInZone(zone).fund(100).pay(shop, 5, "from the added zone");
     TestWallet restored = alice.restoreFromKey();
     assertThat(restored.pay(shop, 5, "from the added zone").duplicate()).isTrue();
@@ -84,6 +77,48 @@ class MoveTest {
     simulation.getHost(NodeId.LEDGER).pause();
     assertThat(alice.restoreFromKey().pay(shop, 5, "from the added zone").duplicate()).isTrue();
     assertPaysWithoutDelay(shop.restoreFromKey(), alice);
+  }
+
+  @Test
+  void newStoreIgnoresAHeadThatPredatesTheRegistrationOfAZone() {
+    int zone = startAddedZone();
+    Host laggingWatchtower = cluster.listWatchtowers(0).get(0);
+    simulation
+        .getNetwork()
+        .partition(List.of(laggingWatchtower), List.of(simulation.getHost(NodeId.LEDGER)));
+    registerZone(zone);
+    alice.restoreInZone(zone).fund(100).pay(shop, 5, "from the added zone");
+    simulation.getHost(NodeId.LEDGER).crash();
+    LedgerHead oldHead =
+        cluster
+            .fetch(laggingWatchtower.getNodeId(), HttpRequest.ofGet("/v1/ledger/head"))
+            .decodeJson(LedgerHead.class);
+    assertThat(oldHead.hasZone(zone)).isFalse();
+    TestWallet restored = alice.restoreFromKey();
+
+    cluster.listReplicas(zone).forEach(Host::pause);
+    CompletableFuture<PaymentResult> result = restored.startPayment(shop, 5, "from the added zone");
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.listReplicas(zone).forEach(Host::resume);
+
+    assertThat(restored.join(result).duplicate()).isTrue();
+  }
+
+  @Test
+  void newStoreDoesNotTrustALaggingWatchtowerThatLacksTheChannel() {
+    TestWallet bob = new TestWallet(cluster, 0);
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    cutOffFromPeers(watchtowers.get(0));
+    bob.fund(100).pay(shop, 5, "rent");
+    TestWallet moved = bob.restoreInZone(1);
+    shop.pay(moved, 100, "loan");
+    List<Host> silentServers = new ArrayList<>(cluster.listReplicas(0));
+    silentServers.addAll(watchtowers.subList(1, watchtowers.size()));
+    simulation.getNetwork().partitionOneWay(silentServers, List.of(moved.getHost()));
+
+    assertThat(moved.pay(shop, 5, "rent").status()).isEqualTo(Status.NOT_SENT);
+    simulation.getNetwork().heal();
+    assertThat(moved.pay(shop, 5, "rent").duplicate()).isTrue();
   }
 
   @Test
@@ -183,6 +218,33 @@ class MoveTest {
     alice.join(alice.getCore().exit(TIMEOUT));
     assertThatThrownBy(() -> deposit(alice, "bounces")).hasMessageContaining("has exited");
     assertThat(deposit(alice, "top-up").duplicate()).isTrue();
+  }
+
+  private void cutOffFromPeers(Host server) {
+    List<Host> peers =
+        cluster.getTopology().listPeerNames().stream()
+            .map(simulation::getHost)
+            .filter(host -> host != server)
+            .toList();
+    simulation.getNetwork().partition(List.of(server), peers);
+  }
+
+  private int startAddedZone() {
+    int zone = cluster.addZone();
+    for (NodeId node : cluster.getTopology().listPeerNames()) {
+      simulation.getHost(node).restart();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    return zone;
+  }
+
+  private void registerZone(int zone) {
+    OperatorOrder.Action addition =
+        new OperatorOrder.AddZone(cluster.getZoneKey(zone, 0).getPublicKey(), 50_000);
+    cluster.submitClaim(
+        new OperatorOrder(cluster.getGenesis().computeNetworkId(), zone, addition)
+            .sign(cluster.getOperatorKey()));
+    cluster.waitForLeader(zone);
   }
 
   /** The limit is in simulated time, and below the timeout for a silent zone. */

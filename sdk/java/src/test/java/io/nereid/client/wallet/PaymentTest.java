@@ -10,6 +10,7 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.DiskImage;
@@ -260,5 +261,9 @@ class PaymentTest {
     assertThat(result.credit().inclusion().header().generation()).isEqualTo(1);
     assertThat(alice.getNetwork().getVerifier().getLedgerHeight()).isGreaterThan(height);
     assertThat(shop.getBalance()).isEqualTo(3);
+
+    KeyRegistry learnedKeys = alice.getNetwork().getVerifier().getCurrent().getRegistry();
+    alice.getHost().restart();
+    assertThat(alice.getNetwork().getVerifier().getCurrent().getRegistry()).isEqualTo(learnedKeys);
   }
 }
