@@ -10,7 +10,6 @@ import type { PaymentReport } from './driver-protocol.js';
 import { FaultProxy } from './fault-proxy.js';
 import { PaymentHistory } from './payment-history.js';
 import {
-  type ClusterEvent,
   type Expectation,
   INITIAL_BALANCE,
   PRICE,
@@ -29,7 +28,7 @@ export interface ScenarioContext {
   readonly nereid: Nereid;
   readonly treasury: SigningKey;
   readonly chooseSdk: (deviceName: string) => Sdk;
-  readonly waitForEvent: (event: ClusterEvent) => Promise<void>;
+  readonly waitForEvent: () => Promise<void>;
 }
 
 /** Runs a scenario's steps, and checks each answer against the chains, which it reads without the proxy. */
@@ -144,7 +143,8 @@ export class ScenarioRun {
       case 'exit': {
         await (await device.getDriver()).call('exit', timeout);
         const getPayout = () => nereid.ledger.getAccountBalance(this.#key.publicKey);
-        assert.equal(await waitUntil('the payout', getPayout), BigInt(step.payout));
+        const payout = await waitUntil('the payout', getPayout);
+        assert.equal(payout, BigInt(step.payout ?? (await this.#sumChains(device.zone))));
         return;
       }
       case 'create-invoice':
@@ -189,7 +189,7 @@ export class ScenarioRun {
         assert.deepEqual(await this.#readPaidReferences(), step.references);
         return;
       case 'wait-for-event':
-        return this.context.waitForEvent(step.event);
+        return this.context.waitForEvent();
       case 'wait-for-seal':
         await waitUntil('the seal', async () => !(await nereid.ledger.listOpenZones()).includes(LOST_ZONE));
         for (let index = 0; index < 20; index++) assert.notEqual(await nereid.chooseZone(), LOST_ZONE);
@@ -265,11 +265,15 @@ export class ScenarioRun {
   }
 
   async #computeBalance(zone: number): Promise<bigint> {
-    const { address, credits, debits } = this.#getChannel(zone);
+    const exit = await this.context.nereid.ledger.findExit(this.#getChannel(zone).address);
+    return (await this.#sumChains(zone)) - (exit?.paidTotal ?? 0n);
+  }
+
+  async #sumChains(zone: number): Promise<bigint> {
+    const { credits, debits } = this.#getChannel(zone);
     const sumAmounts = (entries: readonly { amount: bigint }[]) =>
       entries.reduce((sum, { amount }) => sum + amount, 0n);
-    const payout = (await this.context.nereid.ledger.findExit(address))?.paidTotal ?? 0n;
-    return sumAmounts(await listEntries(credits)) - sumAmounts(await listEntries(debits)) - payout;
+    return sumAmounts(await listEntries(credits)) - sumAmounts(await listEntries(debits));
   }
 }
 

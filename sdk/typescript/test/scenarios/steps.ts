@@ -45,8 +45,8 @@ export type Step = { readonly on?: string } & (
     }
   /** The shop pays the owner, and the device streams the credit. */
   | { readonly do: 'receive'; readonly amount: number; readonly inject?: StepFault }
-  /** Exits, and waits until the ledger has paid `payout`. */
-  | { readonly do: 'exit'; readonly payout: number }
+  /** Exits, and waits until the ledger has paid `payout`, by default the balance of the chains. */
+  | { readonly do: 'exit'; readonly payout?: number }
   | { readonly do: 'create-invoice'; readonly reference: string; readonly expiresInMillis: number }
   /** The device creates an invoice, whose expiry must follow the network's clock. */
   | { readonly do: 'check-invoice-expiry' }
@@ -60,8 +60,8 @@ export type Step = { readonly on?: string } & (
   | { readonly do: 'choose-zone'; readonly zone: number }
   /** The references that the owner's chains hold, in order. */
   | { readonly do: 'check-paid'; readonly references: readonly string[] }
-  /** It happens once, when every scenario that runs at the same time has reached it. */
-  | { readonly do: 'wait-for-event'; readonly event: ClusterEvent }
+  /** The group's event happens once, when every scenario that runs at the same time has reached it. */
+  | { readonly do: 'wait-for-event' }
   | { readonly do: 'wait-for-seal' }
 );
 

@@ -1,6 +1,13 @@
 // The scenarios that both SDKs must pass. The checks of payment-history.ts apply to every step as well.
 import { FAULTS } from './fault-proxy.js';
-import { INITIAL_BALANCE, PRICE, type Scenario, type Step, type StepFault } from './steps.js';
+import {
+  type ClusterEvent,
+  INITIAL_BALANCE,
+  PRICE,
+  type Scenario,
+  type Step,
+  type StepFault,
+} from './steps.js';
 
 export const LOST_ZONE = 2;
 const HOUR_MILLIS = 3_600_000;
@@ -239,54 +246,60 @@ export const DEVICE_SCENARIOS: readonly Scenario[] = [
 ];
 
 /** Each group shares one event that changes the cluster. They run in this order. */
-export const CLUSTER_SCENARIOS: readonly (readonly Scenario[])[] = [
+export const CLUSTER_SCENARIOS: readonly (readonly [ClusterEvent, readonly Scenario[]])[] = [
   [
-    {
-      name: 'open and restarted wallets follow a rotated key',
-      steps: [
-        pay('a', 'final'),
-        { do: 'wait-for-event', event: 'rotate-key' },
-        pay('b', 'final'),
-        KILL,
-        GET_BALANCE,
-        ...runOn('tablet', pay('a', 'final:duplicate'), pay('c', 'final')),
-      ],
-    },
+    'rotate-key',
+    [
+      {
+        name: 'open and restarted wallets follow a rotated key',
+        steps: [
+          pay('a', 'final'),
+          { do: 'wait-for-event' },
+          pay('b', 'final'),
+          KILL,
+          GET_BALANCE,
+          ...runOn('tablet', pay('a', 'final:duplicate'), pay('c', 'final')),
+        ],
+      },
+    ],
   ],
   [
-    {
-      name: 'the owner loses the zone, exits, deposits in another zone and pays again',
-      ownerZone: LOST_ZONE,
-      steps: [
-        ...runOn('tablet', GET_BALANCE),
-        pay('a', 'final'),
-        { do: 'receive', amount: 7500 },
-        { do: 'wait-for-event', event: 'lose-zone' },
-        { do: 'exit', payout: INITIAL_BALANCE + 7500 - PRICE },
-        { do: 'get-stored-balance', balance: 0 },
-        pay('b', 'error:sealed'),
-        ...runOn('tablet', getPayment('a', 'final'), pay('a', 'final:duplicate')),
-        ...runOn(
-          'new-phone',
-          { do: 'choose-zone', zone: 0 },
-          { do: 'deposit', reference: 'payout', amount: INITIAL_BALANCE + 7500 - PRICE, from: 'account' },
-          pay('a', 'final:duplicate'),
-          pay('b', 'final'),
+    'lose-zone',
+    [
+      {
+        name: 'the owner loses the zone, exits, deposits in another zone and pays again',
+        ownerZone: LOST_ZONE,
+        steps: [
+          ...runOn('tablet', GET_BALANCE),
+          pay('a', 'final'),
+          { do: 'receive', amount: 7500 },
+          { do: 'wait-for-event' },
+          { do: 'exit', payout: INITIAL_BALANCE + 7500 - PRICE },
+          { do: 'get-stored-balance', balance: 0 },
+          pay('b', 'error:sealed'),
+          ...runOn('tablet', getPayment('a', 'final'), pay('a', 'final:duplicate')),
+          ...runOn(
+            'new-phone',
+            { do: 'choose-zone', zone: 0 },
+            { do: 'deposit', reference: 'payout', amount: INITIAL_BALANCE + 7500 - PRICE, from: 'account' },
+            pay('a', 'final:duplicate'),
+            pay('b', 'final'),
+            GET_BALANCE,
+          ),
+          checkPaid('a', 'b'),
+        ],
+      },
+      {
+        name: 'a payment to a sealed zone says that it is sealed',
+        shopZone: LOST_ZONE,
+        steps: [
+          pay('a', 'final'),
+          { do: 'wait-for-event' },
+          { do: 'wait-for-seal' },
+          pay('b', 'abandoned:recipient_zone_sealed'),
           GET_BALANCE,
-        ),
-        checkPaid('a', 'b'),
-      ],
-    },
-    {
-      name: 'a payment to a sealed zone says that it is sealed',
-      shopZone: LOST_ZONE,
-      steps: [
-        pay('a', 'final'),
-        { do: 'wait-for-event', event: 'lose-zone' },
-        { do: 'wait-for-seal' },
-        pay('b', 'abandoned:recipient_zone_sealed'),
-        GET_BALANCE,
-      ],
-    },
+        ],
+      },
+    ],
   ],
 ];
