@@ -44,3 +44,33 @@ gateways included, have restarted with it. The search follows the reads of the w
 Trusting `client.json` alone would be cheaper, but an old file would let a moved key pay twice.
 
 A listed zone that is not registered yet never answers. For an added zone the ledger's head is therefore read concurrently, and matters only if the zone is silent.
+
+TypeScript took the number of zones from any node's ledger head, and from `client.json` after 6 s. With a head from before a registration, a moved key paid twice on real
+processes. It now asks for the topology too. Porting the search showed two more double payments in Java, each reproduced in simulation first:
+
+| Trusted | Now |
+| --- | --- |
+| A watchtower's old head, that a listed zone is unregistered | Only the ledger's own head says so |
+| A lagging watchtower's stale read, that a silent zone has no channel of the key | A stale read only proves a channel. Its absence needs a current read |
+
+### On 48 zones
+
+The cold start had been measured on two zones. A start from the store did not grow on the faster link, but three other cases did. These are single runs through
+one gateway; the slow link is 700 ms and 128 kbit/s, and the fast one 150 ms and 1.6 Mbit/s.
+
+| Case | Change | Before | After |
+| --- | --- | --- | --- |
+| TypeScript, new store, slow link | 6 reads at a time instead of 16, and a retry repeats only the unanswered ones | Not finished when the run ended at 120 s | 10.9 s, 57 KB |
+| The same, fast link | | 9 round trips, 115 KB, 1.8 s | 14 round trips, 57 KB, 2.4 s |
+| Java, new store, slow link | 6 reads at a time instead of 47 | 34 s, 387 KB | 44 s, 486 KB |
+| | Then a fixed timeout for each read, and no seal check | 44 s, 486 KB | 11.2 s, 76 KB |
+| Java, its store, slow link | The seal check starts after 3 s instead of 2 s | 6.1 s, 56 KB | 4.2 s, 11 KB |
+
+Limiting Java's concurrency alone was a wrong guess. Each read's timeout was a third of the remaining time, so late reads timed out below one round trip, and
+slow reads downloaded the 47 KB head to check for a seal.
+
+Java's store did not keep a rotated key, so every start asked the ledger, the gateways and three watchtowers for a head at once. It now stores the head, and asks one gateway first.
+A Java store without a gap took a sixth round trip after another device had paid; its search by reference now overlaps the read of the evidence.
+
+A new store on 48 zones, and the first start after a rotation, still exceed 5 round trips or 25 KB. Neither can be fixed in a client. Not built: a gateway route that takes the
+47 read tokens in one request (about 7 KB), and a proof of one zone's keys that is smaller than the head.

@@ -6,16 +6,16 @@ import { evidenceVectors } from './support/fixtures.js';
 /** Outlasts the first search, which waits 6 s for the watchtowers. */
 const TIMEOUT_MILLIS = 12_000;
 
-/** Looks up a payment from a new store in zone 0. Only the ledger answers, and it has no exit. */
-async function lookUpPayment(headName: string) {
+/** Looks up a payment from a new store in zone 0. Only the ledger answers, with `not_found` on `emptyRoutes`. */
+async function lookUpPayment(headName: string, emptyRoutes = ['/v1/exits/', '/v1/topology']) {
   const nodes = ['ledger', 'watchtower-0', 'zone-0-0', 'zone-1-0'].map((name) => ({
     name,
     url: 'http://127.0.0.1:26000',
   }));
   const createResponse = (url: string) => {
     if (url.includes('/v1/ledger/head')) return Response.json(evidenceVectors.heads[headName]);
-    if (!url.includes('/v1/exits/')) return new Response('', { status: 502 });
-    const error = { code: 'not_found', message: 'no exit', outcome_known: true, retry_after_millis: 0 };
+    if (!emptyRoutes.some((route) => url.includes(route))) return new Response('', { status: 502 });
+    const error = { code: 'not_found', message: '', outcome_known: true, retry_after_millis: 0 };
     return Response.json(error, { status: 404 });
   };
   const topology = { nodes, zone_watchtowers: [['watchtower-0'], ['watchtower-0']] };
@@ -38,6 +38,11 @@ describe('the search of a zone whose watchtowers are silent', { concurrency: tru
     assert.equal(earlierZones, undefined);
     assert.ok(lookup.status === 'unknown');
     assert.match(String(lookup.cause), /the watchtowers of zone 1 do not answer/);
+  });
+
+  test('stays incomplete while no node confirms the list of zones', async () => {
+    const { earlierZones } = await lookUpPayment('recipient_retired_and_sealed', ['/v1/exits/']);
+    assert.equal(earlierZones, undefined);
   });
 
   test('finds no channel once the zone is sealed', async () => {

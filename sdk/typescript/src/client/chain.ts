@@ -10,6 +10,7 @@ import { type CallOptions, ignoreTimeout, sleep } from './deadline.js';
 import type { ChainEntry, ChainFormat } from './entries.js';
 import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
 import { splitLines } from './lines.js';
+import { StreamResumption } from './stream-resumption.js';
 
 export const MAX_PAGE_SIZE = 1000;
 /** About 40 KB, which takes under 3 s at 128 kbit/s. */
@@ -129,15 +130,20 @@ export class Chain<E extends ChainEntry> {
    * the zone is sealed.
    */
   async *stream({ from = 1n, signal, onConnectionChange }: StreamOptions = {}): AsyncGenerator<E, void> {
-    const { nodes } = this.endpoint;
+    const { nodes, network } = this.endpoint;
     const cursor = new Cursor(from);
     const monitor = new ConnectionMonitor(onConnectionChange, () => nodes.lastFailure);
+    const resumption = new StreamResumption();
     try {
       for (let attemptIndex = 0; !signal?.aborted; attemptIndex++) {
         monitor.startConnecting();
         try {
-          for await (const entries of this.#followChain(cursor, signal)) {
+          const batches = resumption.isResuming
+            ? this.#readStream(cursor, signal)
+            : this.#followChain(cursor, signal);
+          for await (const entries of batches) {
             monitor.acceptAnswer();
+            resumption.acceptAnswer();
             for (const entry of entries) {
               if (signal?.aborted) return;
               cursor.advance(entry);
@@ -153,8 +159,10 @@ export class Chain<E extends ChainEntry> {
           if (!isTransient(error) && !(error instanceof TimeoutError)) throw error;
           if (error instanceof SilenceError && !signal?.aborted) monitor.reportSilence(error);
           monitor.startConnecting();
-          // An abort rejects this wait, and the loop's condition then ends the stream.
-          await ignoreTimeout(nodes.backOff(attemptIndex, error, signal));
+          // An abort rejects these waits, and the loop's condition then ends the stream.
+          if (isTransient(error) && network.topology.gateways.length > 0)
+            await ignoreTimeout(resumption.delayAttempt(error, signal));
+          if (!resumption.isResuming) await ignoreTimeout(nodes.backOff(attemptIndex, error, signal));
         }
       }
     } finally {
@@ -190,6 +198,10 @@ export class Chain<E extends ChainEntry> {
       yield [];
       return;
     }
+    yield* this.#readStream(cursor, signal);
+  }
+
+  async *#readStream(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
     const chunks = this.endpoint.streamChunks(`${this.format.path}/stream?from=${cursor.sequence}`, signal);
     for await (const lines of splitLines(chunks)) {
       yield await this.#verifyRecords(

@@ -38,7 +38,6 @@ const STREAM_IDLE_MILLIS = { gateway: 45_000, replica: 15_000 };
 const GATEWAY_IDLE_MILLIS = 5000;
 const MAX_SEAL_CHECK_WAIT_MILLIS = 1000;
 const SEAL_CHECK_INTERVAL_BLOCKS = 5;
-const ZONE_COUNT_TIMEOUT_MILLIS = 6000;
 const WATCHTOWER_INDICES = [0, 1, 2];
 
 /** The nodes of one network and its verifiers, shared by a client's channels and wallets. */
@@ -74,7 +73,7 @@ export class Network {
     this.watchtowers = createPublicGroup('watchtower-');
     this.#headSources = createPublicGroup('ledger', 'watchtower-');
     const fetchHead: FetchLedgerHead = (consistency) =>
-      consistency ? this.fetchHead(undefined, this.ledger, `?consistency=${consistency}`) : this.fetchHead();
+      consistency ? this.#fetchCurrentHead() : this.fetchHead();
     this.verifier = new Verifier(genesis, fetchHead);
     this.answerVerifier = new Verifier(genesis, fetchHead, { refreshesInBackground: true });
   }
@@ -88,15 +87,6 @@ export class Network {
     if (!Number.isInteger(zone) || zone < 0 || zone >= MAX_ZONE_COUNT)
       throw new InputError(`expected 0 to ${this.topology.zoneCount - 1}, got ${zone}`, 'zone');
     return (this.#zones[zone] ??= this.#createZoneNodes(zone));
-  }
-
-  /** Returns the zones that the ledger has registered, or the known ones if nobody says. */
-  async listZones(signal: AbortSignal): Promise<number[]> {
-    const head = await ignoreTimeout(
-      this.fetchHead({ signal, timeoutMillis: ZONE_COUNT_TIMEOUT_MILLIS }),
-      signal,
-    );
-    return [...Array(head?.summary.zones.length ?? this.topology.zoneCount).keys()];
   }
 
   runCall<T>(options: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
@@ -126,6 +116,16 @@ export class Network {
   async isSealed(zone: number, options?: CallOptions): Promise<boolean> {
     if (!this.isKnownSealed(zone)) await this.fetchHead(options);
     return this.isKnownSealed(zone);
+  }
+
+  /** A watchtower's head may predate a registration, so only the ledger's own head gives false. */
+  async isRegistered(zone: number, options: CallOptions): Promise<boolean> {
+    if (zone < (this.#head?.summary ?? this.genesis).zones.length) return true;
+    return zone < (await this.#fetchCurrentHead(options)).summary.zones.length;
+  }
+
+  #fetchCurrentHead(options?: CallOptions): Promise<LedgerHead> {
+    return this.fetchHead(options, this.ledger, '?consistency=current');
   }
 
   #createGroup(listUrls: () => readonly string[], zone?: number, options: GroupOptions = {}): NodeGroup {

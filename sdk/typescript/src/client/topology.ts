@@ -64,10 +64,11 @@ export class TopologyFollower {
       if (this.gateways.length === 0 && this.listNodeUrls(`zone-${zone}-`).length === 0)
         throw new InputError(`no node is a replica of zone ${zone}`, 'topology.nodes');
     }
+    // Every node has the same answer, so the ledger is last, and a payment does not wait for it.
     const listUrls = () => [
       ...this.listGatewayUrls(),
-      ...this.listNodeUrls('ledger'),
       ...this.listNodeUrls('watchtower-'),
+      ...this.listNodeUrls('ledger'),
     ];
     this.#sources = new NodeGroup({ listUrls }, fetch);
   }
@@ -119,6 +120,19 @@ export class TopologyFollower {
     if (zone >= this.zoneCount) throw new InputError(`zone ${zone} does not exist`, field);
   }
 
+  /**
+   * Returns the zones in the network's topology, retrying until `signal` aborts. That covers every registered
+   * zone, since all nodes restart with a zone before its registration. The last ones may be unregistered.
+   */
+  async fetchZones(signal: AbortSignal): Promise<number[]> {
+    await this.#fetchTopology(signal);
+    return this.listKnownZones();
+  }
+
+  listKnownZones(): number[] {
+    return [...Array(this.zoneCount).keys()];
+  }
+
   #isRefreshDue(): boolean {
     return performance.now() - this.#refreshedAt >= MIN_REFRESH_INTERVAL_MILLIS;
   }
@@ -127,12 +141,16 @@ export class TopologyFollower {
     return this.#config.signedTopology?.terms.revision ?? 0n;
   }
 
-  async #refresh(callerSignal: AbortSignal | undefined): Promise<void> {
+  #refresh(callerSignal: AbortSignal | undefined): Promise<void> {
+    return runWithDeadline({ signal: callerSignal }, REFRESH_TIMEOUT_MILLIS, (signal) =>
+      this.#fetchTopology(signal),
+    );
+  }
+
+  async #fetchTopology(signal: AbortSignal): Promise<void> {
     this.#refreshedAt = performance.now();
     const path = `/v1/topology?after=${this.#getRevision()}`;
-    const signed = await runWithDeadline({ signal: callerSignal }, REFRESH_TIMEOUT_MILLIS, (signal) =>
-      this.#sources.fetchJson(SignedTopology, { path, signal }),
-    ).catch((error: unknown) => {
+    const signed = await this.#sources.fetchJson(SignedTopology, { path, signal }).catch((error: unknown) => {
       if (hasErrorCode(error, 'not_found')) return undefined;
       throw error;
     });

@@ -1,18 +1,21 @@
 import { Channel, type ChannelObserver } from '../client/channel.js';
-import { type CallOptions, ignoreTimeout } from '../client/deadline.js';
+import { type CallOptions, ignoreTimeout, runWithDeadline, sleep } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
 import { Ledger } from '../client/ledger.js';
 import type { Network } from '../client/network.js';
 import { mapConcurrently } from '../concurrency.js';
 import { formatAddress } from '../encoding/address.js';
 import { TimeoutError } from '../errors.js';
-import type { ChannelEvidence } from '../protocol/channel-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { searchDebit } from './debit-search.js';
 import type { PaymentKey } from './references.js';
 
 /** Allows for one silent watchtower. */
 export const WATCHTOWER_TIMEOUT_MILLIS = 6000;
+/** Over HTTP/1.1 each takes a TLS handshake, and 16 of those time out at 128 kbit/s (journal/added-zones.md). */
+const MAX_CONCURRENT_ZONE_READS = 6;
+/** A zone that answers sooner saves the download of a ledger head. */
+const REGISTRATION_CHECK_DELAY_MILLIS = 1000;
 
 /** Reads one key's channels, in any zone, from the watchtowers, which outlive their zones. */
 export class KeyChannels {
@@ -44,27 +47,34 @@ export class KeyChannels {
       );
   }
 
-  /** Returns the evidence of the key's channel in each of `zones`, or undefined where nobody answers. */
-  fetchEvidence(zones: readonly number[], signal: AbortSignal): Promise<(ChannelEvidence | undefined)[]> {
-    const options = { signal, timeoutMillis: WATCHTOWER_TIMEOUT_MILLIS };
-    return mapConcurrently(zones, (zone) =>
-      ignoreTimeout(this.getChannel(zone).getEvidence(options), signal),
+  /** Asks the network, since `client.json` may lack an added zone. */
+  async fetchOtherZones(ownZone: number, signal: AbortSignal): Promise<number[]> {
+    return (await this.network.topology.fetchZones(signal)).filter((zone) => zone !== ownZone);
+  }
+
+  /** Returns whether the key has a channel in each of `zones`, or undefined where nobody answers. */
+  checkZones(zones: readonly number[], signal: AbortSignal): Promise<(boolean | undefined)[]> {
+    return mapConcurrently(
+      zones,
+      (zone) => this.#tryRead(signal, (readSignal) => this.#hasChannel(zone, readSignal)),
+      MAX_CONCURRENT_ZONE_READS,
     );
   }
 
   /**
-   * Returns the zones besides `ownZone` in which the key has a channel, and those for which that is
-   * unknown. A channel may have payments and no exit, so the lack of an exit counts only after a seal.
+   * Returns those of `zones` in which the key has a channel, and those for which that is unknown. A channel
+   * may have payments and no exit, so the lack of an exit counts only after a seal.
    */
-  async searchZones(ownZone: number, signal: AbortSignal) {
-    const zones = (await this.network.listZones(signal)).filter((zone) => zone !== ownZone);
-    const channels = await this.fetchEvidence(zones, signal);
-    const isUsed = await mapConcurrently([...zones.entries()], async ([index, zone]) => {
-      const evidence = channels[index];
-      if (evidence) return evidence.credit !== undefined;
-      if (await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal })) return true;
-      return (await this.network.isSealed(zone, { signal })) ? false : undefined;
-    });
+  async searchZones(zones: readonly number[], signal: AbortSignal) {
+    const answers = await this.checkZones(zones, signal);
+    if (zones.some((zone, index) => answers[index] === undefined && !this.network.isKnownSealed(zone)))
+      await ignoreTimeout(this.network.fetchHead({ signal }), signal);
+    const isUsed = await mapConcurrently(
+      [...zones.entries()],
+      async ([index, zone]) =>
+        answers[index] ?? this.#tryRead(signal, (readSignal) => this.#queryLedger(zone, readSignal)),
+      MAX_CONCURRENT_ZONE_READS,
+    );
     return {
       usedZones: zones.filter((_, index) => isUsed[index]),
       unknownZones: zones.filter((_, index) => isUsed[index] === undefined),
@@ -96,6 +106,26 @@ export class KeyChannels {
     );
     const debits = results.flatMap((result) => result?.debit ?? []);
     return debits.find(({ status }) => status !== 'pending') ?? debits[0];
+  }
+
+  #tryRead<T>(signal: AbortSignal, read: (signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
+    return ignoreTimeout(runWithDeadline({ signal }, WATCHTOWER_TIMEOUT_MILLIS, read), signal);
+  }
+
+  /** An unregistered zone never answers, and a registered one must not wait for the ledger. */
+  #hasChannel(zone: number, signal: AbortSignal): Promise<boolean> {
+    const answer = this.getChannel(zone)
+      .getEvidence({ signal })
+      .then(({ credit }) => credit !== undefined);
+    const isRegistered = sleep(REGISTRATION_CHECK_DELAY_MILLIS, signal, `zone ${zone} is silent`)
+      .then(() => this.network.isRegistered(zone, { signal }))
+      .catch(() => undefined);
+    return Promise.race([answer, isRegistered.then((value) => (value === false ? false : answer))]);
+  }
+
+  async #queryLedger(zone: number, signal: AbortSignal): Promise<boolean | undefined> {
+    if (await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal })) return true;
+    return this.network.isKnownSealed(zone) ? false : undefined;
   }
 
   async #searchZone(zone: number, payment: PaymentKey, signal: AbortSignal): Promise<Debit | undefined> {

@@ -168,19 +168,26 @@ export class PaymentLookup {
     await this.state.save();
   }
 
+  /** Repeats only the reads that got no answer, so that it makes progress on a slow link. */
+  async #searchOtherZones(signal: AbortSignal): Promise<void> {
+    let zones = await this.keyChannels.fetchOtherZones(parseAddress(this.state.address).zone, signal);
+    const earlierZones: number[] = [];
+    for (;;) {
+      const { usedZones, unknownZones } = await this.keyChannels.searchZones(zones, signal);
+      earlierZones.push(...usedZones);
+      zones = unknownZones;
+      if (zones.length === 0) return this.state.addEarlierZones(earlierZones);
+      this.searchFailure = new TimeoutError(
+        `cannot search for the key's earlier payments: the watchtowers of zone ${zones.join(', ')} do not answer`,
+      );
+    }
+  }
+
   async #findMovedDebits(
     payments: readonly PaymentKey[],
     signal: AbortSignal,
   ): Promise<(Debit | undefined)[]> {
-    while (payments.length > 0 && !this.state.earlierZones) {
-      const { zone } = parseAddress(this.state.address);
-      const { usedZones, unknownZones } = await this.keyChannels.searchZones(zone, signal);
-      if (unknownZones.length === 0) await this.state.addEarlierZones(usedZones);
-      else
-        this.searchFailure = new TimeoutError(
-          `cannot search for the key's earlier payments: the watchtowers of zone ${unknownZones.join(', ')} do not answer`,
-        );
-    }
+    if (payments.length > 0 && !this.state.earlierZones) await this.#searchOtherZones(signal);
     if (this.state.earlierZones) this.searchFailure = undefined;
     const zones = this.state.earlierZones ?? [];
     return mapConcurrently(zones.length > 0 ? payments : [], (payment) =>

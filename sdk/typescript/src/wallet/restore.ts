@@ -1,4 +1,4 @@
-import type { CallOptions } from '../client/deadline.js';
+import { type CallOptions, ignoreTimeout, runWithDeadline } from '../client/deadline.js';
 import { Ledger } from '../client/ledger.js';
 import type { Network } from '../client/network.js';
 import { mapConcurrently } from '../concurrency.js';
@@ -6,9 +6,12 @@ import { formatAddress, parseAddress } from '../encoding/address.js';
 import { InputError } from '../errors.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { parseEvidenceFile } from './evidence-file.js';
-import { KeyChannels } from './key-channels.js';
+import { KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import type { WalletStore } from './store.js';
 import { Wallet } from './wallet.js';
+
+/** Many silent zones must not use up the timeout of a restore whose zone is known. */
+const OPTIONAL_SEARCH_MILLIS = 18_000;
 
 export interface RestoreOptions {
   readonly key: SigningKey;
@@ -27,25 +30,35 @@ export async function restoreWallet(
 ): Promise<Wallet> {
   const { zone, earlierZones } = await network
     .runCall(options, async (signal) => {
-      const zones = await network.listZones(signal);
-      const channels = await new KeyChannels(network, key).fetchEvidence(zones, signal);
-      const usedZones = zones.filter((zone) => channels[zone]?.credit);
-      const zone =
+      const tryWithin = <T>(timeoutMillis: number, read: (signal: AbortSignal) => Promise<T>) =>
+        ignoreTimeout(runWithDeadline({ signal }, timeoutMillis, read), signal);
+      const knownZone =
         givenZone ??
-        (evidence === undefined ? undefined : parseAddress(parseEvidenceFile(evidence).address).zone) ??
-        (await chooseZone(network, key, usedZones, { signal }));
+        (evidence === undefined ? undefined : parseAddress(parseEvidenceFile(evidence).address).zone);
+      const listedZones = await tryWithin(WATCHTOWER_TIMEOUT_MILLIS, (readSignal) =>
+        network.topology.fetchZones(readSignal),
+      );
+      const zones = listedZones ?? network.topology.listKnownZones();
+      const checkZones = (readSignal: AbortSignal) =>
+        new KeyChannels(network, key).checkZones(zones, readSignal);
+      const hasChannel =
+        knownZone === undefined
+          ? await checkZones(signal)
+          : ((await tryWithin(OPTIONAL_SEARCH_MILLIS, checkZones)) ?? []);
+      const usedZones = zones.filter((zone) => hasChannel[zone]);
+      const silentZones = zones.filter((zone) => hasChannel[zone] === undefined);
+      const zone = knownZone ?? (await chooseZone(network, key, usedZones, { signal }));
       if (zone === undefined) {
-        const silentZones = zones.filter((zone) => !channels[zone]);
         const note = silentZones.length > 0 ? `; zones ${silentZones.join(', ')} did not answer` : '';
         throw new InputError(`${key.publicKey} has no channel in any zone${note}`, 'key');
       }
-      if (channels[zone] && !usedZones.includes(zone) && usedZones.length > 0 && evidence === undefined)
+      if (hasChannel[zone] === false && usedZones.length > 0 && evidence === undefined)
         throw new InputError(
           `the key has no channel in zone ${zone}, but in ${usedZones.join(', ')}`,
           'zone',
         );
-      // The first payment searches again if a zone was silent.
-      const isComplete = zones.every((other) => other === zone || channels[other]);
+      // The first payment searches again if a zone was silent, or may be missing from `zones`.
+      const isComplete = listedZones && silentZones.every((other) => other === zone);
       return { zone, earlierZones: isComplete ? usedZones.filter((other) => other !== zone) : undefined };
     })
     .catch(async (error: unknown) => {

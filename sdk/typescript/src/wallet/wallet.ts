@@ -224,7 +224,8 @@ export class Wallet extends Channel {
       checkField('amount', positiveU64, params.amount);
       checkReference(params.reference);
       // Before the money can be spent, the store knows where else its references may have been paid.
-      const { usedZones, unknownZones } = await this.#keyChannels.searchZones(this.zone, signal);
+      const zones = await this.#keyChannels.fetchOtherZones(this.zone, signal);
+      const { usedZones, unknownZones } = await this.#keyChannels.searchZones(zones, signal);
       // After an incomplete first search, the first payment searches again.
       if (unknownZones.length === 0 || this.#state.earlierZones) await this.#state.addEarlierZones(usedZones);
       return depositOnce(parts, { ...params, from }, { ...options, signal });

@@ -1,12 +1,11 @@
 // A phone and a till on a network from `nereid init`. The last test destroys it.
 import assert from 'node:assert/strict';
-import { mkdir, readFile, writeFile } from 'node:fs/promises';
+import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import {
   formatKeyFile,
   formatSeedPhrase,
-  type Invoice,
   MemoryStore,
   Nereid,
   parseSeedPhrase,
@@ -14,93 +13,17 @@ import {
   ZoneSealedError,
 } from '../../src/index.js';
 import { createFetch, loadClient, loadKey, loadKeyFile } from '../../src/node/index.js';
-import { DriverProcess, type Sdk } from '../scenarios/driver-process.js';
 import { SlowLink } from '../support/slow-link.js';
 import { PASSPHRASE, TestCluster } from '../support/test-cluster.js';
-import { assertStatus, openWallet, runConcurrently } from '../support/test-wallets.js';
-
-/** HISTORY_LENGTH=100000 repeats the cold start at full size. */
-const HISTORY_LENGTH = Number(process.env.HISTORY_LENGTH ?? 1500);
-
-type LinkSpeed = readonly [roundTripMillis: number, kilobitsPerSecond: number];
-const MOBILE_LINK: LinkSpeed = [150, 1600];
-const SLOW_LINK: LinkSpeed = [700, 128];
+import { assertStatus, createHistory, openWallet } from '../support/test-wallets.js';
 
 const cluster = await TestCluster.startDeployment(2);
 after(() => cluster.stop());
 const nereid = await loadClient(cluster.clientFile, { timeoutMillis: 120_000 });
 const createClusterFetch = () => createFetch(cluster.clientJson.ca_certificate);
 
-async function createHistory(paymentCount: number) {
-  const key = SigningKey.generate();
-  const [payer, shop] = await Promise.all([
-    openWallet(cluster, { key, balance: 1_000_000n }),
-    openWallet(cluster, { zone: 1 }),
-  ]);
-  for (let paidCount = 0; paidCount < paymentCount; paidCount += 5000) {
-    await runConcurrently(Math.min(5000, paymentCount - paidCount), () =>
-      payer.pay({ recipient: shop.address, amount: 1n }),
-    );
-  }
-  return { key, payer, shop };
-}
-
-/** Starts a device's process behind a new link, and pays `invoice`. */
-async function measureColdStart(sdk: Sdk, key: SigningKey, invoice: Invoice, speed: LinkSpeed, name: string) {
-  const link = await SlowLink.start(cluster.clientJson, ...speed);
-  const driver = new DriverProcess(sdk);
-  try {
-    const directory = join(cluster.directory, key.publicKey.slice(0, 16), sdk, name);
-    await mkdir(directory, { recursive: true });
-    const client_file = join(directory, 'client.json');
-    await writeFile(client_file, JSON.stringify(link.clientJson));
-    // Loading classes must not look like a silent zone, about which the wallet would ask the ledger.
-    await driver.call('open', {
-      client_file: cluster.clientFile,
-      directory: join(directory, 'warm-up'),
-      seed: key.exportSeed(),
-      zone: 0,
-      clock_offset_millis: 0,
-    });
-    await driver.call('get_balance', { offline: false, timeout_millis: 120_000 });
-    await driver.call('open', {
-      client_file,
-      directory,
-      seed: key.exportSeed(),
-      zone: 0,
-      clock_offset_millis: 0,
-    });
-    const startTime = performance.now();
-    const { status } = await driver.call('pay_invoice', { uri: invoice.uri, timeout_millis: 120_000 });
-    assert.equal(status, 'final');
-    const { roundTripCount, byteCount } = link;
-    return { roundTripCount, byteCount, millis: Math.round(performance.now() - startTime) };
-  } finally {
-    await driver.kill();
-    link.stop();
-  }
-}
-
-for (const paymentCount of [5, HISTORY_LENGTH]) {
-  test(`after ${paymentCount} payments, a cold start pays within 5 round trips and 25 KB`, async (context) => {
-    const { key, shop } = await createHistory(paymentCount);
-    for (const sdk of ['typescript', 'java'] as const) {
-      for (const speed of [MOBILE_LINK, SLOW_LINK]) {
-        for (const start of ['the key alone', 'its store']) {
-          const reference = `${sdk} at ${speed[0]} ms, from ${start}`;
-          const invoice = await shop.createInvoice({ amount: 450n, reference });
-          const cost = await measureColdStart(sdk, key, invoice, speed, String(speed[0]));
-          const summary = `${reference}: ${JSON.stringify(cost)}`;
-          context.diagnostic(summary);
-          if (speed === MOBILE_LINK) assert.ok(cost.roundTripCount <= 5 && cost.byteCount <= 25_000, summary);
-        }
-      }
-    }
-  });
-}
-
 test('a refund and a repeated deposit read no history', async () => {
-  const { key, payer, shop } = await createHistory(200);
+  const { key, payer, shop } = await createHistory(cluster, 200);
   const payment = await shop.pay({ recipient: payer.address, amount: 100n });
   assertStatus(payment, 'final');
   const deposit = { amount: 5n, reference: 'top-up', from: await loadKey(cluster.treasuryKeyFile) };

@@ -11,6 +11,7 @@ import {
   VerificationError,
 } from '../../src/index.js';
 import { createFetch } from '../../src/node/index.js';
+import { LedgerHead } from '../../src/protocol/ledger-types.js';
 import { DriverProcess } from '../scenarios/driver-process.js';
 import { TestCluster } from '../support/test-cluster.js';
 import { assertStatus, openWallet } from '../support/test-wallets.js';
@@ -28,6 +29,12 @@ test('a client with the first client.json uses an added zone, and follows its ga
   await runOperator('add-zone', '1', '--on', [0, 1, 2].map((index) => getHost(`zone-0-${index}`)).join());
   await cluster.startAddedNodes();
   for (const node of firstNodes) await cluster.restartNode(node);
+
+  // The topology lists zone 1, which cannot answer a new store's search before its registration.
+  const newcomer = await openWallet(cluster);
+  assertStatus(await payer.pay({ recipient: newcomer.address, amount: 1n }), 'final');
+  assertStatus(await newcomer.pay({ recipient: payer.address, amount: 1n }), 'final');
+  const oldHead = LedgerHead.toJson(await new Nereid(cluster.clientJson, { fetch }).ledger.getHead());
   await runOperator('register-zone', '1', '--bond', '1000', '--fund-from', cluster.treasuryKeyFile);
 
   let learnedJson: unknown;
@@ -37,8 +44,32 @@ test('a client with the first client.json uses an added zone, and follows its ga
   assertStatus(await payer.pay({ recipient: shop.address, amount: 30n }), 'final');
   assertStatus(await shop.pay({ recipient: payer.address, amount: 5n, reference: 'rent' }), 'final');
   await shop.close();
+  const restored = await new Nereid(cluster.clientJson, { fetch }).restoreWallet({
+    key,
+    store: new MemoryStore(),
+  });
+  assert.equal(restored.address, shop.address);
 
   // The key moves to zone 0, on a device whose `client.json` lacks the zone in which it has paid.
+  const openMovedWallet = (movedFetch: Fetch) =>
+    new Nereid(cluster.clientJson, { fetch: movedFetch }).openWallet({
+      key,
+      zone: 0,
+      store: new MemoryStore(),
+    });
+  const rent = { recipient: payer.address, amount: 5n, reference: 'rent' };
+  const withoutHead = await openMovedWallet((url, init) =>
+    url.includes('/v1/ledger/head') ? Promise.reject(new Error('unreachable')) : fetch(url, init),
+  );
+  assertStatus(await payer.pay({ recipient: withoutHead.address, amount: 20n }), 'final');
+  // Only a head has the key that verifies the added zone's answer.
+  assertStatus(await withoutHead.pay(rent, { timeoutMillis: 9000 }), 'not_sent');
+  const withOldHead = await openMovedWallet((url, init) =>
+    url.endsWith('/v1/ledger/head') ? Promise.resolve(Response.json(oldHead)) : fetch(url, init),
+  );
+  const repeat = await withOldHead.pay(rent);
+  assertStatus(repeat, 'final');
+  assert.equal(repeat.duplicate, true);
   const firstClientFile = join(cluster.directory, 'first-client.json');
   await writeFile(firstClientFile, JSON.stringify(cluster.clientJson));
   for (const sdk of ['typescript', 'java'] as const) {
@@ -58,11 +89,6 @@ test('a client with the first client.json uses an added zone, and follows its ga
 
   const offline = new Nereid(cluster.clientJson, { fetch: () => assert.fail('a request') });
   await (await offline.openWallet({ key, zone: 1, store })).close();
-  const restored = await new Nereid(cluster.clientJson, { fetch }).restoreWallet({
-    key,
-    store: new MemoryStore(),
-  });
-  assert.equal(restored.address, shop.address);
 
   const alteringFetch: Fetch = async (url, init) => {
     const response = await fetch(url, init);

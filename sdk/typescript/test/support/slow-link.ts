@@ -31,7 +31,8 @@ export class SlowLink {
   ): Promise<SlowLink> {
     const link = new SlowLink(roundTripMillis, kilobitsPerSecond);
     const proxyUrls = new Map<string, string>();
-    for (const url of listUrls(clientJson)) {
+    const getOrigin = (url: string) => new URL(url).origin;
+    for (const url of new Set(listUrls(clientJson).map(getOrigin))) {
       const { protocol, hostname, port } = new URL(url);
       const server = createServer((client) => link.#relay(client, connect(Number(port), hostname)));
       link.#servers.push(server);
@@ -39,7 +40,9 @@ export class SlowLink {
       await once(server.listen(0, hostname), 'listening');
       proxyUrls.set(url, `${protocol}//${hostname}:${(server.address() as AddressInfo).port}`);
     }
-    link.clientJson = mapUrls(clientJson, (url) => proxyUrls.get(url) ?? url);
+    link.clientJson = mapUrls(clientJson, (url) =>
+      url.replace(getOrigin(url), (origin) => proxyUrls.get(origin) ?? origin),
+    );
     return link;
   }
 

@@ -19,7 +19,7 @@ export const PASSPHRASE = 'пароль für Tests';
 
 export interface ClientJson {
   readonly topology: {
-    readonly nodes: readonly { readonly name: string; readonly url: string }[];
+    readonly nodes: readonly { readonly name: string; readonly url: string; readonly server?: string }[];
     readonly gateways?: readonly { readonly url: string; readonly stream_url: string }[];
   };
   readonly ca_certificate?: string;
@@ -33,6 +33,11 @@ export interface ClusterNode {
   readonly command: [string, ...string[]];
   pid: number;
 }
+
+type NodeUrl = Pick<ClusterNode, 'name' | 'url'>;
+
+const selectReplicas = <N extends NodeUrl>(nodes: readonly N[], zone: number): N[] =>
+  nodes.filter(({ name }) => name.startsWith(`zone-${zone}-`));
 
 /** Polls until `getValue` returns something truthy. */
 export async function waitUntil<T>(
@@ -92,8 +97,11 @@ export class TestCluster {
     });
   }
 
-  /** Starts a network as an operator does: `nereid init`, then `nereid node` on each host. It has TLS and a gateway. */
-  static startDeployment(zoneCount: number): Promise<TestCluster> {
+  /**
+   * Starts a network as an operator does: `nereid init`, then `nereid node` on each host. It has TLS and a
+   * gateway. With `usesZoneServers`, three processes run all replicas.
+   */
+  static startDeployment(zoneCount: number, { usesZoneServers = false } = {}): Promise<TestCluster> {
     return TestCluster.#start(async (cluster) => {
       cluster.#environment.NEREID_PASSPHRASE = PASSPHRASE;
       const subnet = chooseLoopbackSubnet();
@@ -110,15 +118,19 @@ export class TestCluster {
         ledger: listMachines(1)[0],
         watchtowers: listMachines(2, 3, 4),
         gateways: listMachines(8),
-        zones: Array.from({ length: zoneCount }, () => ({ replicas: listMachines(5, 6, 7) })),
+        ...(usesZoneServers
+          ? { servers: listMachines(5, 6, 7), zone_count: zoneCount }
+          : { zones: Array.from({ length: zoneCount }, () => ({ replicas: listMachines(5, 6, 7) })) }),
       };
       await writeFile(join(cluster.directory, 'topology.json'), JSON.stringify(topology));
       await cluster.runCli('init', '--output', 'cluster');
       await cluster.#readClientFile();
-      cluster.#environment.NEREID_JAVA_OPTIONS =
-        '-Xms64m -Xmx1600m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1';
+      // A zone server requires a heap limit for the channel limit of all its zones, but commits little of it.
+      const heapLimit = usesZoneServers ? '' : '-Xmx1600m';
+      cluster.#environment.NEREID_JAVA_OPTIONS = `-Xms64m ${heapLimit} -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1`;
       await cluster.startAddedNodes();
-      for (let zone = 0; zone < zoneCount; zone++) await cluster.waitForLeader(zone);
+      for (let zone = 0; zone < zoneCount; zone++)
+        await cluster.#waitForLeaderAmong(cluster.clientJson.topology.nodes, zone);
     });
   }
 
@@ -147,9 +159,10 @@ export class TestCluster {
   /** Starts the nodes that the operator's topology has gained. `clientJson` stays the first one. */
   async startAddedNodes(): Promise<void> {
     const { topology } = JSON.parse(await readFile(this.clientFile, 'utf8')) as ClientJson;
-    const added = topology.nodes
-      .filter(({ name }) => !this.nodes.some((node) => node.name === name))
-      .map(({ name, url }): ClusterNode => ({
+    const urlsByProcess = new Map(topology.nodes.map(({ name, server, url }) => [server ?? name, url]));
+    const added = [...urlsByProcess]
+      .filter(([name]) => !this.nodes.some((node) => node.name === name))
+      .map(([name, url]): ClusterNode => ({
         name,
         url,
         pid: 0,
@@ -178,7 +191,7 @@ export class TestCluster {
   }
 
   listReplicas(zone: number): ClusterNode[] {
-    return this.nodes.filter(({ name }) => name.startsWith(`zone-${zone}-`));
+    return selectReplicas(this.nodes, zone);
   }
 
   signalZone(zone: number, signal: NodeJS.Signals): void {
@@ -193,8 +206,12 @@ export class TestCluster {
   }
 
   waitForLeader(zone: number): Promise<ClusterNode> {
+    return this.#waitForLeaderAmong(this.nodes, zone);
+  }
+
+  #waitForLeaderAmong<N extends NodeUrl>(nodes: readonly N[], zone: number): Promise<N> {
     return waitUntil(`a leader of zone ${zone}`, async () => {
-      const replicas = this.listReplicas(zone);
+      const replicas = selectReplicas(nodes, zone);
       const statuses = await Promise.all(replicas.map((node) => this.#fetchJson(node, '/v1/status')));
       return replicas.find((_, index) => statuses[index]?.leader);
     });
@@ -230,7 +247,7 @@ export class TestCluster {
     this.#fetch = createFetch(this.clientJson.ca_certificate);
   }
 
-  async #fetchJson({ url }: ClusterNode, path: string): Promise<{ leader?: boolean } | undefined> {
+  async #fetchJson({ url }: NodeUrl, path: string): Promise<{ leader?: boolean } | undefined> {
     const deadline = new Deadline(2000);
     try {
       const init = { method: 'GET', headers: {}, signal: deadline.signal, redirect: 'error' } as const;

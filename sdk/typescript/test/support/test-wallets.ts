@@ -51,3 +51,18 @@ export async function listEntries<E extends Credit | Debit>(chain: Chain<E>): Pr
 export function runConcurrently<T>(count: number, run: (index: number) => Promise<T>): Promise<T[]> {
   return Promise.all(Array.from({ length: count }, (_, index) => run(index)));
 }
+
+/** Returns a payer in zone 0 that has made `paymentCount` payments to a shop in zone 1. */
+export async function createHistory(cluster: TestCluster, paymentCount: number) {
+  const key = SigningKey.generate();
+  const [payer, shop] = await Promise.all([
+    openWallet(cluster, { key, balance: 1_000_000n }),
+    openWallet(cluster, { zone: 1 }),
+  ]);
+  for (let paidCount = 0; paidCount < paymentCount; paidCount += 5000) {
+    await runConcurrently(Math.min(5000, paymentCount - paidCount), () =>
+      payer.pay({ recipient: shop.address, amount: 1n }),
+    );
+  }
+  return { key, payer, shop };
+}
