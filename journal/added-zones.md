@@ -74,3 +74,9 @@ A Java store without a gap took a sixth round trip after another device had paid
 
 A new store on 48 zones, and the first start after a rotation, still exceed 5 round trips or 25 KB. Neither can be fixed in a client. Not built: a gateway route that takes the
 47 read tokens in one request (about 7 KB), and a proof of one zone's keys that is smaller than the head.
+
+### An offline device after a lost zone
+
+The random scenarios had no move, rotation or lost zone. With them, seed 5 paid twice in Java. A lookup on an offline device found the sealed zone's watchtowers silent,
+and stored that they were lost. TypeScript drew the same conclusion after 12 s, until its next start. Both now require another node's answer before and after the silence,
+and Java no longer stores the conclusion. A key whose earlier zone really lost its watchtowers therefore waits for them at each start.

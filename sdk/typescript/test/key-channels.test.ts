@@ -1,24 +1,32 @@
 import assert from 'node:assert/strict';
 import { describe, test } from 'node:test';
-import { MemoryStore, Nereid, SigningKey } from '../src/index.js';
+import { Network } from '../src/client/network.js';
+import { ClientConfig } from '../src/client/topology.js';
+import { type Fetch, MemoryStore, Nereid, SigningKey, TimeoutError } from '../src/index.js';
+import { KeyChannels } from '../src/wallet/key-channels.js';
 import { evidenceVectors } from './support/fixtures.js';
 
 /** Outlasts the first search, which waits 6 s for the watchtowers. */
 const TIMEOUT_MILLIS = 12_000;
 
+const nodes = ['ledger', 'watchtower-0', 'zone-0-0', 'zone-1-0'].map((name) => ({
+  name,
+  url: 'http://127.0.0.1:26000',
+}));
+const topology = { nodes, zone_watchtowers: [['watchtower-0'], ['watchtower-0']] };
+
+function createNotFound(): Response {
+  const error = { code: 'not_found', message: '', outcome_known: true, retry_after_millis: 0 };
+  return Response.json(error, { status: 404 });
+}
+
 /** Looks up a payment from a new store in zone 0. Only the ledger answers, with `not_found` on `emptyRoutes`. */
 async function lookUpPayment(headName: string, emptyRoutes = ['/v1/exits/', '/v1/topology']) {
-  const nodes = ['ledger', 'watchtower-0', 'zone-0-0', 'zone-1-0'].map((name) => ({
-    name,
-    url: 'http://127.0.0.1:26000',
-  }));
   const createResponse = (url: string) => {
     if (url.includes('/v1/ledger/head')) return Response.json(evidenceVectors.heads[headName]);
     if (!emptyRoutes.some((route) => url.includes(route))) return new Response('', { status: 502 });
-    const error = { code: 'not_found', message: '', outcome_known: true, retry_after_millis: 0 };
-    return Response.json(error, { status: 404 });
+    return createNotFound();
   };
-  const topology = { nodes, zone_watchtowers: [['watchtower-0'], ['watchtower-0']] };
   const nereid = new Nereid(
     { genesis: evidenceVectors.genesis, topology },
     { fetch: (url) => Promise.resolve(createResponse(url)), timeoutMillis: TIMEOUT_MILLIS },
@@ -48,4 +56,29 @@ describe('the search of a zone whose watchtowers are silent', { concurrency: tru
   test('finds no channel once the zone is sealed', async () => {
     assert.deepEqual((await lookUpPayment('recipient_retired_and_sealed')).earlierZones, []);
   });
+});
+
+/** Looks for a payment in zone 1, whose seal is known. No node answers, except with its topology if `isOnline`. */
+async function searchSealedZone(isOnline: boolean) {
+  const fetch: Fetch = (url) => {
+    if (url.includes('/v1/ledger/head'))
+      return Promise.resolve(Response.json(evidenceVectors.heads.recipient_retired_and_sealed));
+    return isOnline && url.includes('/v1/topology')
+      ? Promise.resolve(createNotFound())
+      : Promise.reject(new Error('unreachable'));
+  };
+  const network = new Network(ClientConfig.fromJson({ genesis: evidenceVectors.genesis, topology }), {
+    fetch,
+  });
+  await network.fetchHead();
+  const channels = new KeyChannels(network, SigningKey.generate());
+  const payment = { recipient: channels.getChannel(0).address, reference: 'rent' };
+  return network.runCall({ timeoutMillis: 20_000 }, (signal) => channels.findDebit([1], payment, signal));
+}
+
+describe('the silent watchtowers of a sealed zone', { concurrency: true }, () => {
+  test('count as lost if the device is online', async () =>
+    assert.equal(await searchSealedZone(true), undefined));
+  test('decide nothing if the device is offline', () =>
+    assert.rejects(searchSealedZone(false), TimeoutError));
 });

@@ -16,6 +16,7 @@ export const WATCHTOWER_TIMEOUT_MILLIS = 6000;
 const MAX_CONCURRENT_ZONE_READS = 6;
 /** A zone that answers sooner saves the download of a ledger head. */
 const REGISTRATION_CHECK_DELAY_MILLIS = 1000;
+const CONNECTION_CHECK_MILLIS = 2000;
 
 /** Reads one key's channels, in any zone, from the watchtowers, which outlive their zones. */
 export class KeyChannels {
@@ -136,12 +137,19 @@ export class KeyChannels {
     } catch (error) {
       if (!(error instanceof TimeoutError) || !(await this.network.isSealed(zone, options))) throw error;
     }
+    // Silence means a loss only if the device is online, which an answer before and after it shows.
+    await this.network.topology.fetchZones(signal);
     const results = await Promise.all(
       this.listStaleChannels(zone).map(({ debits }) =>
         ignoreTimeout(searchDebit(debits, payment, options), signal),
       ),
     );
-    if (results.every((result) => result === undefined)) this.#lostZones.add(zone);
+    if (results.every((result) => result === undefined)) {
+      await runWithDeadline({ signal }, CONNECTION_CHECK_MILLIS, (readSignal) =>
+        this.network.topology.fetchZones(readSignal),
+      );
+      this.#lostZones.add(zone);
+    }
     return results.find((result) => result?.debit)?.debit;
   }
 

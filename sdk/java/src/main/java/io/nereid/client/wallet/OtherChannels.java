@@ -28,6 +28,9 @@ final class OtherChannels {
   /** A repeated search skips these, so that it makes progress on a slow link. */
   private final Set<Integer> searchedZones = new HashSet<>();
 
+  /** Sealed zones whose watchtowers did not answer. The next start asks them again. */
+  private final Set<Integer> lostZones = new HashSet<>();
+
   OtherChannels(NetworkClient network, ReadCredentials owner, WalletStore store) {
     this.network = network;
     this.owner = owner;
@@ -37,7 +40,7 @@ final class OtherChannels {
   /** Returns whether the key may have a payment in another zone that the store lacks. */
   boolean mayLackPayments() {
     return !store.hasSearchedZones()
-        || store.listOtherChannels().stream().anyMatch(channel -> !channel.isClosed());
+        || store.listOtherChannels().stream().anyMatch(this::mayHaveUnreadStates);
   }
 
   /** Searches the other zones again, and records the key's channels in those that answer. */
@@ -69,7 +72,7 @@ final class OtherChannels {
             unused ->
                 Futures.joinAll(
                     store.listOtherChannels().stream()
-                        .filter(channel -> !channel.isClosed())
+                        .filter(this::mayHaveUnreadStates)
                         .map(channel -> indexChannel(channel, deadline.clamp(READ_TIMEOUT)))
                         .toList()));
   }
@@ -93,6 +96,10 @@ final class OtherChannels {
     return store.commitAfter(searches, unused -> store.markZonesSearched());
   }
 
+  private boolean mayHaveUnreadStates(OtherChannel channel) {
+    return !channel.isClosed() && !lostZones.contains(channel.zone());
+  }
+
   private boolean isKnownZone(int zone) {
     return zone == owner.channel().zone()
         || store.listOtherChannels().stream().anyMatch(channel -> channel.zone() == zone);
@@ -114,15 +121,37 @@ final class OtherChannels {
             .exceptionallyCompose(
                 unused -> {
                   boolean isSealed = network.getSeals().isSealed(zone);
-                  CompletableFuture<Long> head =
-                      indexStates(network.createWatchtowerReader(credentials), channel, timeout);
-                  // A zone that was lost with its watchtowers must not stop the key for good.
-                  return (isSealed
-                          ? head.exceptionally(ignored -> channel.indexedSequence())
-                          : head)
-                      .thenApply(sequence -> new OtherChannel(zone, sequence, isSealed));
+                  CompletableFuture<OtherChannel> read =
+                      indexStates(network.createWatchtowerReader(credentials), channel, timeout)
+                          .thenApply(head -> new OtherChannel(zone, head, isSealed));
+                  return isSealed && timeout.equals(READ_TIMEOUT)
+                      ? tolerateLoss(read, channel)
+                      : read;
                 });
     return store.commitAfter(indexed, store::putOtherChannel);
+  }
+
+  /**
+   * A zone that was lost with its watchtowers must not stop the key for good. A failure of {@code
+   * read} means a loss only if the device is online, which an answer at its start and after its end
+   * shows.
+   */
+  private CompletableFuture<OtherChannel> tolerateLoss(
+      CompletableFuture<OtherChannel> read, OtherChannel channel) {
+    CompletableFuture<?> firstCheck = checkConnection();
+    return read.exceptionallyCompose(
+        failure ->
+            firstCheck
+                .thenCompose(unused -> checkConnection())
+                .thenApply(
+                    unused -> {
+                      lostZones.add(channel.zone());
+                      return channel;
+                    }));
+  }
+
+  private CompletableFuture<?> checkConnection() {
+    return network.getTopologyFollower().fetchListedZoneCount(READ_TIMEOUT.dividedBy(2));
   }
 
   /** Returns the head's sequence, once every state up to it is stored. */

@@ -173,6 +173,29 @@ class MoveTest {
   }
 
   @Test
+  void offlineDeviceDoesNotTreatTheWatchtowersOfASealedZoneAsLost() {
+    sealZoneOfAlice();
+    TestWallet moved = alice.restoreInZone(1).fund(100);
+    simulation.getNetwork().isolate(moved.getHost());
+    assertThat(moved.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
+    simulation.getNetwork().heal();
+
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void movedKeyPaysWithoutLostWatchtowersAndAsksThemAgainAfterARestart() {
+    sealZoneOfAlice();
+    TestWallet moved = alice.restoreInZone(1).fund(100);
+    simulation.getNetwork().partition(cluster.listWatchtowers(0), List.of(moved.getHost()));
+    assertThat(moved.pay(shop, 1, "new").status()).isEqualTo(Status.FINAL);
+    simulation.getNetwork().heal();
+    moved.getHost().restart();
+
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
   void newStorePaysOnceTheSilentZoneIsSealed() {
     sealZoneOfAlice();
     TestWallet restored = shop.restoreFromKey();
