@@ -32,6 +32,7 @@ public final class Merchants implements AutoCloseable {
           "-XX:SoftMaxHeapSize=1g",
           "-XX:+PerfDisableSharedMem",
           "-Xlog:disable",
+          "-Dio.netty.machineId=00:00:00:00:00:01",
           "-Dio.netty.leakDetection.level=disabled");
 
   /** Is called on several threads. */
