@@ -1,6 +1,6 @@
 # Bugs found by chaos runs
 
-All figures are from one 32-core machine that other jobs kept at a load average of 40 to 115, with one run for each row. They show
+Unless a section says otherwise, figures are from one 32-core machine that other jobs kept at a load average of 40 to 115, with one run for each row. They show
 directions, not sizes.
 
 No run has broken P1 to P5, except for the reports of P4 under `kill-all` below. That includes 15 minutes of `random` (3 zones, 1,000 payments a second, seed 2): 210 faults, 865,299 final
@@ -138,3 +138,34 @@ Half a window later, 5 s, the watchtowers are fenced and no read is answered. Th
 [documented limit](../docs/disputes.md#deliveries). Why the payee had not seen its credit in the first 4.3 s is not known, since the servers' logs were not kept.
 An attempt now ends after a third of the window, heals the partition and starts again. No check changed, and a model-labelled review found the scenario as strict.
 Forcing a second attempt then showed that the scenario still expected the first credit; that was fixed after the review.
+
+## An independent check on separate machines (model-labelled)
+
+A model that did not write the code ran `chaos --scenario external --rate 250 --seconds 340 --seed 109` once, on commit d9dfdbc2. Nine virtual machines
+(AMD EPYC, 1 to 3 cores, a tunnelled network) held three zone servers with six zones in three groups, three watchtowers, the ledger, two gateways and the clients.
+
+| Second | Fault |
+| --- | --- |
+| 20, 45, 68 | SIGKILL, SIGTERM and a 10 s pause, each of a leading server |
+| 92, 116, 142 | A power loss, which drops unsynced writes: of a leading server, of a watchtower, and of every node |
+| 190, 218, 246 | A leading server is cut off for 12 s: both ways, outbound only, and inbound only. Clients still reach it |
+| 274 | The ledger is cut off for 28 s |
+| 322 | A leading server and a watchtower are cut off together for 13 s. The gateways reach both sides |
+
+The checker found no violation. All 85,180 payments became final, and it checked 38,895 reads, 10,301 streamed elements, 18,482 conflicts and 334 audits.
+This scenario counts the 30 s of P4 only from its end, checks P2 only on signatures that clients saw, and has no exits. So `partition`, `wallet-exit` and
+`exit-race` also ran once each on one machine, on commit 94963647. They passed, and all 1,052 exits were paid exactly.
+
+`nereid status` failed during every process fault and the ledger's partition, and succeeded within 12 s of each restart or heal. It reported a healthy network
+during two of the three 12 s partitions of a server, which are shorter than its [15 s threshold](../docs/monitoring.md#health).
+
+One `bench` run of 150 s at 300 payments a second followed on the nine machines, whose speed varies. It missed none of 45,101 payments, with a p50 of 40 ms and a p99 of 97 ms.
+
+| Leader change | Slowest payment within about 2 s |
+| --- | --- |
+| SIGKILL | 105 ms |
+| SIGTERM | 116 ms |
+| Handover back to the restarted, cold server | 260 ms |
+
+On the machine with 4 GiB, the class archive's training run failed: its default heap of 962 MiB is below the 1,465 MiB that `max_channels` needs.
+The launcher warned, and the node ran without the archive.
