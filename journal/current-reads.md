@@ -65,3 +65,11 @@ They show no saving of CPU. The slower runs probably had larger batches, but tha
 ## What remains
 
 A leader can check a filtered page only by its head. An index that lacks one old match, but has the head, is for the watchtower's own checks to find.
+
+## A sealed zone's last blocks
+
+"Every released block is on one of any two" stopped being true when [last blocks](last-blocks.md) got their second copy on the ledger. In one of 100,000 seeds, a client saw
+credit 7 of such a block, and a later read returned credit 5. `LastBlocksTest` shows two watchtowers that lack the block confirming each other.
+
+Releasing last blocks only once a peer has them would stop a lone survivor's challenges. Asking the ledger in every round would stop reads whenever it and one watchtower
+are down. So the ledger or the third watchtower is needed only while the lease cannot exclude a seal, and the books are not frozen.

@@ -41,6 +41,23 @@ class LastBlocksTest extends ZoneFixture {
     assertSettlement(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peersThatLackTheLastBlocksServeNoCurrentRead(boolean peersSeeTheCountdown) {
+    Runnable cutOffPeers = () -> network.partition(peers, ledgerHosts);
+    long lastHeight = sealWithOneCopy(peersSeeTheCountdown ? () -> {} : cutOffPeers);
+    cutOffPeers.run();
+    ledger.waitUntil("the release", () -> readMetric(holder, "released_height") == lastHeight);
+
+    assertThat(readEvidenceStatus(peers.getFirst(), "current")).isEqualTo(503);
+
+    wipeDisk(holder);
+    network.heal();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(readEvidenceStatus(peers.getFirst(), "current")).isEqualTo(200);
+    assertThat(readMetric(peers.getFirst(), "released_height")).isEqualTo(lastHeight);
+  }
+
   @Test
   void auditSeesNoOverpaymentWhileTheHolderIsUnreachable() {
     sealWithOneCopy();

@@ -6,16 +6,20 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.log.ZoneChain;
+import io.nereid.watchtower.store.quorum.StandingTracker;
 import io.nereid.watchtower.store.quorum.StoreContext;
 import io.nereid.watchtower.store.quorum.ZoneStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a watchtower's reads of one zone linearizable. A released block is on two of the three
- * watchtowers, so the higher of any two recovered heads covers it. Owned by the event loop.
+ * watchtowers, so the higher of any two recovered heads covers it. A sealed zone's last blocks may
+ * have their second copy on the ledger instead, so they take the ledger's books or the third head
+ * too. Owned by the event loop.
  */
 public final class ReadBarrier {
   private static final Duration TIMEOUT = Duration.ofMillis(800);
@@ -24,6 +28,7 @@ public final class ReadBarrier {
   private final WatchtowerClient client;
   private final List<NodeId> watchtowers;
   private final ZoneChain chain;
+  private final StandingTracker tracker;
 
   /** The rounds whose callbacks have not run, oldest first. */
   private final List<Round> rounds = new ArrayList<>();
@@ -34,6 +39,7 @@ public final class ReadBarrier {
     this.loop = context.environment().loop();
     this.client = client;
     this.chain = store.getChain();
+    this.tracker = store.getTracker();
     this.watchtowers = context.topology().getWatchtowers(chain.getZone());
     store
         .getArchive()
@@ -58,15 +64,12 @@ public final class ReadBarrier {
 
   private void advanceRounds() {
     for (Round round : List.copyOf(rounds)) {
-      long coveringCount =
-          round.heights.stream().filter(height -> height <= chain.getReleasedHeight()).count();
-      if (coveringCount >= Topology.WATCHTOWER_QUORUM) {
+      if (round.isCoveredBy(chain.getReleasedHeight())) {
         completeRound(round, true);
       }
     }
     // Reads that arrive while a round collects heights share the next one.
-    if (!waiting.isEmpty()
-        && (rounds.isEmpty() || rounds.getLast().heights.size() >= Topology.WATCHTOWER_QUORUM)) {
+    if (!waiting.isEmpty() && (rounds.isEmpty() || rounds.getLast().isCoveredBy(Long.MAX_VALUE))) {
       startRound();
     }
   }
@@ -82,6 +85,15 @@ public final class ReadBarrier {
               completeRound(round, false);
               advanceRounds();
             });
+    round.lastBooksHeight = tracker.findLastBooksHeight();
+    if (round.lastBooksHeight == null) {
+      round.ledgerRequest =
+          tracker.fetchLastBooksHeight(
+              height -> {
+                round.lastBooksHeight = height;
+                advanceRounds();
+              });
+    }
     for (NodeId watchtower : watchtowers) {
       client.queryRecoveredHead(
           watchtower,
@@ -97,6 +109,7 @@ public final class ReadBarrier {
 
   private void completeRound(Round round, boolean isCurrent) {
     round.timer.cancel();
+    round.ledgerRequest.cancel();
     rounds.remove(round);
     round.callbacks.forEach(callback -> callback.accept(isCurrent));
   }
@@ -105,9 +118,18 @@ public final class ReadBarrier {
     final List<Consumer<Boolean>> callbacks;
     final List<Long> heights = new ArrayList<>();
     Cancellable timer = () -> {};
+    Cancellable ledgerRequest = () -> {};
+    @Nullable Long lastBooksHeight;
 
     Round(List<Consumer<Boolean>> callbacks) {
       this.callbacks = callbacks;
+    }
+
+    /** Returns whether the answers so far exclude a released block above {@code height}. */
+    boolean isCoveredBy(long height) {
+      long coveredCount = heights.stream().filter(it -> it <= height).count();
+      boolean coversLedger = lastBooksHeight != null && lastBooksHeight <= height;
+      return coveredCount + (coversLedger ? 1 : 0) > Topology.WATCHTOWER_QUORUM;
     }
   }
 }

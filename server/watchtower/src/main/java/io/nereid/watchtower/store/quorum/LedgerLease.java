@@ -51,6 +51,11 @@ public final class LedgerLease {
     return granted && loop.nanoTime() - grantNanos < leaseNanos;
   }
 
+  /** Reads a current head without renewing the lease. */
+  Cancellable fetchFreshHead(Consumer<LedgerHead> callback) {
+    return ledger.fetchFreshHead(callback);
+  }
+
   public void tick() {
     long nowNanos = loop.nanoTime();
     // The lease runs from the request, so a request that has waited long is worth little.

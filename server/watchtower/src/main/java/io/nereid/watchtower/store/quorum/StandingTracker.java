@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store.quorum;
 
 import io.nereid.peer.watchtower.ReleaseTopics.Standing;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.store.ArchiveStatus;
 import io.nereid.watchtower.store.ZoneArchive;
@@ -8,6 +9,7 @@ import io.nereid.watchtower.store.log.ZoneChain;
 import io.nereid.watchtower.store.quorum.PeerTopics.ChainReport;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +150,31 @@ public final class StandingTracker {
    */
   public boolean isReadWitness() {
     return isWitness(0) && (isSealed() || recovery.isConfirmedByLeader(chain.getSyncedHeight()));
+  }
+
+  /**
+   * Returns the height of a sealed zone's books, 0 for a zone that is not sealed, or null if the
+   * ledger may know more. A countdown that starts after the lease's head outlasts the lease.
+   */
+  public @Nullable Long findLastBooksHeight() {
+    if (fence != null && fence.disputes().isFrozen()) {
+      return fence.account().booksHeight();
+    }
+    boolean isSealExcluded =
+        fence != null
+            && !isSealed()
+            && fence.account().unacknowledgedSince() == 0
+            && context.lease().isFresh();
+    return isSealExcluded ? Long.valueOf(0) : null;
+  }
+
+  /** Asks the ledger for the value of {@link #findLastBooksHeight}. */
+  public Cancellable fetchLastBooksHeight(LongConsumer callback) {
+    int zone = chain.getZone();
+    return context
+        .lease()
+        .fetchFreshHead(
+            head -> callback.accept(head.isSealed(zone) ? head.getZone(zone).booksHeight() : 0));
   }
 
   public boolean needsRecoveryPoint() {
