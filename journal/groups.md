@@ -47,6 +47,37 @@ One run on twelve 4-core machines, with 12.4 million channels at 30,000 batched 
 The guess had been that a longer wait must lengthen the tail. But each server's network tunnel took 0.8 of a core, so packets queued, and a commit took 4 to 11 ms
 although a sync took 1 to 3. A fast network should not pay for that, so the interval is now twice the mean commit latency, from 5 to 10 ms.
 
+## Against the first release
+
+The release (03deea7) and 624d2405 ran alternately on an otherwise idle 32-core AMD EPYC virtual machine. Every payment became final and every balance was right.
+In the release's first run the virtual CPUs waited 24 s for the host's, and in the others under 4 s. `baseline` was not run again; its
+[earlier figures](first-release-performance.md#one-32-core-machine) are from another machine.
+
+    ./nereid bench --zones 48 --shoppers 200000 --merchants 15000 --rate 30000 --hot-rate 5000 --warmup-seconds 35 --seconds 15
+    ./nereid bench --rate 100000 --warmup-seconds 30 --seconds 15
+
+| Load | Figure | 03deea7 | 624d2405 |
+| --- | --- | --- | --- |
+| 48 zones, 30,000 a second | Zone processes | 144 | 9 |
+| | p50, ms | 83; 78; 73 | 33; 33; 32 |
+| | p99, ms | 195; 261; 176 | 64; 66; 64 |
+| | Server CPU a payment, µs | 757; 758; 757 | 479; 478; 483 |
+| | Of that, zones | 625; 644; 644 | 349; 350; 352 |
+| | Of that, watchtowers | 129; 112; 111 | 130; 127; 129 |
+| 4 zones, 100,000 a second | Zone processes | 12 | 12 |
+| | Final a second | 99,500; 99,400; 99,400 | 83,200; 95,000; 73,900 |
+| | p50, ms | 78; 55; 53 | 784; 332; 1,700 |
+| | p99, ms | 533; 100; 194 | 5,530; 4,037; 8,544 |
+| | Server CPU a payment, µs | 119; 98; 94 | 118; 119; 120 |
+| | Of that, zones | 82; 71; 68 | 86; 86; 88 |
+| | Of that, watchtowers | 36; 27; 26 | 32; 32; 32 |
+
+At 48 zones the median p99 is a third of the release's and the CPU 63%, but this machine's targets of 50 ms, 200 µs and 7 KB (11.8 measured) are all missed.
+
+**Four busy zones regressed**, where the target was no worse than the release. They cost 21% more CPU at the median, and no longer sustain the load. The generator
+kept its schedule, with a lateness of at most 13 ms at p99, and it and the servers together used about 17 of the 32 cores. The cause is unknown: these runs were
+not profiled, and the commits differ in much more than groups.
+
 ## What remains
 
 The profile is flat: the leading loop 42% (10% in socket writes and TLS), signatures 18%, the two following loops 16%, syncs 12% and the collector 7%.

@@ -31,3 +31,20 @@ The followers see the close at different times, so the first pre-vote is often r
 therefore asks again at once, instead of after 50 to 150 ms.
 
 Not built: waiting for a refused reconnection, which would make the signal certain and cost a further round trip. A machine that loses power or its network still takes the timeout.
+
+## On real processes
+
+The two commits ran alternately on a 32-core AMD EPYC virtual machine, with [the steady-load commands](../docs/performance.md#steady-load) and
+`--seconds 14 --fault kill-leader`. Every payment became final and every balance was right. The changes were timed only together.
+
+| Load | Figure, ms | Before (e1d55a00) | After (e5268df9) |
+| --- | --- | --- | --- |
+| Batching, 48 zones, 30,000 a second | Longest stall | 488; 522; 537 | 323; 150; 152 |
+| | Slowest payment | 1,176; 1,111; 1,125 | 457; 219; 193 |
+| | p99 | 183; 103; 129 | 237; 119; 62 |
+| Wallets, 8 zones, 5,000 a second | Longest stall | 534; 482; 521 | 135; 140; 107 |
+| | Slowest payment | 1,149; 1,174; 1,106 | 247; 217; 192 |
+| | p99 | 453; 498; 420 | 87; 66; 61 |
+
+The batching p99 shows no gain beyond its variance. In one wallet run after the change, one of the 66,667 streams reconnected. The paused server on
+separate machines was not measured again.

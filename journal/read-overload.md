@@ -55,3 +55,32 @@ One run each, on a 32-core VM with a load average near 30 from other jobs, so th
 | `cold-peak --zones 4 --rate 5000`, 12 cores | 8,498/s in the 15 s after the restart, with its backlog; 13,348/s of 15,000 offered; audits within 2 blocks; p99 66 ms afterwards |
 | `read-flood --zones 2 --rate 300` | 283/s final beside 2,742 pages and a killed leader; failover 689 ms; audits within 2 blocks |
 | `slow-watchtower --zones 2 --rate 300` | No failed read; p90 92 ms, longest 165 ms |
+
+## A surge at 48 zones
+
+    ./nereid bench --zones 48 --shoppers 200000 --merchants 15000 --rate 30000 --surge-rate 200000 --seconds 120 --report report.json
+
+Two commits ran alternately on an otherwise idle 32-core AMD EPYC virtual machine. Both have the changes above, so the columns show the variance and no gain.
+The targets were goodput above 80% of capacity, audits under 10 blocks old, and latency back within 10 s of the surge's end.
+
+| Figure | e5268df9 | 624d2405 |
+| --- | --- | --- |
+| Virtual CPUs' wait for the host's, s | 155; 4; 2 | 30; 3; 2 |
+| Final in the worst 5 s before the surge, thousands a second | 29.4; 29.7; 29.7 | 29.6; 29.7; 29.7 |
+| Final during the surge, thousands a second | 78; 99; 82 | 80; 90; 98 |
+| In its worst and best 5 s | 61-87; 70-116; 56-112 | 59-110; 56-112; 60-113 |
+| Declined for backpressure, of 13.8 million | 5.9; 5.7; 6.1 million | 6.2; 6.3; 5.3 million |
+| Expired | 858; 0; 0 | 0; 1,389; 0 |
+| Resubmissions after `overloaded`, thousands | 721; 592; 624 | 653; 631; 643 |
+| p99 of the generator's lateness, s | 23.0; 10.5; 8.3 | 10.0; 8.8; 10.8 |
+| Seconds after the surge whose p99 is a miss | 29; 8; 14 | 16; 6; 14 |
+| Seconds until the first p99 under 100 ms | Over 30; 9; 14 | 18; 9; 18 |
+
+No outcome was unknown, every balance was right, and every audit verified with a cut at most 2 blocks old. **Recovery met its target in two runs of six.**
+Goodput also dips to about half of its peak during the surge, for an unknown reason.
+
+The runs do not separate the servers from the generator. The zones refused work, but the generator, with five event loops and 6 to 7 cores, also ran 8 s or more behind
+its schedule, and a late generator extends the surge past its scheduled end. The report has no lateness for each second, which would show by how much.
+Not tried: more event loops, or a surge nearer the capacity.
+
+Every run also has several seconds with a p99 of 200 to 900 ms between seconds 21 and 29, before the surge. Their cause was not examined.
