@@ -292,6 +292,14 @@ which prefers gateways, and a gateway sends `consistency=stale` to a watchtower.
 
 With the zone's chain every verdict agreed. The check now reads a live zone linearizably. That is stricter, since a lagging watchtower could also hide the state of a payment that was reported as abandoned.
 
+## An empty archived index run
+
+Two of 100,000 seeds timed out in a final history read, long after the last fault. Their errors named a gateway and a follower, but both traces showed the same index rebuild repeating on three watchtowers.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 90034530, 90037777 | Archiving dropped every record of a run, so it wrote no object. A range lookup read that object anyway, and marked the run as damaged. Each rebuild produced another empty run | `Run.collectEntries` skips an empty run, as `findFloor` and merges already did. `HistoryIndexTest.emptyArchivedRunIsSkippedAndNotMarkedAsDamaged` |
+
 ## Credits that a wallet has not read
 
 `all_disks_lost` imports each owner's whole credit chain, which hid that `refreshEvidence` stored only the newest credit. That credit pays every reported balance, but if it is above the frozen books the ledger cannot add

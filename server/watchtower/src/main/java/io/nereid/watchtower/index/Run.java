@@ -89,6 +89,9 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
   @Override
   public final void collectEntries(
       IndexKey key, long fromSequence, int limit, List<IndexEntry> entries) {
+    if (pageCount == 0) {
+      return; // An empty archived run has no object for findPage to read.
+    }
     for (long pageIndex = findPage(key, fromSequence - 1); pageIndex < pageCount; pageIndex++) {
       IndexPage page = borrowPage(pageIndex);
       for (int index = page.countUpTo(key, fromSequence - 1); index < page.recordCount(); index++) {

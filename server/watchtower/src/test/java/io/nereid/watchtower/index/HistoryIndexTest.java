@@ -134,6 +134,30 @@ class HistoryIndexTest {
     }
   }
 
+  @Test
+  void emptyArchivedRunIsSkippedAndNotMarkedAsDamaged() {
+    Simulation simulation = new Simulation(1);
+    RandomGenerator random = simulation.getRandom();
+    HistoryIndex index = openIndex(simulation.addClient("index", _ -> {}), 0);
+    IndexKey droppedKey = IndexKey.of(Hash.generate(random), IndexKey.Retention.NONE);
+    IndexKey archivedKey = IndexKey.of(Hash.generate(random), IndexKey.Retention.ARCHIVED);
+    for (IndexKey key : List.of(droppedKey, archivedKey)) {
+      RecordArray records = new RecordArray(1);
+      records.add(key, 1, 7, 0);
+      index.addAll(records);
+      index.flushBlocking(Bytes.EMPTY, Bytes.EMPTY, true);
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(index.listRuns(true)).extracting(Run::getPageCount).containsExactly(0L, 1L);
+
+    IndexEntry expected = new IndexEntry(1, 7, 0);
+    try (IndexView view = index.openView()) {
+      assertThat(view.listEntries(archivedKey, 0, 10)).containsExactly(expected);
+      assertThat(view.listEntriesAt(archivedKey, 1)).containsOnly(expected);
+    }
+    assertThat(index.findDamagedFile()).isNull();
+  }
+
   private static HistoryIndex openIndex(Host host, long maxLocalBytes) {
     Disk disk = host.getDisk();
     HistoryIndex index =
