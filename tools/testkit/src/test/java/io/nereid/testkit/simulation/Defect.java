@@ -178,7 +178,7 @@ enum Defect {
           List.of(
               new CodePatch(
                   WATCHTOWER + "store.endpoint.ReadBarrier",
-                  "lambda$advanceRounds$0",
+                  "advanceRounds",
                   "getReleasedHeight",
                   (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
       case RULES_CHANGE_BEFORE_LAST_UPGRADE ->
