@@ -179,6 +179,9 @@ and `blockDownloadResumesAfterAPartitionDespiteALostWatchtower`.
 - **Symptoms are rare, causes are not.** Signing before the commit showed as an equivocation in 21 of 80 seeds. Searching the replicas' synced writes for each
   signed transfer caught it in 78.
 
+Seed 91037366 destroyed a zone after its owners had exited, so nothing sealed it, and a wallet with a new store waited for it without end.
+The simulated operator now retires the key of such a zone if it has no seal countdown 10 s after the heal.
+
 ## Cost
 
 A profile of 1,000 seeds put 31% of the process's CPU time in signature verification, nearly half of it for ledger heads, and 22% in the JIT compiler. A cache of

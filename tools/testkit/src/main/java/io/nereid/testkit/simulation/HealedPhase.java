@@ -39,6 +39,9 @@ final class HealedPhase {
   private static final Duration POLL_PERIOD = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  /** Counted from the heal. The challenge window that follows ends within PROGRESS_BOUND. */
+  private static final Duration DECOMMISSION_DELAY = Duration.ofSeconds(10);
+
   /** A close request, a seal, the fallback and the exit that pays it follow each other. */
   private static final int SETTLEMENT_WINDOWS = 6;
 
@@ -86,7 +89,32 @@ final class HealedPhase {
    * frozen that zone's books.
    */
   void checkProgress() {
-    pollUntilNoProblem("P4", "Progress", _ -> findStall());
+    pollUntilNoProblem(
+        "P4",
+        "Progress",
+        head -> {
+          decommissionAbandonedZones(head);
+          return findStall();
+        });
+  }
+
+  /** A new wallet store signs nothing until a destroyed zone is sealed (docs/payments.md). */
+  private void decommissionAbandonedZones(LedgerHead head) {
+    if (getTimeSinceHeal().compareTo(DECOMMISSION_DELAY) < 0) {
+      return;
+    }
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      Scenario.Incident incident = context.scenario().incidents().get(zone);
+      ZoneAccount account = head.getZone(zone);
+      if ((incident == Scenario.Incident.DESTRUCTION
+              || incident == Scenario.Incident.LONE_WATCHTOWER)
+          && !account.isSealed()
+          && account.unacknowledgedSince() == 0) {
+        context.traceEvent(
+            "the operator retires the key of zone " + zone + ", whose slice is " + account.slice());
+        incidents.get(zone).decommissionZone(account.getGeneration());
+      }
+    }
   }
 
   /**
