@@ -180,7 +180,7 @@ and `blockDownloadResumesAfterAPartitionDespiteALostWatchtower`.
   signed transfer caught it in 78.
 
 Seed 91037366 destroyed a zone after its owners had exited, so nothing sealed it, and a wallet with a new store waited for it without end.
-The simulated operator now retires the key of such a zone if it has no seal countdown 10 s after the heal.
+The simulated operator now retires the key of such a zone if it is paid out and has no seal countdown 10 s after the heal.
 
 ## Cost
 

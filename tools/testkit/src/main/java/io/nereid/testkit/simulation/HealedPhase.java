@@ -108,8 +108,7 @@ final class HealedPhase {
       ZoneAccount account = head.getZone(zone);
       if ((incident == Scenario.Incident.DESTRUCTION
               || incident == Scenario.Incident.LONE_WATCHTOWER)
-          && !account.isSealed()
-          && account.unacknowledgedSince() == 0) {
+          && isPaidOutWithoutSeal(account)) {
         context.traceEvent(
             "the operator retires the key of zone " + zone + ", whose slice is " + account.slice());
         incidents.get(zone).decommissionZone(account.getGeneration());
