@@ -28,7 +28,11 @@ final class DestinationWindow {
   private long finalCount;
   private long priorFinalCount;
   private long baseLatencyNanos = INTERVAL.toNanos();
-  private boolean hasFastPayment;
+  private long minLatencyNanos = Long.MAX_VALUE;
+
+  /** The lowest latency of the last interval if that was not slow, or 0. */
+  private long acceptedLatencyNanos;
+
   private int slowIntervalCount;
   private int congestedIntervalsLeft;
 
@@ -38,10 +42,12 @@ final class DestinationWindow {
 
   /** One slow interval can be the end of a failover, so congestion needs two. */
   void startInterval() {
+    boolean hasFastPayment = minLatencyNanos <= 4 * getTargetLatencyNanos();
+    acceptedLatencyNanos = hasFastPayment ? minLatencyNanos : 0;
     slowIntervalCount = finalCount > 0 && !hasFastPayment ? slowIntervalCount + 1 : 0;
     congestedIntervalsLeft =
         slowIntervalCount >= 2 ? RECOVERY_INTERVAL_COUNT : Math.max(0, congestedIntervalsLeft - 1);
-    hasFastPayment = false;
+    minLatencyNanos = Long.MAX_VALUE;
     priorFinalCount = finalCount;
     finalCount = 0;
   }
@@ -49,7 +55,7 @@ final class DestinationWindow {
   void recordFinal(long latencyNanos) {
     finalCount++;
     baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
-    hasFastPayment |= latencyNanos <= 4 * getTargetLatencyNanos();
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
   }
 
   /** Congestion lasts while the limits bind, since they are what keeps the latency low. */
@@ -63,8 +69,12 @@ final class DestinationWindow {
 
   /** Returns how many payments to hot recipients may be in flight. */
   long getHotLimit() {
+    // Other payments alone can keep a busy zone above the target. A shorter window would then
+    // shrink to its headroom, and keep itself in force.
+    long targetNanos = getTargetLatencyNanos();
+    long windowNanos = Math.clamp(2 * acceptedLatencyNanos, targetNanos, 4 * targetNanos);
     return isCongested()
-        ? headroom + getFinalCount() * getTargetLatencyNanos() / INTERVAL.toNanos()
+        ? headroom + getFinalCount() * windowNanos / INTERVAL.toNanos()
         : Long.MAX_VALUE;
   }
 
