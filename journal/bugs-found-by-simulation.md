@@ -335,3 +335,13 @@ A narrower seed filter would still depend on luck after each change to the serve
 
 The first script for `last_books` only withheld the zone's books until the seal, and caught nothing: that claim is filed only for blocks whose release is unknown. The script now leaves the last blocks
 on one watchtower. Ignoring a lost slot or `last_books` leads to the fallback, which usually still pays exactly, so those scripts check that it does not begin.
+
+## Two sweeps of 100,000 seeds
+
+The seeds from 90000000 had three failures: two from the empty index run, and a [stale read](current-reads.md#a-sealed-zones-last-blocks). After those fixes, the seeds from
+91000000 had six. Four were a destroyed zone that the simulated operator never sealed, and now pass. Two are open, and replay on the commit that adds this section:
+
+| Seed | Failure |
+| --- | --- |
+| 91099830 | After all watchtowers were restored from backups, a zone with a leader did not answer the ledger for 9 s without a fault, and was sealed |
+| 91088811 | A withdrawal by a wallet that was exiting had no verdict 30 s after the heal |

@@ -56,3 +56,17 @@ reserve, which a pipeline of small payments within one batch would have passed. 
 
 Separate limits for waiting and cached audits would still let one user block all other waiting ones. Requests that arrive within 100 ms now share one read and one
 encoding, so they need no limit. Audits of past epochs keep theirs, of 32.
+
+## The window throttled four busy zones
+
+At 100,000 payments a second in four zones, each zone's top merchant counts as hot. The likely mechanism: a cold start marks the zone as congested, the other payments alone keep its
+latency above the 25 ms target, and the window shrinks to its constant. Since it then binds, the congestion never ends. The window now spans twice the last interval's lowest latency,
+up to four times the target, unless that interval was slow.
+
+| `bench --rate 100000 --warmup-seconds 30 --seconds 15`, alternating on 32 cores | Final a second | p99, ms | CPU, µs |
+| --- | --- | --- | --- |
+| Before; the host withheld CPU in the first run, which missed 50,683 payments | 65,112; 75,238; 71,049 | 30,016; 6,951; 7,774 | 166; 123; 130 |
+| After | 99,537; 89,532; 82,995 | 2,611; 1,986; 3,983 | 132; 119; 116 |
+
+That recovers only part of the regression from the first release, and the rest is not explained. One run of `hot-zone` on a busy machine had 14,476 final a second, and neighbors
+at a p50 of 30 ms and a p99 of 342 ms. The longest visit from the zone took 1,321 ms, more than in the earlier runs.
