@@ -132,11 +132,13 @@ public final class WalletStore implements AutoCloseable {
     gapEnd = position.gapEnd;
     confirmedState = confirmedSequence == 0 ? null : getState(confirmedSequence).state();
     this.credits = new StoredCredits(log);
+    List<Submission> inFlight = new ArrayList<>();
     for (long sequence = confirmedSequence + 1; sequence <= signedSequence; sequence++) {
-      addOrphan(
+      inFlight.add(
           Objects.requireNonNull(
               log.get(TrieKey.ofSequence(SIGNED_TABLE, sequence), Submission.class)));
     }
+    addOrphans(inFlight);
     dropSignedTransfersFrom(confirmedSequence + 1);
     confirmLatestState();
   }
@@ -282,10 +284,14 @@ public final class WalletStore implements AutoCloseable {
     signedSequence = sequence - 1;
   }
 
-  /** Keeps a transfer whose outcome is unknown, unless a stored state has its sequence. */
-  public void addOrphan(Submission submission) {
-    if (findState(submission.terms().sequence()) == null) {
-      orphans.add(submission);
+  /** Keeps the transfers of {@code chain} that no stored state has decided, even indirectly. */
+  public void addOrphans(List<Submission> chain) {
+    chain.forEach(orphans::add);
+    for (Submission submission : chain) {
+      StateRecord stored = findState(submission.terms().sequence());
+      if (stored != null) {
+        orphans.removeDecidedBy(stored.terms());
+      }
     }
   }
 

@@ -363,11 +363,12 @@ final class Pipeline {
     tail.clear();
     removed.forEach(TrackedTransfer::stopSending);
     List<PaymentCall> retries = new ArrayList<>();
+    List<Submission> orphaned = new ArrayList<>();
     boolean isLive = mayBeSigned;
     for (TrackedTransfer transfer : removed) {
       isLive &= transfer.mayBeSent();
       if (isLive) {
-        store.addOrphan(transfer.submission);
+        orphaned.add(transfer.submission);
       } else {
         store.getOrphans().removeSuccessorsOf(transfer.terms());
       }
@@ -375,6 +376,7 @@ final class Pipeline {
       transfer.calls.forEach(call -> call.transfer = null);
       retries.addAll(transfer.calls);
     }
+    store.addOrphans(orphaned);
     if (mayBeSigned) {
       clock.invalidate();
     }

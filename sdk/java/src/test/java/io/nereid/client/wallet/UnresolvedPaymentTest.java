@@ -72,6 +72,20 @@ class UnresolvedPaymentTest {
   }
 
   @Test
+  void successorsOfASupersededTransferAreAbandonedBeforeTheirExpiry() {
+    alice.pay(shop, 1, "first");
+    alice.restoreFromKey().pay(shop, 2, "other device");
+    simulation.getNetwork().partitionOneWay(cluster.listReplicas(0), List.of(alice.getHost()));
+    alice.startPayments(shop, "superseded", 3);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(alice.getPayment(shop, "other device").status()).isEqualTo(Status.FINAL);
+
+    alice.getHost().restart();
+
+    assertThat(listUnresolvedReferences()).isEmpty();
+  }
+
+  @Test
   void unknownPaymentIsAbandonedOnceItHasExpired() {
     alice.pay(shop, 1, "first");
     cluster.listReplicas(0).forEach(Host::pause);
