@@ -27,7 +27,7 @@ is signed only after two watchtowers have the first, and any two heads then expo
 ## Costs and limits
 
 - A new or rebuilt zone takes its first input one commit and one release later. That delay was not measured.
-- A leader that has not read the ledger since its start does not know a rebuilt zone's cut, and signs one more such block without waiting.
-  A model-labelled review noted that losing all three disks just then could yield two headers of that height, though no conflicting payment. It was not reproduced.
+- A leader that has not read the ledger since its start does not know a rebuilt zone's cut, so it signs one more such block, unless it has an unreleased one.
+  At first it always did. A model-labelled review noted that losing all three disks just then could yield two headers of that height, and `LostDisksTest` reproduced it.
 - If a watchtower reports the first block, the wiped zone needs a rebuild like any other, since later blocks may exist.
 - Old disks can lack any unstored block, not only the first. That takes two or three of them at once, and is listed in [security](../docs/security.md#other-limits).

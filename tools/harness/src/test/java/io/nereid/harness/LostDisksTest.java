@@ -1,4 +1,5 @@
 package io.nereid.harness;
+import io.nereid.runtime.net.NodeId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,6 +71,28 @@ class LostDisksTest extends ZoneFixture {
                 .anyMatch(block -> block.header().generation() == 1));
     rebuildZone();
     assertThat(sentBlocks.lastEntry().getValue().header().generation()).isEqualTo(1);
+
+    replicas.forEach(ZoneFixture::wipeDisk);
+    network.heal();
+    replicas.forEach(Host::start);
+    ledger.runForBlocks(8);
+
+    pay(alice, bob, 5);
+    assertThat(bob.readBalance()).isEqualTo(305);
+  }
+
+  @Test
+  void leaderWithoutTheLedgerSignsNoSecondBlockBeforeTheFirstIsReleased() {
+    pay(alice, bob, 300);
+    network.dropMessages(
+        message ->
+            message.decode(ReleaseTopics.BLOCKS).stream()
+                .anyMatch(block -> block.header().generation() == 1));
+    rebuildZone();
+    assertThat(sentBlocks.lastEntry().getValue().header().generation()).isEqualTo(1);
+    network.partition(replicas, List.of(simulation.getHost(NodeId.LEDGER)));
+    replicas.forEach(Host::restart);
+    simulation.runFor(Duration.ofSeconds(3));
 
     replicas.forEach(ZoneFixture::wipeDisk);
     network.heal();

@@ -326,11 +326,13 @@ public final class Replica {
 
   /**
    * Returns the height of this generation's first block, or an upper bound if the cut is unknown.
+   * An unreleased block may be the first, so the bound then requests no further one.
    */
   private long computeFirstHeight(ZoneStateMachine current) {
-    return generation <= keyring.getRegisteredGeneration(context.getZone())
-        ? keyring.getCut(context.getZone(), generation).height() + 1
-        : current.getState().getHead().height() + 1;
+    if (generation <= keyring.getRegisteredGeneration(context.getZone())) {
+      return keyring.getCut(context.getZone(), generation).height() + 1;
+    }
+    return Math.max(current.getState().getHead().height(), current.getReleasedHeight() + 1);
   }
 
   /** The files of the first release name no network, but the ledger headers in them do. */
