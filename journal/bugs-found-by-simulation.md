@@ -339,9 +339,12 @@ on one watchtower. Ignoring a lost slot or `last_books` leads to the fallback, w
 ## Two sweeps of 100,000 seeds
 
 The seeds from 90000000 had three failures: two from the empty index run, and a [stale read](current-reads.md#a-sealed-zones-last-blocks). After those fixes, the seeds from
-91000000 had six. Four were a destroyed zone that the simulated operator never sealed, and now pass. Two are open, and replay on the commit that adds this section:
+91000000 had six. Four were a destroyed zone that the simulated operator never sealed, and now pass. The other two were bugs.
 
-| Seed | Failure |
-| --- | --- |
-| 91099830 | After all watchtowers were restored from backups, a zone with a leader did not answer the ledger for 9 s without a fault, and was sealed |
-| 91088811 | A withdrawal by a wallet that was exiting had no verdict 30 s after the heal |
+**91099830: two recoveries waited for each other.** All watchtowers were restored, and heard from the old leader that block 16 was released. That leader's disk filled before its journal had synced blocks 14 to 16.
+The replicas still held them, but the next leader signs only after two watchtowers have recovered, and those waited for block 16. A waiting leader now announces which blocks it retains, and a watchtower that can
+accept blocks stops waiting for those. Taking the lowest announced height was rejected: a rolled-back leader would then end the wait too. `RestoredWatchtowersTest` has the case.
+
+**91088811: orphans outlived their predecessor.** The zone had signed another transfer at sequence 14. When the pipeline became orphans, the store skipped 14 and 15 as decided, but kept 16 to 18, which were built on them.
+They stayed unknown until their expiry, 30 s later. A wallet normally signs such a payment again at once, which hid this; this one was exiting. The store now adds the whole chain and then applies the stored
+states. The TypeScript SDK keeps transfers in flight in the same tree as orphans, and by reading does not have the bug. `UnresolvedPaymentTest` has the case.

@@ -9,6 +9,7 @@ import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedDrive;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +99,28 @@ class RestoredWatchtowersTest extends ZoneFixture {
     ledger.runForBlocks(2);
     restoreBackups(backups);
     replicas.forEach(Host::start);
+
+    assertZoneIsWhole(700);
+  }
+
+  @Test
+  void nextLeaderSuppliesAnAnnouncedBlockThatNoJournalHasSynced() {
+    pay(alice, bob, 300);
+    ledger.runForBlocks(8);
+    Host leader = waitForLeader(0);
+    pay(alice, bob, 400);
+    leader.pause();
+    leader.getDrive().setLatency(Duration.ofSeconds(10));
+    List<Host> followers = replicas.stream().filter(host -> !host.equals(leader)).toList();
+    followers.forEach(Host::crash);
+    restoreBackups(backups);
+    leader.resume();
+    simulation.runFor(Duration.ofMillis(300));
+
+    leader.losePower();
+    leader.getDrive().setLatency(SimulatedDrive.DEFAULT_LATENCY);
+    replicas.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(3));
 
     assertZoneIsWhole(700);
   }

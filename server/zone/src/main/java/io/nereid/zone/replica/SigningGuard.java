@@ -91,9 +91,8 @@ final class SigningGuard {
   private void checkHeads(@Nullable List<BlockId> heads) {
     long releasedHeight = machine.getReleasedHeight();
     if (heads == null || heads.stream().allMatch(head -> head.height() < releasedHeight)) {
-      if (heads != null) {
-        announceReleasedHeight();
-      } else {
+      announceReleasedHeight();
+      if (heads == null) {
         resendSettledBlocks();
       }
       checks.schedule(RETRY_DELAY, this::queryHeads);
@@ -136,10 +135,13 @@ final class SigningGuard {
     }
   }
 
-  /** Older heads cannot be compared. This makes restored watchtowers fetch what they have lost. */
+  /**
+   * Makes restored watchtowers fetch the blocks that the replicas have discarded, since older heads
+   * cannot be compared. They stop waiting for the later ones, which no journal may hold.
+   */
   private void announceReleasedHeight() {
-    long height = machine.getReleasedHeight();
-    sendNotice(new ReleaseTopics.Probe(0, height, height));
+    long headHeight = machine.getState().getHead().height();
+    sendNotice(new ReleaseTopics.Probe(0, headHeight, machine.getReleasedHeight()));
   }
 
   private void sendNotice(ReleaseTopics.Notice notice) {

@@ -54,6 +54,7 @@ public final class LeaderEndpoint {
       case Released(BlockId block) -> zoneStore.markReleased(block);
       case Probe(long nonce, long appendedHeight, long releasedHeight) -> {
         repair.receiveReleasedHeight(releasedHeight);
+        tracker.receiveLeaderHeights(releasedHeight, appendedHeight);
         sentHeights[replica.index()] = appendedHeight;
         acknowledge(replica, nonce);
       }

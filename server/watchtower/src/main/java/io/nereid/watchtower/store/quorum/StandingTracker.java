@@ -49,6 +49,9 @@ public final class StandingTracker {
   /** Returns whether {@code newFence} is the first one, or has another key generation. */
   boolean updateFence(ZoneFence newFence) {
     boolean newGeneration = fence == null || fence.getGeneration() != newFence.getGeneration();
+    if (newGeneration && fence != null) {
+      recovery.excludeBlocksAbove(newFence.getCut().height());
+    }
     fence = newFence;
     recovery.addBooksHeight(newFence.account().booksHeight());
     if (newGeneration) {
@@ -69,8 +72,11 @@ public final class StandingTracker {
         : null;
   }
 
-  public void receiveReleasedHeight(long height) {
-    recovery.addReleasedHeight(height);
+  public void receiveLeaderHeights(long releasedHeight, long appendedHeight) {
+    recovery.addReleasedHeight(releasedHeight);
+    if (isAccepting()) {
+      recovery.excludeRetainedBlocks(releasedHeight, appendedHeight);
+    }
   }
 
   public void receiveRecoveryPoint(int generation, long height) {

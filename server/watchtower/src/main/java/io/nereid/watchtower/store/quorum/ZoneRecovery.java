@@ -40,9 +40,29 @@ final class ZoneRecovery {
     booksHeight = Math.min(booksHeight, height);
   }
 
-  /** Notes the height that a leader has released. */
+  /** Notes the height that a leader has released. Only the first report counts. */
   void addReleasedHeight(long height) {
-    releasedHeight = Math.min(releasedHeight, height);
+    if (releasedHeight == UNKNOWN) {
+      releasedHeight = height;
+    }
+  }
+
+  /**
+   * Stops waiting for the blocks above {@code discardedHeight}, if a leader whose chain ends at
+   * {@code headHeight} retains all of them. It sends them again only after this recovery, and its
+   * predecessor may have crashed before it journaled them.
+   */
+  void excludeRetainedBlocks(long discardedHeight, long headHeight) {
+    if (releasedHeight <= headHeight) {
+      releasedHeight = Math.min(releasedHeight, discardedHeight);
+    }
+  }
+
+  /** Stops waiting for the blocks that a new key's cut has made void. */
+  void excludeBlocksAbove(long cutHeight) {
+    if (releasedHeight != UNKNOWN) {
+      releasedHeight = Math.min(releasedHeight, cutHeight);
+    }
   }
 
   /** Forgets the heights, which a cut may have made void. */

@@ -95,7 +95,6 @@ public final class ZoneRepair {
 
   public void receiveReleasedHeight(long height) {
     leaderReleasedHeight = height;
-    tracker.receiveReleasedHeight(height);
   }
 
   /** Describes the released blocks that no node has supplied for a while, if there are any. */
