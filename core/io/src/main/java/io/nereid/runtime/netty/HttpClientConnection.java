@@ -54,8 +54,12 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
     if (!isClosed) {
       isClosed = true;
       pool.onClose(this);
-      TcpOptions.cork(channel);
-      channel.close();
+      if (pool.isResetOnClose()) {
+        Sockets.abort(channel);
+      } else {
+        TcpOptions.cork(channel);
+        channel.close();
+      }
     }
   }
 

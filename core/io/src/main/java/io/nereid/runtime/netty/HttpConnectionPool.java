@@ -48,6 +48,7 @@ final class HttpConnectionPool {
   private final int port;
   private final @Nullable SslContext tlsContext;
   private final @Nullable URI proxy;
+  private final boolean isResetOnClose;
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>(1);
   private final LinkedHashSet<HttpCall> waitingCalls = new LinkedHashSet<>();
   private final Set<HttpClientConnection> connections = new HashSet<>();
@@ -60,7 +61,8 @@ final class HttpConnectionPool {
   private long connectStartTime;
 
   HttpConnectionPool(
-      NettyEventLoop loop, URI base, @Nullable SslContext tlsContext, @Nullable URI proxy) {
+      NettyEventLoop loop, URI base, @Nullable SslContext tlsContext, @Nullable URI proxy, boolean isResetOnClose) {
+    this.isResetOnClose = isResetOnClose;
     this.proxy = proxy;
     this.loop = loop;
     this.base = base;
@@ -70,6 +72,10 @@ final class HttpConnectionPool {
 
   URI getBase() {
     return base;
+  }
+
+  boolean isResetOnClose() {
+    return isResetOnClose;
   }
 
   void submit(HttpCall call) {
@@ -147,6 +153,9 @@ final class HttpConnectionPool {
     if (isClosed) {
       channel.close();
       return;
+    }
+    if (isResetOnClose) {
+      TcpOptions.resetOnClose(channel);
     }
     HttpClientConnection connection = new HttpClientConnection(loop, this, channel);
     connections.add(connection);

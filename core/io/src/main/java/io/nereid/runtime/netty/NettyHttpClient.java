@@ -25,12 +25,16 @@ public final class NettyHttpClient implements HttpClient {
   private HttpProxies proxies = HttpProxies.NONE;
   private boolean isClosed;
 
+  /** Nereid's nodes expect a reset, but another server may log it as an error. */
+  private final boolean isResetOnClose;
+
   /** Trusts only the authority {@code caCertificatePem}, or the system's if it is null. */
   public NettyHttpClient(NettyEventLoop loop, @Nullable String caCertificatePem) {
-    this(loop, () -> ClientTls.createHttpClient(caCertificatePem));
+    this(loop, () -> ClientTls.createHttpClient(caCertificatePem), false);
   }
 
-  private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory) {
+  private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory, boolean isResetOnClose) {
+    this.isResetOnClose = isResetOnClose;
     this.loop = loop;
     this.tlsContextFactory = tlsContextFactory;
   }
@@ -39,7 +43,7 @@ public final class NettyHttpClient implements HttpClient {
    * Also trusts the system's authorities for the public name of {@code network}, and only there.
    */
   public static NettyHttpClient ofNetwork(NettyEventLoop loop, ClientConfig network) {
-    NettyHttpClient client = new NettyHttpClient(loop, network.caCertificate());
+    NettyHttpClient client = new NettyHttpClient(loop, () -> ClientTls.createHttpClient(network.caCertificate()), true);
     Supplier<SslContext> factory = () -> ClientTls.createPublicClient(network.caCertificate());
     client.publicContextFactories =
         network.topology().listPublicHosts().stream()
@@ -51,7 +55,7 @@ public final class NettyHttpClient implements HttpClient {
   public static Supplier<NettyHttpClient> createIsolatedFactory(
       NettyEventLoop loop, @Nullable String caCertificatePem) {
     SslContext shared = ClientTls.createIsolatedClient(caCertificatePem);
-    return () -> new NettyHttpClient(loop, () -> shared);
+    return () -> new NettyHttpClient(loop, () -> shared, true);
   }
 
   /** Tunnels to each server through the proxy that {@code settings} name for it. Call it first. */
@@ -88,12 +92,12 @@ public final class NettyHttpClient implements HttpClient {
     URI proxy = proxies.findProxy(base).orElse(null);
     Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
     if (usesTls && publicFactory != null) {
-      return new HttpConnectionPool(loop, base, publicFactory.get(), proxy);
+      return new HttpConnectionPool(loop, base, publicFactory.get(), proxy, isResetOnClose);
     }
     // Loading the TLS library is a noticeable part of a CLI call, so it waits until it is needed.
     if (usesTls && tlsContext == null) {
       tlsContext = tlsContextFactory.get();
     }
-    return new HttpConnectionPool(loop, base, usesTls ? tlsContext : null, proxy);
+    return new HttpConnectionPool(loop, base, usesTls ? tlsContext : null, proxy, isResetOnClose);
   }
 }

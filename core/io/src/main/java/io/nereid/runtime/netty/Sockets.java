@@ -131,6 +131,14 @@ final class Sockets {
         reportFailure);
   }
 
+  /** Closes the socket at once, without TLS's close notification. */
+  static void abort(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+
   private static HttpProxyHandler createTunnel(URI proxy, InetSocketAddress address) {
     if (proxy.getUserInfo() == null) {
       return new HttpProxyHandler(address);

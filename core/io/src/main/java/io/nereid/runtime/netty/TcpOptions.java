@@ -27,6 +27,14 @@ final class TcpOptions {
     setOption(channel, TCP_QUICKACK, 0);
   }
 
+  /**
+   * Makes a close send one reset, instead of exchanging two FINs and an acknowledgement. It discards
+   * unsent data.
+   */
+  static void resetOnClose(Channel channel) {
+    setOption(channel, ChannelOption.SO_LINGER, 0);
+  }
+
   /** Holds back further writes, so that they share a packet with the FIN of a close. */
   static void cork(Channel channel) {
     setOption(channel, TCP_CORK, 1);

@@ -1,4 +1,5 @@
 package io.nereid.runtime.netty;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
@@ -219,6 +220,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   void finishExchange(int status, boolean keepAlive) {
     exchange = null;
     waitingSince = loop.nanoTime();
+    TcpOptions.delayAcknowledgements(channel instanceof Http2StreamChannel ? channel.parent() : channel);
     server.recordResponse(status);
     server.setIdle(this, true);
     if (!keepAlive) {
@@ -288,13 +290,9 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     return exchange == null && openStreamCount == 0 && now - waitingSince > timeout.toNanos();
   }
 
-  /** Closes the socket at once, without waiting for TLS to flush its close notification. */
   void abort() {
     isClosing = true;
-    ChannelHandlerContext first = channel.pipeline().firstContext();
-    if (first != null) {
-      first.close();
-    }
+    Sockets.abort(channel);
   }
 
   @Override
