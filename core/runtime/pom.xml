@@ -52,6 +52,10 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <classifier>linux-aarch_64</classifier>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-classes</artifactId>
+    </dependency>
     <!-- Only CertificateAuthority and ForeignPem need it. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>

@@ -24,8 +24,6 @@ import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** One client's connection. Pipelined requests are handled one at a time, in order. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpServerConnection extends ChannelInboundHandlerAdapter {
+  private static final String CODEC_NAME = "codec";
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
   private static final HttpRequest INVALID_REQUEST =
@@ -75,57 +74,29 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     channel.pipeline().addLast(gate);
     if (tls != null) {
-      channel.pipeline().addLast(tls.createHandler(channel.alloc()));
+      onInput(); // The handshake counts toward the first request's timeout.
+      channel.pipeline().addLast(tls.createHandler(channel.alloc(), this::switchToHttp2));
     }
-    if (tls == null || !tls.offersHttp2()) {
-      channel.pipeline().addLast(createHttp1Codec(), this);
-      return;
-    }
-    ChannelHandler negotiation =
-        new ApplicationProtocolNegotiationHandler(ApplicationProtocolNames.HTTP_1_1) {
-          @Override
-          protected void configurePipeline(ChannelHandlerContext context, String protocol) {
-            ChannelHandler[] codecs =
-                protocol.equals(ApplicationProtocolNames.HTTP_2)
-                    ? createHttp2Codecs()
-                    : new ChannelHandler[] {createHttp1Codec()};
-            String ownName = context.pipeline().context(HttpServerConnection.this).name();
-            for (ChannelHandler codec : codecs) {
-              context.pipeline().addBefore(ownName, null, codec);
-            }
-          }
-
-          // Netty would log each client that disconnects early.
-          @Override
-          protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
-            abort();
-          }
-
-          @Override
-          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.fireExceptionCaught(cause);
-          }
-        };
-    channel.pipeline().addLast(negotiation, this);
+    channel.pipeline().addLast(CODEC_NAME, createHttp1Codec()).addLast(this);
   }
 
-  private ChannelHandler[] createHttp2Codecs() {
+  private void switchToHttp2() {
     Http2Settings settings =
         Http2Settings.defaultSettings()
             .maxConcurrentStreams(HttpLimits.MAX_PIPELINED_REQUESTS)
             .maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES);
-    return new ChannelHandler[] {
-      Http2FrameCodecBuilder.forServer().initialSettings(settings).build(),
-      new Http2MultiplexHandler(
-          new ChannelInitializer<Channel>() {
-            @Override
-            protected void initChannel(Channel stream) {
-              countStreams(1);
-              stream.closeFuture().addListener(_ -> countStreams(-1));
-              server.accept(stream, HttpServerConnection::startHttp2Stream);
-            }
-          })
-    };
+    ChannelHandler streamInitializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel stream) {
+            countStreams(1);
+            stream.closeFuture().addListener(_ -> countStreams(-1));
+            server.accept(stream, HttpServerConnection::startHttp2Stream);
+          }
+        };
+    ChannelHandler codec = Http2FrameCodecBuilder.forServer().initialSettings(settings).build();
+    channel.pipeline().replace(CODEC_NAME, CODEC_NAME, codec);
+    channel.pipeline().addAfter(CODEC_NAME, null, new Http2MultiplexHandler(streamInitializer));
   }
 
   private void countStreams(int change) {

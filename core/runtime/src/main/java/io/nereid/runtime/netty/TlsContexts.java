@@ -36,12 +36,6 @@ final class TlsContexts {
             .endpointIdentificationAlgorithm(null));
   }
 
-  static SslContext createHttpServer(TlsCredentials credentials) {
-    return build(
-        SslContextBuilder.forServer(new SingleKeyManager(credentials))
-            .trustManager(credentials.authority()));
-  }
-
   /** The JDK's PKIX validation, with the native signature provider if there is one. */
   private static TrustManagerFactory createPeerTrust(X509Certificate authority) {
     try {
@@ -65,12 +59,7 @@ final class TlsContexts {
     }
   }
 
-  /** Its engines need no finalizer, which is cheaper, but the context itself is never freed. */
-  static SslContext buildLongLived(SslContextBuilder builder) {
-    return ClientTls.build(builder, SslProvider.OPENSSL_REFCNT, "TLSv1.3");
-  }
-
-  private static SslContext build(SslContextBuilder builder) {
+  static SslContext build(SslContextBuilder builder) {
     return ClientTls.build(builder, SslProvider.OPENSSL, "TLSv1.3");
   }
 }
