@@ -19,6 +19,8 @@ import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -135,7 +137,7 @@ final class GatewayApi {
   }
 
   private void submit(HttpExchange exchange, Backends.Zone zone, HttpRequest request) {
-    Reply<Outcome> reply = new JsonReply<>(exchange);
+    JsonReply<Outcome> reply = new JsonReply<>(exchange);
     front.fetch(
         zone::replicas,
         request,
@@ -150,7 +152,9 @@ final class GatewayApi {
                 if (outcome instanceof Outcome.Pending) {
                   reply.addLabel(Reply.Label.FINALITY_UNKNOWN);
                 }
-                reply.succeed(outcome);
+                Decoder encoded = new Decoder(Codec.of(Outcome.class).encode(outcome));
+                exchange.respond(
+                    200, reply.headers(), JsonTranscoder.transcode(Outcome.class, encoded));
               } else if (error.code() == ErrorCode.NOT_LEADER && exchange.isOpen()) {
                 submit(exchange, zone, request);
               } else {
@@ -203,7 +207,8 @@ final class GatewayApi {
                   byte[] body = part.body().array();
                   if (!acceptsBinary) {
                     labels.put("content-type", "application/json");
-                    body = Json.encode(BinaryRead.decode(type, part.body()));
+                    body =
+                        BinaryRead.readValue(part.body(), in -> JsonTranscoder.transcode(type, in));
                   }
                   exchange.respond(200, labels, body);
                 }));

@@ -12,7 +12,8 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -77,12 +78,7 @@ final class GatewayStream implements ChainStream.Source {
   private void onEvent(Event event) {
     startTimer.cancel();
     switch (event) {
-      case Event.Advanced advanced -> {
-        Bytes credit = advanced.credit();
-        stream.advance(
-            advanced.sequence(),
-            credit == null ? null : Codec.of(CreditRecord.class).decode(credit.array()));
-      }
+      case Event.Advanced advanced -> stream.advance(advanced.sequence(), advanced.credit());
       case Event.Ended ended -> stream.close(ended.error());
     }
   }
@@ -106,6 +102,14 @@ final class GatewayStream implements ChainStream.Source {
                     chain == ChainName.STATES
                         ? BinaryRead.decode(StatePage.class, part.body()).states()
                         : BinaryRead.decode(CreditPage.class, part.body()).credits())));
+  }
+
+  /** A pushed credit is still in its binary form. */
+  @Override
+  public byte[] encodeRecord(Object record) {
+    return record instanceof Bytes credit
+        ? JsonTranscoder.transcode(CreditRecord.class, new Decoder(credit.array()))
+        : Json.encode(record);
   }
 
   @Override

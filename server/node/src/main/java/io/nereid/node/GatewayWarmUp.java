@@ -1,5 +1,6 @@
 package io.nereid.node;
 
+import io.nereid.gateway.JsonTranscoder;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
@@ -13,6 +14,7 @@ import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -32,7 +34,6 @@ import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -101,8 +102,9 @@ final class GatewayWarmUp {
 
   private static <T> void transcode(Class<T> type, Object sample) {
     Codec<T> codec = Codec.of(type);
-    byte[] json =
-        Json.encode(Objects.requireNonNull(codec.decode(codec.encode(type.cast(sample)))));
+    byte[] binary = codec.encode(type.cast(sample));
+    codec.decode(binary);
+    byte[] json = JsonTranscoder.transcode(type, new Decoder(binary));
     if (type == Submission.class) {
       Json.decode(json, type);
     }

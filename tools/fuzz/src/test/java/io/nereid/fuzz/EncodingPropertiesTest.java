@@ -3,7 +3,14 @@ package io.nereid.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.nereid.gateway.JsonTranscoder;
+import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Properties of every encoding, on generated values. {@code -Dnereid.values=N} tries more. */
 class EncodingPropertiesTest {
@@ -62,6 +70,30 @@ class EncodingPropertiesTest {
             .as(() -> new String(document, StandardCharsets.UTF_8))
             .doesNotThrowAnyException();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        ChannelView.class,
+        StatePage.class,
+        CreditPage.class,
+        ChannelEvidence.class,
+        Outcome.class
+      })
+  void gatewayTranscodesBinaryToTheSameJson(Class<Object> type) {
+    for (int i = 0; i < 20 * VALUE_COUNT; i++) {
+      Object value = generator.generateValue(type);
+      byte[] binary = Codec.of(type).encode(value);
+      assertThat(
+              new String(
+                  JsonTranscoder.transcode(type, new Decoder(binary)), StandardCharsets.UTF_8))
+          .isEqualTo(new String(Json.encode(value), StandardCharsets.UTF_8));
+      assertMalformed(
+          () ->
+              JsonTranscoder.transcode(
+                  type, new Decoder(binary, 0, random.nextInt(binary.length))));
     }
   }
 

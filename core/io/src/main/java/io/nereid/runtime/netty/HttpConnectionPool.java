@@ -61,7 +61,11 @@ final class HttpConnectionPool {
   private long connectStartTime;
 
   HttpConnectionPool(
-      NettyEventLoop loop, URI base, @Nullable SslContext tlsContext, @Nullable URI proxy, boolean isResetOnClose) {
+      NettyEventLoop loop,
+      URI base,
+      @Nullable SslContext tlsContext,
+      @Nullable URI proxy,
+      boolean isResetOnClose) {
     this.isResetOnClose = isResetOnClose;
     this.proxy = proxy;
     this.loop = loop;

@@ -33,7 +33,8 @@ public final class NettyHttpClient implements HttpClient {
     this(loop, () -> ClientTls.createHttpClient(caCertificatePem), false);
   }
 
-  private NettyHttpClient(NettyEventLoop loop, Supplier<SslContext> tlsContextFactory, boolean isResetOnClose) {
+  private NettyHttpClient(
+      NettyEventLoop loop, Supplier<SslContext> tlsContextFactory, boolean isResetOnClose) {
     this.isResetOnClose = isResetOnClose;
     this.loop = loop;
     this.tlsContextFactory = tlsContextFactory;
@@ -43,7 +44,8 @@ public final class NettyHttpClient implements HttpClient {
    * Also trusts the system's authorities for the public name of {@code network}, and only there.
    */
   public static NettyHttpClient ofNetwork(NettyEventLoop loop, ClientConfig network) {
-    NettyHttpClient client = new NettyHttpClient(loop, () -> ClientTls.createHttpClient(network.caCertificate()), true);
+    NettyHttpClient client =
+        new NettyHttpClient(loop, () -> ClientTls.createHttpClient(network.caCertificate()), true);
     Supplier<SslContext> factory = () -> ClientTls.createPublicClient(network.caCertificate());
     client.publicContextFactories =
         network.topology().listPublicHosts().stream()

@@ -28,8 +28,8 @@ final class TcpOptions {
   }
 
   /**
-   * Makes a close send one reset, instead of exchanging two FINs and an acknowledgement. It discards
-   * unsent data.
+   * Makes a close send one reset, instead of exchanging two FINs and an acknowledgement. It
+   * discards unsent data.
    */
   static void resetOnClose(Channel channel) {
     setOption(channel, ChannelOption.SO_LINGER, 0);

@@ -113,6 +113,6 @@ public record Int128(long high, long low) implements Comparable<Int128>, Writabl
   @JsonValue
   @Override
   public String toString() {
-    return toBigInteger().toString();
+    return high == low >> 63 ? Long.toString(low) : toBigInteger().toString();
   }
 }

@@ -115,8 +115,7 @@ final class BoringSslHandler extends ChannelDuplexHandler {
   }
 
   private static boolean isFinal(int status) {
-    return status != SSL.SSL_ERROR_WANT_READ
-        && status != SSL.SSL_ERROR_WANT_WRITE;
+    return status != SSL.SSL_ERROR_WANT_READ && status != SSL.SSL_ERROR_WANT_WRITE;
   }
 
   /**

@@ -1,5 +1,4 @@
 package io.nereid.runtime.netty;
-import io.netty.handler.codec.http2.Http2StreamChannel;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
@@ -23,6 +22,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
@@ -191,7 +191,8 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   void finishExchange(int status, boolean keepAlive) {
     exchange = null;
     waitingSince = loop.nanoTime();
-    TcpOptions.delayAcknowledgements(channel instanceof Http2StreamChannel ? channel.parent() : channel);
+    TcpOptions.delayAcknowledgements(
+        channel instanceof Http2StreamChannel ? channel.parent() : channel);
     server.recordResponse(status);
     server.setIdle(this, true);
     if (!keepAlive) {

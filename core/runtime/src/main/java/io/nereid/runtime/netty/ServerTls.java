@@ -57,7 +57,8 @@ public final class ServerTls {
     }
     return new AbstractSniHandler<ServerTlsContext>(HttpLimits.MAX_HEADER_BYTES, 0) {
       @Override
-      protected Future<ServerTlsContext> lookup(ChannelHandlerContext context, @Nullable String host) {
+      protected Future<ServerTlsContext> lookup(
+          ChannelHandlerContext context, @Nullable String host) {
         boolean isPublic = host != null && current.hosts.contains(host);
         return context.executor().newSucceededFuture(isPublic ? current.context : defaultContext);
       }

@@ -41,6 +41,11 @@ public final class ChainStream {
     boolean isCurrent();
 
     void unsubscribe();
+
+    /** Returns the JSON of a record that this source pushed or read. It runs on any thread. */
+    default byte[] encodeRecord(Object record) {
+      return Json.encode(record);
+    }
   }
 
   /** What the streams of one event loop share. */
@@ -199,7 +204,8 @@ public final class ChainStream {
         () ->
             Encoder.collectBytes(
                 out ->
-                    records.forEach(record -> out.writeRaw(Json.encode(record)).writeByte('\n'))),
+                    records.forEach(
+                        record -> out.writeRaw(source.encodeRecord(record)).writeByte('\n'))),
         lines -> {
           onEncoded.run();
           exchange.write(lines);
