@@ -13,6 +13,6 @@ class BenchMerchantIT extends ReleaseArchiveFixture {
         startProcess(
             "./nereid bench merchant --rate 10 --warm-up 0s --duration 4s --payout-rows 50 --backlog 60 --history 1000");
 
-    assertThat(run.waitForOutput(0)).contains("Each of 100 orders was recorded once.");
+    assertThat(run.waitForOutput(0)).contains("Each of 101 orders was recorded once.");
   }
 }

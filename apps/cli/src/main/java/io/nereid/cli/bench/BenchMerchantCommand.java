@@ -2,8 +2,8 @@ package io.nereid.cli.bench;
 
 import io.nereid.cli.Output;
 import io.nereid.cluster.ClusterOptions;
-import io.nereid.cluster.LocalCluster;
 import io.nereid.crypto.Ed25519;
+import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.merchant.MerchantBenchmark;
 import io.nereid.testkit.merchant.MerchantReport;
 import java.io.IOException;
@@ -20,12 +20,13 @@ import picocli.CommandLine.Option;
     name = "merchant",
     showDefaultValues = true,
     description =
-        "Measures two merchant servers and four shops, on a cluster and a PostgreSQL of its own.")
+        "Measures two merchant servers, four shops and PostgreSQL. Starts a cluster unless an option names a network.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class BenchMerchantCommand implements Callable<Integer> {
   private static final int ZONE_COUNT = 2;
 
   @Mixin private Output output;
+  @Mixin private TargetOptions targetOptions;
 
   @Option(
       names = "--rate",
@@ -76,13 +77,18 @@ final class BenchMerchantCommand implements Callable<Integer> {
             rate, warmUp, duration, payoutRowCount, backlogCount, historyCount);
     Ed25519.startBatchWarmUp();
     try (ScratchDirectory directory = ScratchDirectory.open(null, "nereid-merchant-")) {
-      output.printProgress("Starting a cluster in " + directory.getPath());
-      LocalCluster cluster =
-          directory.startCluster(ClusterOptions.ofZones(ZONE_COUNT).withJvmOptions(_ -> List.of()));
+      BenchTarget target = targetOptions.openTarget();
+      if (target == null) {
+        output.printProgress("Starting a cluster in " + directory.getPath());
+        target =
+            BenchTarget.of(
+                directory.startCluster(
+                    ClusterOptions.ofZones(ZONE_COUNT).withJvmOptions(_ -> List.of())));
+      }
       MerchantReport report =
           MerchantBenchmark.run(
               options,
-              cluster,
+              target,
               directory.getPath().resolve("merchant"),
               Path.of(System.getProperty("nereid.launcher", "nereid")),
               output::printProgress);

@@ -4,6 +4,7 @@ import io.nereid.client.wallet.Payment;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.calls.CallFixture.Account;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -38,7 +39,7 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
   public CallReport run(LocalCluster cluster, Path directory, Consumer<String> progress)
       throws IOException {
     CallTimer timer = new CallTimer(progress);
-    try (CallFixture fixture = new CallFixture(cluster, directory);
+    try (CallFixture fixture = new CallFixture(BenchTarget.of(cluster), directory);
         HttpCalls http = new HttpCalls(fixture, timer)) {
       Account small = fixture.createAccount("small", chainLength / SIZE_RATIO);
       Account large = fixture.createAccount("large", chainLength);

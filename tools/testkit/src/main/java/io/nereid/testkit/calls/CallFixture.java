@@ -17,10 +17,12 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.load.LoadRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,22 +57,26 @@ public final class CallFixture implements AutoCloseable {
     }
   }
 
-  final LocalCluster cluster;
+  private final BenchTarget target;
   final Path directory;
   final Connection connection;
   final List<Payer> payers;
   private final LoadRuntime runtime;
 
-  public CallFixture(LocalCluster cluster, Path directory) {
-    this.cluster = cluster;
+  public CallFixture(BenchTarget target, Path directory) {
+    this.target = target;
     this.directory = directory;
-    ClientConfig config = cluster.getClientConfig();
+    ClientConfig config = target.config();
     Hash networkId = config.genesis().computeNetworkId();
     int zoneCount = config.genesis().zones().size();
     this.payers =
         IntStream.range(0, PAYER_COUNT).mapToObj(i -> new Payer(networkId, i % zoneCount)).toList();
     this.connection = Connection.open(config);
     this.runtime = new LoadRuntime(config, 1, SubmitterOptions.DEFAULT, SubmitterObserver.NONE);
+  }
+
+  LocalCluster getCluster() {
+    return Objects.requireNonNull(target.cluster(), "the target is not a local cluster");
   }
 
   /** Funds the payers, and leaves {@link Payer#BALANCE} in each of {@code accounts}. */
@@ -80,7 +86,7 @@ public final class CallFixture implements AutoCloseable {
                 payers.stream().map(Payer::getAddress), accounts.stream().map(Account::getAddress))
             .toList();
     try (Wallet treasury = createAccount("treasury", 0).openWallet()) {
-      treasury.deposit(cluster.getTreasuryKey(), Payer.BALANCE * channels.size(), "funding");
+      treasury.deposit(target.treasuryKey(), Payer.BALANCE * channels.size(), "funding");
       channels.forEach(channel -> requireFinal(treasury.pay(channel, Payer.BALANCE, "funding")));
     }
   }
@@ -88,7 +94,7 @@ public final class CallFixture implements AutoCloseable {
   /** Creates an empty wallet. The caller sends it its {@code creditCount} payments. */
   public Account createAccount(String name, int creditCount) {
     WalletDirectory files =
-        WalletDirectory.create(directory.resolve(name), cluster.getClientConfig(), ZONE, null);
+        WalletDirectory.create(directory.resolve(name), target.config(), ZONE, null);
     return new Account(
         files.path(), Signer.unlock(files.readKeyFile(), () -> new char[0]), creditCount);
   }

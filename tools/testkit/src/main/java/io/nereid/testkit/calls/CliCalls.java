@@ -49,7 +49,7 @@ final class CliCalls {
         "audit",
         0,
         SAMPLE_COUNT,
-        _ -> runCommand("audit", "--cluster", fixture.cluster.getManifestFile()));
+        _ -> runCommand("audit", "--cluster", fixture.getCluster().getManifestFile()));
   }
 
   /** {@code paymentCount} is the length of the state chain of {@code payer}. */
@@ -130,7 +130,7 @@ final class CliCalls {
 
   /** Pays {@code rowCount} recipients in all zones, and then runs the same file again. */
   void timePayouts(Account payer, int rowCount) throws IOException {
-    int zoneCount = fixture.cluster.getClientConfig().genesis().zones().size();
+    int zoneCount = fixture.getCluster().getClientConfig().genesis().zones().size();
     Stream<String> rows =
         IntStream.range(0, rowCount)
             .parallel()

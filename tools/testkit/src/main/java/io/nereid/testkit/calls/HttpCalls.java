@@ -62,7 +62,7 @@ final class HttpCalls implements AutoCloseable {
   }
 
   void timeAudit() {
-    String watchtower = fixture.cluster.getNode(NodeId.ofWatchtower(0)).url();
+    String watchtower = fixture.getCluster().getNode(NodeId.ofWatchtower(0)).url();
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(watchtower + "/v1/audit"));
     timeCall("audit", 0, SAMPLE_COUNT, _ -> fetchJson(request, AuditProof.class));
   }
@@ -146,7 +146,7 @@ final class HttpCalls implements AutoCloseable {
   }
 
   private String findLeaderUrl(int zone) {
-    return fixture.cluster.getNode(fixture.cluster.waitForLeader(zone)).url();
+    return fixture.getCluster().getNode(fixture.getCluster().waitForLeader(zone)).url();
   }
 
   private <T> T fetchJson(HttpRequest.Builder request, Class<T> type) {

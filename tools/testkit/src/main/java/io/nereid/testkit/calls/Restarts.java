@@ -25,7 +25,7 @@ final class Restarts {
 
   Restarts(CallFixture fixture) {
     this.fixture = fixture;
-    this.cluster = fixture.cluster;
+    this.cluster = fixture.getCluster();
   }
 
   /** Times a follower from SIGKILL until it has caught up, and so may vote and lead. */

@@ -35,7 +35,7 @@ final class SdkCalls {
   }
 
   void timeAudit() {
-    AuditVerifier verifier = new AuditVerifier(fixture.cluster.getClientConfig().genesis());
+    AuditVerifier verifier = new AuditVerifier(fixture.getCluster().getClientConfig().genesis());
     AuditClient client =
         fixture.connection.call(() -> new AuditClient(fixture.connection.getNetwork()));
     timeCall(

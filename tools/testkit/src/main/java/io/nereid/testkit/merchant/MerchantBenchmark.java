@@ -3,7 +3,6 @@ package io.nereid.testkit.merchant;
 import io.nereid.client.WalletDirectory;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.wallet.Payment;
-import io.nereid.cluster.LocalCluster;
 import io.nereid.merchant.api.PayoutRoutes;
 import io.nereid.merchant.store.Database;
 import io.nereid.protocol.api.Invoice;
@@ -14,6 +13,7 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
+import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.bench.Histograms;
 import io.nereid.testkit.calls.CallFixture;
 import java.io.IOException;
@@ -35,7 +35,8 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Measures the merchant server: orders across a takeover, refunds during a payout, and a backlog.
+ * Measures the merchant server: orders across a takeover, refunds during a payout, a backlog and a
+ * restart.
  */
 public final class MerchantBenchmark {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
@@ -72,6 +73,7 @@ public final class MerchantBenchmark {
   private final JsonCalls calls = new JsonCalls(loop, new NettyHttpClient(loop, null));
   private final int warmUpCount;
   private final int liveCount;
+  private final int backlogEnd;
   private final AtomicLongArray commitNanos;
   private final AtomicInteger commitCount = new AtomicInteger();
 
@@ -81,18 +83,16 @@ public final class MerchantBenchmark {
     this.merchant = merchant;
     this.warmUpCount = (int) (options.rate * options.warmUp.toSeconds() / 2);
     this.liveCount = warmUpCount + (int) (options.rate * options.duration.toSeconds());
-    this.commitNanos = new AtomicLongArray(liveCount + options.backlogCount);
+    this.backlogEnd = liveCount + options.backlogCount;
+    // The last order is paid before the restart.
+    this.commitNanos = new AtomicLongArray(backlogEnd + 1);
   }
 
   /** Throws if any request or payment fails, or an order is not recorded exactly once. */
   public static MerchantReport run(
-      Options options,
-      LocalCluster cluster,
-      Path directory,
-      Path launcher,
-      Consumer<String> progress)
+      Options options, BenchTarget target, Path directory, Path launcher, Consumer<String> progress)
       throws IOException {
-    try (CallFixture fixture = new CallFixture(cluster, directory)) {
+    try (CallFixture fixture = new CallFixture(target, directory)) {
       CallFixture.Account account = fixture.createAccount("merchant", 0);
       fixture.fundChannels(List.of(account));
       MerchantBenchmark benchmark =
@@ -112,8 +112,7 @@ public final class MerchantBenchmark {
         progress.accept("Offering orders");
         MerchantReport.Orders orders = benchmark.measureOrders(site);
         progress.accept(orders.toString());
-        MerchantReport.Refunds refunds =
-            benchmark.measureRefunds(site, cluster.getClientConfig().genesis().zones().size());
+        MerchantReport.Refunds refunds = benchmark.measureRefunds(site, target.getZoneCount());
         progress.accept(refunds.toString());
         long debitCount = fixture.createViewer(account).getBalance().sequence();
         VerificationException.require(
@@ -122,7 +121,8 @@ public final class MerchantBenchmark {
             debitCount);
         MerchantReport.CatchUp catchUp = benchmark.measureCatchUp(site, progress);
         progress.accept(catchUp.toString());
-        return new MerchantReport(orders, refunds, catchUp, benchmark.checkOrders(site));
+        MerchantReport.Restart restart = benchmark.measureRestart(site);
+        return new MerchantReport(orders, refunds, catchUp, restart, benchmark.checkOrders(site));
       }
     }
   }
@@ -254,14 +254,7 @@ public final class MerchantBenchmark {
 
   private MerchantReport.CatchUp measureCatchUp(MerchantSite site, Consumer<String> progress)
       throws IOException {
-    waitForCount(
-        "saved webhook cursors",
-        () ->
-            site.merchantDatabase.call(
-                sql ->
-                    sql.queryLong("SELECT COUNT(*) FROM leader WHERE webhook_cursor = last_event")),
-        1);
-    site.killServer(1);
+    killIdleServer(site);
     progress.accept("Building the history and the backlog");
     CompletableFuture<Void> tables =
         CompletableFuture.runAsync(
@@ -271,22 +264,39 @@ public final class MerchantBenchmark {
         index -> new Payment(merchant, PRICE, CallFixture.formatReference(liveCount + index)));
     tables.join();
 
-    progress.accept("Restarting the server");
+    progress.accept("Catching up");
+    site.startServer(1);
+    waitForCount("orders", commitCount::get, backlogEnd);
+    LongSummaryStatistics commits =
+        IntStream.range(liveCount, backlogEnd).mapToLong(commitNanos::get).summaryStatistics();
+    return new MerchantReport.CatchUp(
+        options.backlogCount,
+        options.backlogCount * 1e9 / Math.max(1, commits.getMax() - commits.getMin()),
+        site.readPeakMemoryMib(1));
+  }
+
+  private MerchantReport.Restart measureRestart(MerchantSite site) throws IOException {
+    killIdleServer(site);
+    fixture.payAll(1, _ -> new Payment(merchant, PRICE, CallFixture.formatReference(backlogEnd)));
     long start = System.nanoTime();
     site.startServer(1);
     long apiNanos = System.nanoTime();
     waitForCount("orders", commitCount::get, commitNanos.length());
-    LongSummaryStatistics commits =
-        IntStream.range(liveCount, commitNanos.length())
-            .mapToLong(commitNanos::get)
-            .summaryStatistics();
-    return new MerchantReport.CatchUp(
-        Math.max(liveCount, options.historyCount),
+    return new MerchantReport.Restart(
+        Math.max(backlogEnd, options.historyCount),
         (apiNanos - start) / 1e9,
-        (commits.getMin() - start) / 1e9,
-        options.backlogCount,
-        options.backlogCount * 1e9 / Math.max(1, commits.getMax() - commits.getMin()),
-        site.readPeakMemoryMib(1));
+        (commitNanos.get(backlogEnd) - start) / 1e9);
+  }
+
+  private void killIdleServer(MerchantSite site) {
+    waitForCount(
+        "saved webhook cursors",
+        () ->
+            site.merchantDatabase.call(
+                sql ->
+                    sql.queryLong("SELECT COUNT(*) FROM leader WHERE webhook_cursor = last_event")),
+        1);
+    site.killServer(1);
   }
 
   /** Adds the backlog's invoices, and a synthetic history of paid invoices and delivered events. */
@@ -294,12 +304,12 @@ public final class MerchantBenchmark {
     insertSeries(
         database,
         "INSERT INTO invoices SELECT 'history-' || i, 1, '', 0, 'PAID', i FROM generate_series(?, ?) i",
-        liveCount,
+        backlogEnd,
         options.historyCount);
     insertSeries(
         database,
         "INSERT INTO events SELECT i, created_at, id, body FROM generate_series(?, ?) i, events WHERE sequence = 2",
-        liveCount - options.historyCount,
+        backlogEnd - options.historyCount,
         0);
     long expiry = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
     insertSeries(

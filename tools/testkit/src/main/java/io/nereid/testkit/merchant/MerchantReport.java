@@ -6,7 +6,8 @@ import io.nereid.testkit.bench.BenchReport;
  * The results of a {@link MerchantBenchmark}, in which each of {@code orderCount} orders was
  * recorded once.
  */
-public record MerchantReport(Orders orders, Refunds refunds, CatchUp catchUp, long orderCount) {
+public record MerchantReport(
+    Orders orders, Refunds refunds, CatchUp catchUp, Restart restart, long orderCount) {
   /** {@code longestGapSeconds} is between two commits, and covers the takeover. */
   public record Orders(
       int rate,
@@ -44,19 +45,20 @@ public record MerchantReport(Orders orders, Refunds refunds, CatchUp catchUp, lo
     }
   }
 
-  /** Both times run from the start of the process. */
-  public record CatchUp(
-      long historyCount,
-      double apiSeconds,
-      double firstCommitSeconds,
-      int backlogCount,
-      double rate,
-      long peakMemoryMib) {
+  public record CatchUp(int backlogCount, double rate, long peakMemoryMib) {
     @Override
     public String toString() {
-      return "Restart after a kill, with %d payments stored: API in %.1f s, first commit in %.1f s%nBacklog of %d: %.0f/s, in at most %d MiB"
-          .formatted(
-              historyCount, apiSeconds, firstCommitSeconds, backlogCount, rate, peakMemoryMib);
+      return "Backlog of %d: %.0f/s, in at most %d MiB"
+          .formatted(backlogCount, rate, peakMemoryMib);
+    }
+  }
+
+  /** Both times run from the start of the process. */
+  public record Restart(long historyCount, double apiSeconds, double firstCommitSeconds) {
+    @Override
+    public String toString() {
+      return "Restart after a kill, with %d payments stored: API in %.1f s, first commit in %.1f s"
+          .formatted(historyCount, apiSeconds, firstCommitSeconds);
     }
   }
 
@@ -66,7 +68,7 @@ public record MerchantReport(Orders orders, Refunds refunds, CatchUp catchUp, lo
   }
 
   public String toText() {
-    return "%s%n%s%n%s%nEach of %d orders was recorded once."
-        .formatted(orders, refunds, catchUp, orderCount);
+    return "%s%n%s%n%s%n%s%nEach of %d orders was recorded once."
+        .formatted(orders, refunds, catchUp, restart, orderCount);
   }
 }
