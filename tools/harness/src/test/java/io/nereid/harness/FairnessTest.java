@@ -76,8 +76,20 @@ class FairnessTest {
   }
 
   @Test
-  void oneChannelDoesNotUseTheWholeNetDebitCap() {
+  void paymentOfTheWholeBondDelaysOthersUntilTheNextNetting() {
+    assertFinal(heavyUser, new Account(cluster, 1, 0), BOND);
+    long startHeight = ledger.readHead().getHeight();
+
+    assertFinal(shopper, merchant, 1);
+    assertThat(ledger.readHead().getHeight()).isLessThanOrEqualTo(startHeight + 2);
+  }
+
+  @Test
+  void oneChannelDoesNotUseTheWholeNetDebitCapAgain() {
     Account recipient = new Account(cluster, 1, 1);
+    assertFinal(new Account(cluster, 0, BOND), recipient, BOND);
+    ledger.runForBlocks(3);
+
     assertRefused(heavyUser.submit(heavyUser.sign(recipient, BOND)), RefusalReason.NET_DEBIT_CAP);
     long finalCount = 0;
     for (int batchIndex = 0; batchIndex < 40; batchIndex++) {

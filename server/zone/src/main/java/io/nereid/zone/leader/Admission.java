@@ -79,19 +79,18 @@ final class Admission {
     this.state = state;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
-    this.channelLimit =
-        new ChannelLimit(
-            context,
-            loop,
-            state,
-            links,
-            request -> {
-              queue.add(request);
-              onQueued.run();
-            });
+    Consumer<Request> onReady =
+        request -> {
+          queue.add(request);
+          onQueued.run();
+        };
+    this.channelLimit = new ChannelLimit(context, loop, state, links, onReady);
     this.recipientShares =
         new RecipientShares(context, loop, replies, links, this::startRequest, this::shedRequest);
-    this.outflowShares = new OutflowShares(state, netDebitCap);
+    this.outflowShares = new OutflowShares(loop, state, netDebitCap, request -> {
+          request.startNanos = loop.nanoTime(); // Its wait is no sign of overload.
+          onReady.accept(request);
+        });
     this.rejections =
         new DelayedRejections(
             loop, () -> overload.isHalfEmpty(queue.size()) && recipientShares.isHalfEmpty());
@@ -237,7 +236,9 @@ final class Admission {
     } else if (terms.priorStateHash().equals(channel.stateHash())
         || proposedStates.contains(terms.priorStateHash())
         || batchTime > terms.expiresAt()) {
-      if (channelLimit.tryPropose(request)) {
+      if (outflowShares.tryDefer(request)) {
+        return false;
+      } else if (channelLimit.tryPropose(request)) {
         return true;
       }
       request.fail(OVERLOADED);
