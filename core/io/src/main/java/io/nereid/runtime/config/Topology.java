@@ -291,7 +291,7 @@ public record Topology(
   }
 
   public List<NodeId> listNames(NodeId.Role role) {
-    return listNames().stream().filter(name -> name.role() == role).toList();
+    return nodes.stream().map(Node::name).filter(name -> name.role() == role).toList();
   }
 
   public List<NodeId> listNames() {

@@ -300,7 +300,7 @@ public final class ChannelReader {
       Supplier<CompletableFuture<T>> call, Deadline deadline, int correctionsLeft) {
     return (seals == null
             ? call.get()
-            : seals.guardCall(channel.zone(), deadline.getRemaining(), call))
+            : seals.guardCall(channel.zone(), servers.selector(), deadline.getRemaining(), call))
         .exceptionallyCompose(
             failure -> {
               if (correctionsLeft > 0

@@ -15,6 +15,7 @@ final class GatewaySelector extends ServerSelector {
   private static final Backoff BACKOFF = new Backoff(50, 2_000);
 
   private final TopologyFollower topology;
+  private boolean isRefused;
 
   GatewaySelector(String name, TopologyFollower topology, Supplier<List<String>> fallbackUrls) {
     super(
@@ -53,6 +54,17 @@ final class GatewaySelector extends ServerSelector {
   /** A slow answer is the node's or the link's, so only a failure selects another server. */
   @Override
   public void reportSlow(String url) {}
+
+  @Override
+  void setRefused(boolean isRefused) {
+    this.isRefused = isRefused;
+  }
+
+  /** A gateway reports a silent zone as unavailable. */
+  @Override
+  boolean isSilenceSignificant() {
+    return isRefused;
+  }
 
   /** Otherwise calls with short timeouts would never leave a silent gateway. */
   @Override

@@ -48,7 +48,6 @@ public final class NetworkClient {
     this.loop = loop;
     this.http = http;
     this.genesis = genesis;
-    this.networkId = genesis.computeNetworkId();
     this.topology = new TopologyFollower(loop, http, genesis, topology);
     this.keyReadExpiry = Deadline.after(loop, Duration.ZERO);
 
@@ -57,6 +56,7 @@ public final class NetworkClient {
             loop, http, new ServerSelector("the ledger", bindUrls(List.of(NodeId.LEDGER)), 0));
     this.ledgerServer = preferGateways(ledgerNode);
     this.verifier = new RefreshingVerifier(loop, genesis, this.topology, this::listHeadSources);
+    this.networkId = verifier.getCurrent().getRegistry().networkId();
     this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
 
     this.clock = new NetworkClock(preferGateways(getAllWatchtowers()));
@@ -206,6 +206,7 @@ public final class NetworkClient {
     ServerGroup servers = getZone(zone).getServers();
     return seals.guardCall(
         zone,
+        servers.selector(),
         timeout,
         () -> servers.postJson("/v1/revocations", revocation, Revocation.class, timeout));
   }

@@ -188,6 +188,7 @@ final class RetryingCall<T> {
         } else {
           T value = reader.finish();
           servers.select(url);
+          servers.setRefused(false);
           result.complete(value);
         }
       } catch (MalformedException e) {
@@ -197,7 +198,9 @@ final class RetryingCall<T> {
 
     @Override
     public void onFailure(IOException cause) {
-
+      if (!isSilentFor(MIN_REPORTED_SILENCE)) {
+        servers.setRefused(true);
+      }
       fail(Futures.describeFailure(cause));
     }
 
@@ -210,6 +213,7 @@ final class RetryingCall<T> {
     }
 
     private void handleError(ApiError error) {
+      servers.setRefused(error.code() == ErrorCode.UNAVAILABLE);
       if (servers.reportError(url, error)) {
         scheduleRetry(url, describeError(error), error.retryAfterMillis());
         lastServerError = lastFailure;

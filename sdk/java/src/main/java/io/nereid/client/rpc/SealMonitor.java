@@ -19,6 +19,8 @@ public final class SealMonitor {
   /** Outlasts a first request at 700 ms, since a ledger head of 48 zones has 47 KB. */
   private static final Duration MAX_SILENCE = Duration.ofSeconds(3);
 
+  private static final Duration MAX_GATEWAY_SILENCE = Duration.ofSeconds(30);
+
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(4);
 
   private final EventLoop loop;
@@ -53,24 +55,40 @@ public final class SealMonitor {
 
   /** Returns the result of {@code call} to {@code zone}, or fails with ZoneSealedException. */
   <T> CompletableFuture<T> guardCall(
-      int zone, Duration timeout, Supplier<CompletableFuture<T>> call) {
+      int zone, ServerSelector servers, Duration timeout, Supplier<CompletableFuture<T>> call) {
     if (isSealed(zone)) {
       return CompletableFuture.failedFuture(new ZoneSealedException(zone));
     }
     CompletableFuture<T> result = call.get();
+    Duration period =
+        Duration.ofMillis(Backports.clamp(timeout.toMillis() / 2, 1, MAX_SILENCE.toMillis()));
+    // If every client of an overloaded gateway read the head, the overload would never end.
+    Deadline gatewayDeadline =
+        Deadline.after(
+            loop,
+            Duration.ofMillis(
+                Backports.clamp(
+                    timeout.minus(LEDGER_TIMEOUT).toMillis(), 0, MAX_GATEWAY_SILENCE.toMillis())));
     Cancellable timer =
         loop.scheduleRepeating(
-            Duration.ofMillis(Backports.clamp(timeout.toMillis() / 2, 1, MAX_SILENCE.toMillis())),
-            () ->
-                Futures.observe(
-                    loop,
-                    checkSeal(zone, LEDGER_TIMEOUT),
-                    isSealed -> {
-                      if (isSealed) {
-                        result.completeExceptionally(new ZoneSealedException(zone));
-                      }
-                    },
-                    unused -> {}));
+            period,
+            () -> {
+              if (servers.isSilenceSignificant() || gatewayDeadline.isExpired()) {
+                failIfSealed(zone, result);
+              }
+            });
     return result.whenComplete((unused, ignored) -> timer.cancel());
+  }
+
+  private void failIfSealed(int zone, CompletableFuture<?> result) {
+    Futures.observe(
+        loop,
+        checkSeal(zone, LEDGER_TIMEOUT),
+        isSealed -> {
+          if (isSealed) {
+            result.completeExceptionally(new ZoneSealedException(zone));
+          }
+        },
+        unused -> {});
   }
 }

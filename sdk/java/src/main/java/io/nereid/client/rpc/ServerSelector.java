@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   private final String name;
   private final UrlSource source;
-  private List<String> urls;
+
+  /** Is empty until the first use, since a client uses few of its groups. */
+  private List<String> urls = List.of();
+
   private int index;
 
   /** {@code name} identifies the group in error messages. */
@@ -20,8 +23,7 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   ServerSelector(String name, UrlSource source, int initialIndex) {
     this.name = name;
     this.source = source;
-    this.urls = source.getUrls();
-    this.index = Math.floorMod(initialIndex, urls.size());
+    this.index = initialIndex;
   }
 
   /** Returns the base URL that the next request should go to. */
@@ -34,7 +36,10 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   public final List<String> getUrls() {
     List<String> current = source.getUrls();
     if (current != urls) {
-      index = Math.max(0, current.indexOf(urls.get(index)));
+      index =
+          urls.isEmpty()
+              ? Math.floorMod(index, current.size())
+              : Math.max(0, current.indexOf(urls.get(index)));
       urls = current;
     }
     return urls;
@@ -93,6 +98,16 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   /** Reports that a request to {@code url} is still unanswered; {@link #getUrl} may change. */
   public void reportSlow(String url) {
     skipServer(url);
+  }
+
+  /**
+   * Reports whether the last answer was {@code unavailable}, or a connection that failed at once.
+   */
+  void setRefused(boolean isRefused) {}
+
+  /** Returns false if an unanswered call more likely waits for a gateway than for its zone. */
+  boolean isSilenceSignificant() {
+    return true;
   }
 
   /** Reports that a call's timeout ended its unanswered request to {@code url}. */

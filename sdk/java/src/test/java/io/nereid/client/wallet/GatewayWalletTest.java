@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.TestWallet;
+import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.net.NodeId;
@@ -119,6 +122,36 @@ class GatewayWalletTest {
       gateway.resume();
       simulation.runFor(Duration.ofSeconds(5));
     }
+  }
+
+  @Test
+  void slowGatewaysCauseNoReadOfTheLedgerHead() {
+    List<SentResponse> responses = recordResponses(alice);
+    gateways.forEach(Host::pause);
+    var balance = alice.getCore().getBalance(Duration.ofSeconds(30));
+    simulation.runFor(Duration.ofSeconds(12));
+    gateways.forEach(Host::resume);
+
+    assertThat(alice.join(balance).balance()).isEqualTo(100);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(responses).noneMatch(response -> response.request().path().startsWith("/v1/ledger"));
+  }
+
+  @Test
+  void findsASealOnceTheGatewayReportsTheZoneUnavailable() {
+    cluster.listReplicas(0).forEach(Host::crash);
+    alice.join(alice.getCore().exit(TIMEOUT));
+    alice.waitForExitPhase(ExitView.Phase.PAID);
+    TestWallet neighbor = new TestWallet(cluster, 0);
+    var view =
+        neighbor
+            .getNetwork()
+            .createReader(ReadCredentials.ofOwner(0, SigningKey.generate(simulation.getRandom())))
+            .getView(Duration.ofSeconds(60));
+    simulation.runFor(Duration.ofSeconds(7));
+
+    assertThat(view).isDone();
+    assertThatThrownBy(() -> neighbor.join(view)).isInstanceOf(ZoneSealedException.class);
   }
 
   @Test

@@ -87,10 +87,15 @@ final class Admission {
     this.channelLimit = new ChannelLimit(context, loop, state, links, onReady);
     this.recipientShares =
         new RecipientShares(context, loop, replies, links, this::startRequest, this::shedRequest);
-    this.outflowShares = new OutflowShares(loop, state, netDebitCap, request -> {
-          request.startNanos = loop.nanoTime(); // Its wait is no sign of overload.
-          onReady.accept(request);
-        });
+    this.outflowShares =
+        new OutflowShares(
+            loop,
+            state,
+            netDebitCap,
+            request -> {
+              request.startNanos = loop.nanoTime(); // Its wait is no sign of overload.
+              onReady.accept(request);
+            });
     this.rejections =
         new DelayedRejections(
             loop, () -> overload.isHalfEmpty(queue.size()) && recipientShares.isHalfEmpty());

@@ -1,24 +1,24 @@
 package io.nereid.zone.leader;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.time.Duration;
-import io.nereid.runtime.EventLoop;
 
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.ZoneState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * Reserves the last part of the net debit cap for small shares, so that one large payment cannot
  * stop a zone's other payments until the next netting. A payment that can never fit beside the
- * reserve may occasionally borrow it; the others then wait for the netting, instead of being refused.
- * Owned by the event loop.
+ * reserve may occasionally borrow it; the others then wait for the netting, instead of being
+ * refused. Owned by the event loop.
  */
 final class OutflowShares {
   private static final int RESERVE_DIVISOR = 16;
@@ -50,7 +50,8 @@ final class OutflowShares {
   private long loanStartTime;
   private boolean isReserveLent;
 
-  OutflowShares(EventLoop loop, ZoneState state, Supplier<Int128> netDebitCap, Consumer<Request> onReady) {
+  OutflowShares(
+      EventLoop loop, ZoneState state, Supplier<Int128> netDebitCap, Consumer<Request> onReady) {
     this.loop = loop;
     this.onReady = onReady;
     this.loanStartTime = loop.nanoTime() - MIN_LOAN_INTERVAL.toNanos();
@@ -111,7 +112,8 @@ final class OutflowShares {
 
   private void checkLoan(Hash borrower, Int128 reserveStart) {
     isReserveLent =
-        (proposedAmounts.containsKey(borrower) || state.getUnsettledOutflow().isGreaterThan(reserveStart))
+        (proposedAmounts.containsKey(borrower)
+                || state.getUnsettledOutflow().isGreaterThan(reserveStart))
             && loop.nanoTime() - loanStartTime < MAX_LOAN_DURATION.toNanos();
     if (isReserveLent) {
       loop.schedule(LOAN_CHECK_INTERVAL, () -> checkLoan(borrower, reserveStart));
