@@ -19,7 +19,10 @@ public final class SealMonitor {
   /** Outlasts a first request at 700 ms, since a ledger head of 48 zones has 47 KB. */
   private static final Duration MAX_SILENCE = Duration.ofSeconds(3);
 
-  private static final Duration MAX_GATEWAY_SILENCE = Duration.ofSeconds(30);
+  /** A longer call has a check after its gateway has reported a silent zone, which takes 4 s. */
+  private static final Duration GATEWAY_REPORT_TIME = Duration.ofSeconds(7);
+
+  private static final Duration MAX_GATEWAY_SILENCE = Duration.ofMinutes(1);
 
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(4);
 
@@ -64,11 +67,7 @@ public final class SealMonitor {
         Duration.ofMillis(Backports.clamp(timeout.toMillis() / 2, 1, MAX_SILENCE.toMillis()));
     // If every client of an overloaded gateway read the head, the overload would never end.
     Deadline gatewayDeadline =
-        Deadline.after(
-            loop,
-            Duration.ofMillis(
-                Backports.clamp(
-                    timeout.minus(LEDGER_TIMEOUT).toMillis(), 0, MAX_GATEWAY_SILENCE.toMillis())));
+        Deadline.after(loop, timeout.compareTo(GATEWAY_REPORT_TIME) > 0 ? MAX_GATEWAY_SILENCE : Duration.ZERO);
     Cancellable timer =
         loop.scheduleRepeating(
             period,
