@@ -67,7 +67,8 @@ public final class SealMonitor {
         Duration.ofMillis(Backports.clamp(timeout.toMillis() / 2, 1, MAX_SILENCE.toMillis()));
     // If every client of an overloaded gateway read the head, the overload would never end.
     Deadline gatewayDeadline =
-        Deadline.after(loop, timeout.compareTo(GATEWAY_REPORT_TIME) > 0 ? MAX_GATEWAY_SILENCE : Duration.ZERO);
+        Deadline.after(
+            loop, timeout.compareTo(GATEWAY_REPORT_TIME) > 0 ? MAX_GATEWAY_SILENCE : Duration.ZERO);
     Cancellable timer =
         loop.scheduleRepeating(
             period,
