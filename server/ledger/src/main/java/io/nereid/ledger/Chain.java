@@ -1,4 +1,5 @@
 package io.nereid.ledger;
+import io.nereid.ledger.table.TableSet;
 
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
@@ -39,7 +40,7 @@ final class Chain {
   static final int DEFAULT_SNAPSHOT_INTERVAL = 100_000;
 
   /** A larger state has rarer snapshots, so that each unit of replay costs a bounded write. */
-  private static final int ROWS_PER_REPLAY_WEIGHT = 32;
+  private static final int RECORDS_PER_REPLAY_WEIGHT = 256;
 
   /** What one block counts for: its summary costs more to decode than an instruction does. */
   private static final int BLOCK_WEIGHT = 50;
@@ -235,9 +236,9 @@ final class Chain {
     loop.runBlocking(() -> snapshotFile.write(snapshot), () -> writingSnapshot = false);
   }
 
-  private void scaleSnapshotInterval(Contract.Tables tables) {
+  private void scaleSnapshotInterval(TableSet.Snapshot tables) {
     snapshotInterval =
-        Math.max(minSnapshotInterval, tables.executedOrders().rowCount() / ROWS_PER_REPLAY_WEIGHT);
+        Math.max(minSnapshotInterval, tables.countRecords() / RECORDS_PER_REPLAY_WEIGHT);
   }
 
   private void replayBlock(BlockStore.StoredBlock stored) {

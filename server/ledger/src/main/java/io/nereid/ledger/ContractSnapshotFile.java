@@ -1,7 +1,11 @@
 package io.nereid.ledger;
+import java.util.stream.Gatherers;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.ledger.table.BlobList;
+import io.nereid.ledger.table.TableSet;
+import io.nereid.ledger.table.RowTable;
 
 import io.nereid.ledger.contract.Contract;
-import io.nereid.ledger.contract.RowTable;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.codec.NewerVersionException;
@@ -33,25 +37,32 @@ final class ContractSnapshotFile {
   /** The first release's files. Both are derived from the log. */
   private static final List<String> OBSOLETE_NAMES = List.of("snapshot", "block-index");
 
-  private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class).withVersion(2);
+  private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class).withVersion(3);
+  private static final Codec<BlobPages> BLOB_PAGES_CODEC = Codec.of(BlobPages.class).withVersion(1);
 
   /** Keeps a block's sync from waiting behind gigabytes of dirty pages. */
   private static final int SYNC_INTERVAL_BYTES = 32 << 20;
+
+  /** The pages of a {@link BlobList} are small, so this many share one write. */
+  private static final int BLOB_PAGES_PER_WRITE = 128;
 
   /** The contract after the block {@code head}, and the log's index up to that block. */
   record Snapshot(
       LedgerHead head,
       List<BlockStore.Location> index,
       Contract.Snapshot contract,
-      Contract.Tables tables) {}
+      TableSet.Snapshot tables) {}
 
   record TableShape(int rowCount, int pageWords) {}
+
+  record BlobPages(List<Bytes> pages) {}
 
   record Header(
       LedgerHead head,
       List<BlockStore.Location> index,
       Contract.Snapshot contract,
-      List<TableShape> tables) {}
+      List<TableShape> rowTables,
+ List<Integer> blobCounts) {}
 
   private final Disk disk;
   private final Genesis genesis;
@@ -72,13 +83,12 @@ final class ContractSnapshotFile {
       in.verifyChecksum();
       Header header = HEADER_CODEC.decode(headerBytes);
       header.head.verify(genesis);
-      List<RowTable.Snapshot> tables = header.tables.stream().map(in::readTable).toList();
+      TableSet.Snapshot tables =
+          new TableSet.Snapshot(
+              header.rowTables.stream().map(in::readTable).toList(),
+              header.blobCounts.stream().map(in::readBlobList).toList());
       in.verifyChecksum();
-      return new Snapshot(
-          header.head,
-          header.index,
-          header.contract,
-          new Contract.Tables(tables.getFirst(), tables.subList(1, tables.size())));
+      return new Snapshot(header.head, header.index, header.contract, tables);
     } catch (NewerVersionException e) {
       throw new NewerVersionException(this + ": " + e.getMessage());
     } catch (UncheckedIOException | MalformedException | VerificationException e) {
@@ -89,8 +99,8 @@ final class ContractSnapshotFile {
 
   /** Replaces the file, and returns once {@code snapshot} is durable. */
   void write(Snapshot snapshot) {
-    List<RowTable.Snapshot> tables = new ArrayList<>(snapshot.tables.depositsByZone());
-    tables.addFirst(snapshot.tables.executedOrders());
+    List<RowTable.Snapshot> tables = snapshot.tables.rowTables();
+    List<Integer> blobCounts = snapshot.tables.blobLists().stream().map(BlobList.Snapshot::blobCount).toList();
     List<TableShape> shapes =
         tables.stream()
             .map(
@@ -99,7 +109,7 @@ final class ContractSnapshotFile {
                         it.rowCount(), it.pages().isEmpty() ? 0 : it.pages().getFirst().length))
             .toList();
     byte[] header =
-        HEADER_CODEC.encode(new Header(snapshot.head, snapshot.index, snapshot.contract, shapes));
+        HEADER_CODEC.encode(new Header(snapshot.head, snapshot.index, snapshot.contract, shapes, blobCounts));
     disk.delete(TEMPORARY_NAME);
     try (DiskFile file = disk.open(TEMPORARY_NAME)) {
       Cursor out = new Cursor(file);
@@ -107,6 +117,7 @@ final class ContractSnapshotFile {
       out.write(ByteBuffer.wrap(header));
       out.writeChecksum();
       tables.forEach(table -> table.pages().forEach(out::writePage));
+      snapshot.tables.blobLists().forEach(out::writeBlobList);
       out.writeChecksum();
       file.sync();
     }
@@ -152,6 +163,16 @@ final class ContractSnapshotFile {
       return new RowTable.Snapshot(shape.rowCount, pages);
     }
 
+    BlobList.Snapshot readBlobList(int blobCount) {
+      List<byte[]> pages = new ArrayList<>();
+      while (pages.size() < Math.ceilDiv(blobCount, BlobList.PAGE_BLOBS)) {
+        int length = read(Integer.BYTES).getInt();
+        verifyChecksum(); // A damaged length could exhaust the heap.
+        BLOB_PAGES_CODEC.decode(read(length).array()).pages.forEach(it -> pages.add(it.array()));
+      }
+      return new BlobList.Snapshot(blobCount, pages);
+    }
+
     void verifyChecksum() {
       int expected = (int) checksum.getValue();
       if (read(Integer.BYTES).getInt() != expected) {
@@ -173,6 +194,19 @@ final class ContractSnapshotFile {
       ByteBuffer buffer = ByteBuffer.allocate(page.length * Long.BYTES);
       buffer.asLongBuffer().put(page);
       write(buffer);
+    }
+
+    void writeBlobList(BlobList.Snapshot list) {
+      list.pages().stream()
+          .map(Bytes::new)
+          .gather(Gatherers.windowFixed(BLOB_PAGES_PER_WRITE))
+          .forEachOrdered(
+              pages -> {
+                byte[] encoded = BLOB_PAGES_CODEC.encode(new BlobPages(pages));
+                writeInt(encoded.length);
+                writeChecksum();
+                write(ByteBuffer.wrap(encoded));
+              });
     }
 
     void writeInt(int value) {

@@ -1,4 +1,5 @@
 package io.nereid.ledger;
+import io.nereid.ledger.table.TableSet;
 
 import static io.nereid.ledger.LedgerFixture.ALICE;
 import static io.nereid.ledger.LedgerFixture.BOB;
@@ -98,7 +99,7 @@ class DepositTest {
     assertThat(deposits.subList(0, 5_000)).allMatch(contract::tryApply);
     contract.finishBlock(false);
     Contract.Snapshot snapshot = contract.takeSnapshot();
-    Contract.Tables tables = contract.takeTables();
+    TableSet.Snapshot tables = contract.takeTables();
     assertThat(deposits.stream().filter(contract::tryApply).count()).isEqualTo(5_000);
 
     Contract restored = new Contract(fixture.genesis, snapshot, tables);

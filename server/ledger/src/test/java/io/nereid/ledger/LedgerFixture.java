@@ -1,4 +1,8 @@
 package io.nereid.ledger;
+import io.nereid.ledger.table.TableSet;
+import java.nio.LongBuffer;
+import java.nio.ByteBuffer;
+import java.nio.Buffer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,6 +103,10 @@ final class LedgerFixture {
   }
 
   static Genesis createGenesis(int zoneCount, int window) {
+    return createGenesis(zoneCount, window, INITIAL_BALANCE);
+  }
+
+  static Genesis createGenesis(int zoneCount, int window, long balance) {
     return new Genesis(
         Genesis.VERSION,
         "test",
@@ -112,8 +120,8 @@ final class LedgerFixture {
             .mapToObj(zone -> new Genesis.Zone(createZoneKey(zone).getPublicKey(), BOND))
             .toList(),
         List.of(
-            new Genesis.Account(TREASURY.getPublicKey(), INITIAL_BALANCE),
-            new Genesis.Account(OPERATOR.getPublicKey(), INITIAL_BALANCE)));
+            new Genesis.Account(TREASURY.getPublicKey(), balance),
+            new Genesis.Account(OPERATOR.getPublicKey(), balance)));
   }
 
   static Address toAccount(SigningKey key) {
@@ -322,6 +330,15 @@ final class LedgerFixture {
             genesis, codec.decode(codec.encode(replica.takeSnapshot())), replica.takeTables());
     assertThat(replica.summarize()).isEqualTo(contract.summarize());
     assertThat(replica.takeSnapshot()).isEqualTo(contract.takeSnapshot());
+    assertThat(listPages(replica)).isEqualTo(listPages(contract));
+  }
+
+  private static List<Buffer> listPages(Contract contract) {
+    TableSet.Snapshot tables = contract.takeTables();
+    return Stream.<Buffer>concat(
+            tables.rowTables().stream().flatMap(it -> it.pages().stream()).map(LongBuffer::wrap),
+            tables.blobLists().stream().flatMap(it -> it.pages().stream()).map(ByteBuffer::wrap))
+        .toList();
   }
 
   private void checkConservation() {

@@ -1,4 +1,6 @@
 package io.nereid.ledger.contract;
+import io.nereid.ledger.table.TableSet;
+import io.nereid.ledger.table.RowTable;
 
 import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.core.Genesis;
@@ -12,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The ledger accounts, and the signed orders that have moved money out of them. */
 final class Accounts {
-  record Snapshot(List<Genesis.Account> accounts) {}
-
-  private final Map<PublicKey, Long> balances = new LinkedHashMap<>();
+  /** A key, then its balance. Other tables name a key by its row, the account's number. */
+  private final RowTable balances;
 
   /**
    * The first 128 bits of an order's id, then its ledger height. To suppress another account's
@@ -22,23 +23,35 @@ final class Accounts {
    */
   private final RowTable executedOrders;
 
-  Accounts(Snapshot snapshot, RowTable.Snapshot orders) {
-    snapshot.accounts.forEach(account -> credit(account.key(), account.balance()));
-    executedOrders = new RowTable(2, 1, orders);
+  Accounts(TableSet tables) {
+    balances = tables.openRowTable(4, 1);
+    executedOrders = tables.openRowTable(2, 1);
   }
 
-  Snapshot takeSnapshot() {
-    List<Genesis.Account> accounts = new ArrayList<>(balances.size());
-    balances.forEach((key, balance) -> accounts.add(new Genesis.Account(key, balance)));
-    return new Snapshot(accounts);
+  /** Returns -1 if {@code account} has no number yet. */
+  int findNumber(PublicKey account) {
+    Hash key = account.value();
+    return balances.findRow(key.word0(), key.word1(), key.word2(), key.word3());
   }
 
-  RowTable.Snapshot takeTable() {
-    return executedOrders.takeSnapshot();
+  /** Returns the number of {@code account}, and creates an empty account if there is none. */
+  int assignNumber(PublicKey account) {
+    int number = findNumber(account);
+    return number >= 0 ? number : setBalance(account, 0);
+  }
+
+  PublicKey getKey(int number) {
+    return new PublicKey(
+        new Hash(
+            balances.getKeyWord(number, 0),
+            balances.getKeyWord(number, 1),
+            balances.getKeyWord(number, 2),
+            balances.getKeyWord(number, 3)));
   }
 
   long getBalance(PublicKey account) {
-    return balances.getOrDefault(account, 0L);
+    int number = findNumber(account);
+    return number < 0 ? 0 : balances.getValue(number, 0);
   }
 
   @Nullable DepositView findOrder(Hash id) {
@@ -64,11 +77,16 @@ final class Accounts {
 
   void executeOrder(Hash id, PublicKey account, long amount, long height) {
     executedOrders.putRow(id.word0(), id.word1(), height);
-    balances.put(account, getBalance(account) - amount);
+    setBalance(account, getBalance(account) - amount);
   }
 
   /** Cannot overflow: no zone pays more than it holds, and the supply fits 63 bits. */
   void credit(PublicKey account, long amount) {
-    balances.merge(account, amount, Math::addExact);
+    setBalance(account, Math.addExact(getBalance(account), amount));
+  }
+
+  private int setBalance(PublicKey account, long balance) {
+    Hash key = account.value();
+    return balances.putRow(key.word0(), key.word1(), key.word2(), key.word3(), balance);
   }
 }

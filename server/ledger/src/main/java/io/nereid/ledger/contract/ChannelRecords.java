@@ -1,77 +1,84 @@
 package io.nereid.ledger.contract;
 
-import io.nereid.protocol.core.Hash;
+import io.nereid.ledger.table.BlobMap;
+import io.nereid.ledger.table.TableSet;
+import io.nereid.ledger.table.VarintReader;
+import io.nereid.ledger.table.VarintWriter;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
-/** What the ledger knows about one zone's channels apart from their exits. */
+/** For each of one zone's channels, its deposits, its known debits and the index of its exit. */
 final class ChannelRecords {
-  /** A transfer that a claim has proved, which is the state {@code sequence} of its channel. */
-  record KnownDebit(PublicKey owner, long sequence, long amount) {}
+  static final int NO_EXIT = -1;
 
-  record Snapshot(List<KnownDebit> debits) {
-    static final Snapshot INITIAL = new Snapshot(List.of());
+  private record Channel(Int128 depositTotal, int debitHead, int exitIndex) {
+    static final Channel EMPTY = new Channel(Int128.ZERO, KnownDebits.NO_CHUNK, NO_EXIT);
   }
 
-  /** A channel's key, then the total of its deposits. */
-  private final RowTable deposits;
+  private final Accounts accounts;
 
-  private final Map<PublicKey, NavigableMap<Long, KnownDebit>> debits = new LinkedHashMap<>();
+  /** By the number of the owner's ledger account. */
+  private final BlobMap channels;
 
-  ChannelRecords(Snapshot snapshot, RowTable.Snapshot depositRows) {
-    deposits = new RowTable(4, 2, depositRows);
-    snapshot.debits.forEach(this::addDebit);
-  }
+  private final KnownDebits debits;
 
-  Snapshot takeSnapshot() {
-    return new Snapshot(
-        debits.values().stream().flatMap(channel -> channel.values().stream()).toList());
-  }
-
-  RowTable.Snapshot takeTable() {
-    return deposits.takeSnapshot();
+  ChannelRecords(Accounts accounts, TableSet tables) {
+    this.accounts = accounts;
+    this.channels = new BlobMap(tables);
+    this.debits = new KnownDebits(tables);
   }
 
   void addDeposit(PublicKey owner, long amount) {
-    Hash key = owner.value();
-    Int128 total = getDepositTotal(owner).add(amount);
-    deposits.putRow(key.word0(), key.word1(), key.word2(), key.word3(), total.high(), total.low());
+    Channel prior = readChannel(owner);
+    writeChannel(
+        owner, new Channel(prior.depositTotal.add(amount), prior.debitHead, prior.exitIndex));
   }
 
   void addDebit(Instruction.Debit debit) {
-    addDebit(new KnownDebit(debit.sender().key(), debit.sequence(), debit.amount()));
+    PublicKey owner = debit.sender().key();
+    Channel prior = readChannel(owner);
+    int head = debits.putDebit(prior.debitHead, debit.sequence(), debit.amount());
+    if (head != prior.debitHead) {
+      writeChannel(owner, new Channel(prior.depositTotal, head, prior.exitIndex));
+    }
+  }
+
+  void setExitIndex(PublicKey owner, int exitIndex) {
+    Channel prior = readChannel(owner);
+    writeChannel(owner, new Channel(prior.depositTotal, prior.debitHead, exitIndex));
+  }
+
+  /** Returns {@link #NO_EXIT} if {@code owner} has none. */
+  int findExitIndex(PublicKey owner) {
+    return readChannel(owner).exitIndex;
   }
 
   boolean hasDebit(Instruction.Debit debit) {
-    return getDebits(debit.sender().key()).containsKey(debit.sequence());
-  }
-
-  private void addDebit(KnownDebit debit) {
-    debits.computeIfAbsent(debit.owner, _ -> new TreeMap<>()).put(debit.sequence, debit);
+    return debits.hasDebit(readChannel(debit.sender().key()).debitHead, debit.sequence());
   }
 
   Int128 getDepositTotal(PublicKey owner) {
-    Hash key = owner.value();
-    int row = deposits.findRow(key.word0(), key.word1(), key.word2(), key.word3());
-    return row < 0 ? Int128.ZERO : new Int128(deposits.getValue(row, 0), deposits.getValue(row, 1));
+    return readChannel(owner).depositTotal;
   }
 
   /** Returns the known debits after state {@code sequence}, which a stale exit must not collect. */
   Int128 sumDebitsAfter(PublicKey owner, long sequence) {
-    Int128 total = Int128.ZERO;
-    for (KnownDebit debit : getDebits(owner).tailMap(sequence, false).values()) {
-      total = total.add(debit.amount);
-    }
-    return total;
+    return debits.sumDebitsAfter(readChannel(owner).debitHead, sequence);
   }
 
-  private NavigableMap<Long, KnownDebit> getDebits(PublicKey owner) {
-    return debits.getOrDefault(owner, Collections.emptyNavigableMap());
+  private Channel readChannel(PublicKey owner) {
+    VarintReader in = channels.findBlob(accounts.findNumber(owner));
+    return in == null
+        ? Channel.EMPTY
+        : new Channel(in.readInt128(), in.readInt() - 1, in.readInt() - 1);
+  }
+
+  private void writeChannel(PublicKey owner, Channel channel) {
+    channels.putBlob(
+        accounts.assignNumber(owner),
+        new VarintWriter()
+            .writeInt128(channel.depositTotal)
+            .writeLong(channel.debitHead + 1L)
+            .writeLong(channel.exitIndex + 1L));
   }
 }

@@ -1,4 +1,5 @@
 package io.nereid.ledger.contract;
+import io.nereid.ledger.table.TableSet;
 
 import io.nereid.ledger.contract.Instruction.Debit;
 import io.nereid.ledger.contract.Instruction.Dispute;
@@ -37,25 +38,22 @@ public final class Contract {
   public static final int RULES_VERSION = 2;
 
   /**
-   * With {@link Tables}, the state between two blocks. It is immutable, so any thread may encode
+   * With {@link #takeTables}, the state between two blocks. It is immutable, so any thread may encode
    * it.
    */
   public record Snapshot(
       long height,
       long pausedBlockCount,
       Instruction.ActivateRules rules,
-      Accounts.Snapshot accounts,
       List<Pool.Snapshot> pool,
       List<ZoneState.Snapshot> zones,
       Deliveries.Snapshot deliveries) {}
-
-  /** The part of the state that is too large to encode in one piece. It is immutable. */
-  public record Tables(RowTable.Snapshot executedOrders, List<RowTable.Snapshot> depositsByZone) {}
 
   final Accounts accounts;
   final Pool pool;
   final List<ZoneState> zones;
   private final Genesis genesis;
+  private final TableSet tables;
   private final Deliveries deliveries;
   private final List<LedgerEvent> events = new ArrayList<>();
 
@@ -69,26 +67,23 @@ public final class Contract {
   private @Nullable RulesV1 rulesV1;
 
   public Contract(Genesis genesis) {
-    this(
-        genesis,
-        createInitialSnapshot(genesis),
-        new Tables(
-            RowTable.Snapshot.EMPTY,
-            Collections.nCopies(genesis.zones().size(), RowTable.Snapshot.EMPTY)));
+    this(genesis, createInitialSnapshot(genesis), TableSet.Snapshot.EMPTY);
+    genesis.accounts().forEach(account -> accounts.credit(account.key(), account.balance()));
   }
 
-  public Contract(Genesis genesis, Snapshot snapshot, Tables tables) {
+  public Contract(Genesis genesis, Snapshot snapshot, TableSet.Snapshot storedTables) {
     this.genesis = genesis;
     this.openHeight = snapshot.height + 1;
     this.pausedBlockCount = snapshot.pausedBlockCount;
     this.rules = snapshot.rules;
-    this.accounts = new Accounts(snapshot.accounts, tables.executedOrders);
+    this.tables = new TableSet(storedTables);
+    this.accounts = new Accounts(tables);
     this.pool = new Pool(snapshot.pool);
     this.zones =
         IntStream.range(0, snapshot.zones.size())
             .mapToObj(
                 zone ->
-                    new ZoneState(zone, snapshot.zones.get(zone), tables.depositsByZone.get(zone)))
+                    new ZoneState(zone, snapshot.zones.get(zone), accounts, tables))
             .collect(Collectors.toCollection(ArrayList::new));
     this.deliveries = new Deliveries(zones, pool, events, snapshot.deliveries);
     this.rulesV1 = rules.version() == 1 ? new RulesV1(zones, pool, events) : null;
@@ -101,7 +96,6 @@ public final class Contract {
         0,
         0,
         new Instruction.ActivateRules(1, 0),
-        new Accounts.Snapshot(genesis.accounts()),
         genesis.zones().stream()
             .map(zone -> new Pool.Snapshot(Int128.ZERO, Int128.of(zone.bond()), debts))
             .toList(),
@@ -116,15 +110,13 @@ public final class Contract {
         getHeight(),
         pausedBlockCount,
         rules,
-        accounts.takeSnapshot(),
         pool.takeSnapshot(),
         zones.stream().map(ZoneState::takeSnapshot).toList(),
         deliveries.takeSnapshot());
   }
 
-  public Tables takeTables() {
-    return new Tables(
-        accounts.takeTable(), zones.stream().map(zone -> zone.records.takeTable()).toList());
+  public TableSet.Snapshot takeTables() {
+    return tables.takeSnapshot();
   }
 
   /** Returns the height of the last finished block. */
@@ -338,7 +330,7 @@ public final class Contract {
         new ZoneState(
             addition.zone(),
             ZoneState.Snapshot.createInitial(keys, zones.size() + 1, openHeight),
-            RowTable.Snapshot.EMPTY));
+            accounts, tables));
   }
 
   private boolean checkAttestation(Attestation attestation) {
@@ -412,7 +404,7 @@ public final class Contract {
   }
 
   private static boolean checkWithdrawal(ZoneState zone, Debit debit) {
-    if (zone.withdrawals.find(debit.linkSequence()) != null) {
+    if (zone.withdrawals.findHeight(debit.linkSequence()) > 0) {
       return false;
     }
     zone.authority.requireUsableWithdrawal(debit);

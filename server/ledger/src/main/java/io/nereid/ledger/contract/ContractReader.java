@@ -56,11 +56,10 @@ public final class ContractReader {
 
   public @Nullable WithdrawalView findWithdrawal(int zone, long linkSequence) {
     ZoneState state = getZone(zone);
-    Withdrawals.Accepted accepted = state.withdrawals.find(linkSequence);
-    return accepted == null
+    long includedAt = state.withdrawals.findHeight(linkSequence);
+    return includedAt == 0
         ? null
-        : new WithdrawalView(
-            zone, linkSequence, accepted.includedAt(), state.payouts.getAmount(accepted.id()) == 0);
+        : new WithdrawalView(zone, linkSequence, includedAt, !state.payouts.hasWithdrawal(linkSequence));
   }
 
   public boolean hasExit(Address channel) {

@@ -1,4 +1,6 @@
 package io.nereid.ledger.contract;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
@@ -18,6 +20,9 @@ final class ExitValuation {
   private final PublicKey owner;
   private final boolean approved;
   private final List<Observation> candidates = new ArrayList<>();
+
+  /** By state sequence, the deposits minus the known debits after that state. */
+  private final Map<Long, Int128> ledgerBalances = new HashMap<>();
 
   /** The highest debit total that every balance must subtract. */
   private final Observation debits;
@@ -95,11 +100,14 @@ final class ExitValuation {
     }
     Observation state =
         observation.debitTotal().isGreaterThan(debits.debitTotal()) ? observation : debits;
-    return zone.records
-        .getDepositTotal(owner)
+    return ledgerBalances
+        .computeIfAbsent(state.sequence(), this::computeLedgerBalance)
         .add(creditTotal)
-        .subtract(state.debitTotal())
-        .subtract(zone.records.sumDebitsAfter(owner, state.sequence()));
+        .subtract(state.debitTotal());
+  }
+
+  private Int128 computeLedgerBalance(long sequence) {
+    return zone.records.getDepositTotal(owner).subtract(zone.records.sumDebitsAfter(owner, sequence));
   }
 
   private boolean isCountersignedAfter(Incomes.Income income, Observation observation) {

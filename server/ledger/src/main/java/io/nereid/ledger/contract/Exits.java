@@ -1,4 +1,5 @@
 package io.nereid.ledger.contract;
+import io.nereid.protocol.codec.Bytes;
 
 import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.protocol.api.ExitView;
@@ -44,23 +45,22 @@ final class Exits {
   }
 
   record Snapshot(
-      List<Exit> exits,
+      Bytes unpaidBitmap,
       int approvedCount,
       int startedCount,
       int dueCount,
       long windowClock,
       long minDueAt) {
-    static final Snapshot INITIAL = new Snapshot(List.of(), 0, 0, 0, 0, 0);
+    static final Snapshot INITIAL = new Snapshot(new Bytes(new byte[0]), 0, 0, 0, 0, 0);
   }
 
   private static final Int128 MAX_PAYOUT = Int128.of(Long.MAX_VALUE);
 
   private final ZoneState zone;
-  private final List<Exit> exits;
-  private final Map<PublicKey, Integer> indices = new HashMap<>();
+  private final ExitList exits;
 
   /** The indices of the exits that wait for a payout or an approval after their windows. */
-  private final BitSet unpaid = new BitSet();
+  private final BitSet unpaid;
 
   /** The indices of the exits that an unopened state withheld under version 1 of the rules. */
   private final BitSet withheld = new BitSet();
@@ -75,34 +75,30 @@ final class Exits {
   /** No open window ends, and the fallback pays nothing, before this time on the window clock. */
   private long minDueAt;
 
-  /** All other parts of {@code zone} must be initialized. */
-  Exits(ZoneState zone, Snapshot snapshot) {
+  Exits(ZoneState zone, Snapshot snapshot, ExitList exits) {
     this.zone = zone;
-    this.exits = new ArrayList<>(snapshot.exits);
+    this.exits = exits;
+    this.unpaid = BitSet.valueOf(snapshot.unpaidBitmap.array());
     this.approvedCount = snapshot.approvedCount;
     this.startedCount = snapshot.startedCount;
     this.dueCount = snapshot.dueCount;
     this.windowClock = snapshot.windowClock;
     this.minDueAt = snapshot.minDueAt;
-    for (int index = 0; index < exits.size(); index++) {
-      indices.put(exits.get(index).owner, index);
-      updatePayout(index);
-    }
   }
 
   Snapshot takeSnapshot() {
     return new Snapshot(
-        List.copyOf(exits), approvedCount, startedCount, dueCount, windowClock, minDueAt);
+        new Bytes(unpaid.toByteArray()), approvedCount, startedCount, dueCount, windowClock, minDueAt);
   }
 
   boolean contains(PublicKey owner) {
-    return indices.containsKey(owner);
+    return zone.records.findExitIndex(owner) != ChannelRecords.NO_EXIT;
   }
 
   /** Returns whether {@code dispute} files an exit or improves the evidence of one. */
   boolean check(Dispute dispute) {
-    Integer index = indices.get(dispute.channel().key());
-    if (index != null) {
+    int index = zone.records.findExitIndex(dispute.channel().key());
+    if (index != ChannelRecords.NO_EXIT) {
       return provesLaterDebit(dispute)
           || !evaluate(index, dispute.observations())
               .listMaxima()
@@ -255,7 +251,7 @@ final class Exits {
   }
 
   int getIndex(PublicKey owner) {
-    return Objects.requireNonNull(indices.get(owner));
+    return Objects.checkIndex(zone.records.findExitIndex(owner), exits.size());
   }
 
   ExitView getView(int index) {
@@ -310,8 +306,9 @@ final class Exits {
   }
 
   private int addIfAbsent(PublicKey owner, long height) {
-    if (indices.putIfAbsent(owner, exits.size()) == null) {
-      exits.add(new Exit(owner, List.of(), null, height, 0, Int128.ZERO));
+    if (!contains(owner)) {
+      zone.records.setExitIndex(owner, exits.size());
+      exits.set(exits.size(), new Exit(owner, List.of(), null, height, 0, Int128.ZERO));
     }
     return getIndex(owner);
   }

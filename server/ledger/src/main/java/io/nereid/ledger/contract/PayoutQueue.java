@@ -1,4 +1,6 @@
 package io.nereid.ledger.contract;
+import java.util.HashSet;
+import java.util.Set;
 
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
@@ -24,6 +26,7 @@ final class PayoutQueue {
   record Payout(Id id, long amount) {}
 
   private final LinkedHashMap<Id, Payout> payouts = new LinkedHashMap<>();
+  private final Set<Long> withdrawalSequences = new HashSet<>();
   private Int128 total = Int128.ZERO;
 
   PayoutQueue(List<Payout> snapshot) {
@@ -38,6 +41,15 @@ final class PayoutQueue {
   void setAmount(Id id, long amount) {
     Payout prior = amount == 0 ? payouts.remove(id) : payouts.put(id, new Payout(id, amount));
     total = total.add(amount - (prior == null ? 0 : prior.amount));
+    if (amount == 0) {
+      withdrawalSequences.remove(id.linkSequence);
+    } else if (!id.isExit()) {
+      withdrawalSequences.add(id.linkSequence);
+    }
+  }
+
+  boolean hasWithdrawal(long linkSequence) {
+    return withdrawalSequences.contains(linkSequence);
   }
 
   long getAmount(Id id) {

@@ -1,4 +1,5 @@
 package io.nereid.ledger.contract;
+import io.nereid.ledger.table.TableSet;
 
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
@@ -17,11 +18,10 @@ final class ZoneState {
   record Snapshot(
       ZoneAuthority.Snapshot authority,
       List<Link.Snapshot> links,
-      ChannelRecords.Snapshot records,
       List<Incomes.Income> incomes,
       Approvals.Snapshot approvals,
       Exits.Snapshot exits,
-      List<Withdrawals.Accepted> withdrawals,
+      long nextWithdrawalSequence,
       List<PayoutQueue.Payout> payouts,
       Int128 depositsTotal,
       Int128 withdrawalsPaid,
@@ -30,11 +30,10 @@ final class ZoneState {
       return new Snapshot(
           ZoneAuthority.Snapshot.createInitial(keys, registeredAt),
           Collections.nCopies(zoneCount, Link.Snapshot.INITIAL),
-          ChannelRecords.Snapshot.INITIAL,
           List.of(),
           Approvals.Snapshot.INITIAL,
           Exits.Snapshot.INITIAL,
-          List.of(),
+          1,
           List.of(),
           Int128.ZERO,
           Int128.ZERO,
@@ -58,16 +57,16 @@ final class ZoneState {
   private Int128 withdrawalsPaid;
   private Int128 exitPayoutsPaid;
 
-  ZoneState(int zone, Snapshot snapshot, RowTable.Snapshot deposits) {
+  ZoneState(int zone, Snapshot snapshot, Accounts accounts, TableSet tables) {
     this.zone = zone;
     authority = new ZoneAuthority(zone, snapshot.authority);
     links = snapshot.links.stream().map(Link::new).collect(Collectors.toCollection(ArrayList::new));
-    records = new ChannelRecords(snapshot.records, deposits);
+    records = new ChannelRecords(accounts, tables);
     payouts = new PayoutQueue(snapshot.payouts);
     incomes = new Incomes(snapshot.incomes);
     approvals = new Approvals(this, snapshot.approvals);
-    exits = new Exits(this, snapshot.exits);
-    withdrawals = new Withdrawals(snapshot.withdrawals);
+    exits = new Exits(this, snapshot.exits, new ExitList(accounts, tables));
+    withdrawals = new Withdrawals(snapshot.nextWithdrawalSequence, tables);
     depositsTotal = snapshot.depositsTotal;
     withdrawalsPaid = snapshot.withdrawalsPaid;
     exitPayoutsPaid = snapshot.exitPayoutsPaid;
@@ -77,11 +76,10 @@ final class ZoneState {
     return new Snapshot(
         authority.takeSnapshot(),
         links.stream().map(Link::takeSnapshot).toList(),
-        records.takeSnapshot(),
         incomes.takeSnapshot(),
         approvals.takeSnapshot(),
         exits.takeSnapshot(),
-        withdrawals.takeSnapshot(),
+        withdrawals.getNextSequence(),
         payouts.takeSnapshot(),
         depositsTotal,
         withdrawalsPaid,
@@ -108,7 +106,7 @@ final class ZoneState {
 
   void acceptWithdrawal(Instruction.Debit debit, long height) {
     PayoutQueue.Id id = new PayoutQueue.Id(debit.recipient().key(), debit.linkSequence());
-    withdrawals.add(new Withdrawals.Accepted(id, height));
+    withdrawals.add(debit.linkSequence(), height);
     payouts.setAmount(id, debit.amount());
     recordDebit(debit);
   }

@@ -1,4 +1,4 @@
-package io.nereid.ledger.contract;
+package io.nereid.ledger.table;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ public final class RowTable {
     this.rowWords = keyWords + valueWords;
     this.pages = new ArrayList<>(snapshot.pages);
     sharedPages.set(0, pages.size());
-    int slotCount = Integer.highestOneBit(3 * (snapshot.rowCount >> SHARD_BITS));
+    int slotCount = (snapshot.rowCount >> SHARD_BITS) * 3 / 2;
     Arrays.setAll(shards, _ -> new int[Math.max(MIN_SHARD_SLOTS, slotCount)]);
     while (rowCount < snapshot.rowCount) {
       indexRow(rowCount++);
@@ -57,11 +57,10 @@ public final class RowTable {
   }
 
   /** Returns the number of the row whose key starts {@code words}, or -1. */
-  int findRow(long... words) {
+  public int findRow(long... words) {
     long hash = hashKey(words, 0);
     int[] slots = shards[getShard(hash)];
-    int mask = slots.length - 1;
-    for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+    for (int slot = getFirstSlot(slots, hash); slots[slot] != 0; slot = getNextSlot(slots, slot)) {
       int row = slots[slot] - 1;
       int offset = getOffset(row);
       if (Arrays.equals(getPage(row), offset, offset + keyWords, words, 0, keyWords)) {
@@ -71,12 +70,16 @@ public final class RowTable {
     return -1;
   }
 
-  long getValue(int row, int valueIndex) {
+  public long getKeyWord(int row, int wordIndex) {
+    return getPage(row)[getOffset(row) + wordIndex];
+  }
+
+  public long getValue(int row, int valueIndex) {
     return getPage(row)[getOffset(row) + keyWords + valueIndex];
   }
 
-  /** Inserts the row {@code words}, or replaces the row that has its key. */
-  void putRow(long... words) {
+  /** Inserts the row {@code words}, or replaces the row that has its key. Returns its number. */
+  public int putRow(long... words) {
     int existing = findRow(words);
     int row = existing >= 0 ? existing : rowCount++;
     int pageIndex = row / PAGE_ROWS;
@@ -90,13 +93,14 @@ public final class RowTable {
     if (existing < 0) {
       indexRow(row);
     }
+    return row;
   }
 
   private void indexRow(int row) {
     long hash = hashRow(row);
     int shard = getShard(hash);
     if (++shardSizes[shard] > shards[shard].length / 4 * 3) {
-      int[] larger = new int[2 * shards[shard].length];
+      int[] larger = new int[shards[shard].length / 3 * 4 + MIN_SHARD_SLOTS];
       for (int entry : shards[shard]) {
         if (entry != 0) {
           fillSlot(larger, hashRow(entry - 1), entry);
@@ -108,11 +112,19 @@ public final class RowTable {
   }
 
   private static void fillSlot(int[] slots, long hash, int entry) {
-    int slot = (int) hash & (slots.length - 1);
+    int slot = getFirstSlot(slots, hash);
     while (slots[slot] != 0) {
-      slot = (slot + 1) & (slots.length - 1);
+      slot = getNextSlot(slots, slot);
     }
     slots[slot] = entry;
+  }
+
+  private static int getFirstSlot(int[] slots, long hash) {
+    return (int) (((hash & 0xffffffffL) * slots.length) >>> Integer.SIZE);
+  }
+
+  private static int getNextSlot(int[] slots, int slot) {
+    return slot + 1 == slots.length ? 0 : slot + 1;
   }
 
   private long hashRow(int row) {
