@@ -317,6 +317,10 @@ public final class SimulatedCluster {
         .orElseThrow();
   }
 
+  public SigningKey getWatchtowerKey(NodeId watchtower) {
+    return Objects.requireNonNull(watchtowerCredentials.get(watchtower)).toSigningKey();
+  }
+
   /** Gives the next process of {@code watchtower} a key of the next generation. */
   public void replaceWatchtowerKey(NodeId watchtower) {
     WatchtowerCredentials prior = watchtowerCredentials.get(watchtower);

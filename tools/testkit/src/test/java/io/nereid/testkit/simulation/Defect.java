@@ -1,4 +1,5 @@
 package io.nereid.testkit.simulation;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.simulator.Simulation;
@@ -27,6 +28,7 @@ enum Defect {
   SILENCE_PAYS,
   ONE_ATTESTATION_SUFFICES,
   LOST_SLOT_IGNORED,
+  LOST_SLOT_KEEPS_KEY,
   SILENT_SLOT_COUNTED_AS_LOST,
   NO_FALLBACK,
   NO_LAST_BOOKS,
@@ -132,6 +134,10 @@ enum Defect {
                   "holdsWholeChain",
                   "lost",
                   returnValue(false)));
+      case LOST_SLOT_KEEPS_KEY ->
+          List.of(new CodePatch(LEDGER + "Approvals", "applySlotChange", "set",
+              (code, call) -> code.invokestatic(ClassDesc.of(Replacements.class.getName()), "setSlotKeepingKey",
+                  call.typeSymbol().insertParameterTypes(0, ConstantDescs.CD_List))));
       case SILENT_SLOT_COUNTED_AS_LOST ->
           // An attestation does not wait for a peer, although no order has declared it lost.
           List.of(
@@ -301,6 +307,17 @@ enum Defect {
             .loadClass(EntryPoint.class.getName())
             .getConstructor(String.class)
             .newInstance(scenario == null ? null : scenario.name());
+  }
+
+  /** The methods that patched servers call. */
+  public static final class Replacements {
+    private Replacements() {}
+
+    public static Object setSlotKeepingKey(List<WatchtowerSlot> slots, int index, Object value) {
+      WatchtowerSlot slot = (WatchtowerSlot) value;
+      return slots.set(
+          index, slot.lost() ? new WatchtowerSlot(slot.generation(), slots.get(index).key(), true) : slot);
+    }
   }
 
   /** Runs in the patched classes. Its signature has only JDK types, which both loaders share. */

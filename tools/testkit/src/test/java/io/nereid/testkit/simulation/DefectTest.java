@@ -68,6 +68,7 @@ class DefectTest {
     // A read of the truncated chain can end these two runs before their exits are checked.
     "ONE_ATTESTATION_SUFFICES,    LAGGING_ATTESTER,     ExactExits|ReadYourWrites",
     "SILENT_SLOT_COUNTED_AS_LOST, UNRECOVERED_ATTESTER, ExactExits|ReadYourWrites",
+    "LOST_SLOT_KEEPS_KEY,         REVOKED_SLOT_KEYS,    ExactExits",
     "LOST_SLOT_IGNORED,           LOST_SLOT,            NoAvoidableFallback"
   })
   void catchesTheDefectInADirectedScenario(

@@ -17,7 +17,8 @@ enum DirectedScenario {
   CREDIT_ABOVE_BOOKS(2, FaultScripts::sealSenderBeforeRecipientBooks),
   LAGGING_ATTESTER(1, FaultScripts::attestFromLaggingWatchtower),
   UNRECOVERED_ATTESTER(1, FaultScripts::attestFromLaggingAndEmptyWatchtowers),
-  LOST_SLOT(1, FaultScripts::declareSlotLost);
+  LOST_SLOT(1, FaultScripts::declareSlotLost),
+  REVOKED_SLOT_KEYS(1, FaultScripts::attestWithRevokedKeys);
 
   private final int zoneCount;
 

@@ -1,4 +1,11 @@
 package io.nereid.testkit.simulation;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.ledger.Attestation;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.LedgerHead;
 
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -111,12 +118,53 @@ final class FaultScripts {
     destroyHost(watchtowers.getFirst());
     watchtowers.get(1).restart();
     sealByStaleExit();
-    cluster.submitClaim(
-        new OperatorOrder(networkId, 0, new OperatorOrder.DeclareSlotLost(0, 1))
-            .sign(cluster.getOperatorKey()));
+    submitSlotLoss(0);
     checkNoFallback();
-    cluster.replaceWatchtowerKey(watchtowers.getFirst().getNodeId());
-    supervisor.release(watchtowers.getFirst());
+    replaceWatchtower(0);
+  }
+
+  /** The keys of two slots that were declared lost attest a credit that does not exist. */
+  void attestWithRevokedKeys() {
+    makePayment();
+    runForBlocks(8);
+    cluster.listReplicas(0).forEach(this::destroyHost);
+    List<Integer> lostSlots = List.of(0, 1);
+    for (int slot : lostSlots) {
+      destroyHost(watchtowers.get(slot));
+      submitSlotLoss(slot);
+    }
+    sealByStaleExit();
+    lostSlots.forEach(this::submitFalseAttestation);
+    lostSlots.forEach(this::replaceWatchtower);
+  }
+
+  private void submitFalseAttestation(int slot) {
+    LedgerHead head =
+        cluster
+            .fetch(NodeId.LEDGER, HttpRequest.ofGet("/v1/ledger/head"))
+            .decodeJson(LedgerHead.class);
+    SigningKey key = cluster.getWatchtowerKey(watchtowers.get(slot).getNodeId());
+    ExitTotals totals = new ExitTotals(payer.getAddress().key(), 0, Int128.ZERO, Int128.of(500));
+    Attestation attestation =
+        new Attestation(
+            networkId, 0, slot, key.getPublicKey(), head.getZone(0).booksHeight(), head.getDisputes(0).booksHash(), 0, List.of(totals));
+    postClaim(attestation.sign(key));
+  }
+
+  private void postClaim(Claim claim) {
+    cluster.fetch(NodeId.LEDGER, SimulatedCluster.createPost("/v1/claims", claim));
+    runForBlocks(2);
+  }
+
+  private void submitSlotLoss(int slot) {
+    postClaim(
+        new OperatorOrder(networkId, 0, new OperatorOrder.DeclareSlotLost(slot, 1))
+            .sign(cluster.getOperatorKey()));
+  }
+
+  private void replaceWatchtower(int slot) {
+    cluster.replaceWatchtowerKey(watchtowers.get(slot).getNodeId());
+    supervisor.release(watchtowers.get(slot));
   }
 
   /** The watchtowers that hold a payment are silent until a stale exit's window has ended. */
