@@ -358,7 +358,7 @@ paths:
       tags: [ledger]
       description: >-
         Queue up to 256 claims. The body is the byte 01 and a list of Claim; the response is the byte 01 and a
-        list of ClaimResult.
+        list of ClaimResult. If the only claim is a plain deposit, its rejection is the error claim_rejected.
       requestBody:
         required: true
         content:

@@ -21,3 +21,20 @@ The table is keyed by order, not by signature: a client that has signed twice mu
 Only a valid signature adds a row, or anyone could void another's order. A full table turns rejections into 429, and admits valid orders as before.
 
 It costs one read of the ledger's head for each order.
+
+## Why plain orders are still accepted
+
+A client of the first release repeats a rejected deposit after a refill with the same bytes that a replay has, so the ledger must accept both or neither.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse plain signatures | Every released wallet would lose its exit, which is its only remedy against a lost zone |
+| Refuse a plain order once it was rejected | A deposit could not be repeated after a refill, and a channel whose exit was rejected while empty could never exit |
+| Accept it, and answer a rejection without `outcome_known` | Chosen |
+
+The fault was the false promise, and it is gone: the first release's API already says that such a request may still take effect. Its TypeScript SDK still made that promise by itself,
+for the result `rejected` of a batch, so a batch of one plain deposit is now answered with the error. That SDK was read, not run against this answer.
+
+A replay executes only what the owner
+signed, once, and only from someone who saw the request inside TLS. No current client makes a plain signature, and none can be derived from an expiring one
+(`ExpiringOrderTest`). Watchtowers' registrations are plain on purpose, since they are submitted later; their generation makes an old one void.

@@ -1,11 +1,11 @@
 package io.nereid.ledger;
-import io.nereid.ledger.table.TableSet;
 
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.ledger.queue.ExpiringOrders;
+import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;

@@ -1,11 +1,10 @@
 package io.nereid.ledger;
-import java.util.stream.Gatherers;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.ledger.table.BlobList;
-import io.nereid.ledger.table.TableSet;
-import io.nereid.ledger.table.RowTable;
 
 import io.nereid.ledger.contract.Contract;
+import io.nereid.ledger.table.BlobList;
+import io.nereid.ledger.table.RowTable;
+import io.nereid.ledger.table.TableSet;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.codec.NewerVersionException;
@@ -19,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +62,7 @@ final class ContractSnapshotFile {
       List<BlockStore.Location> index,
       Contract.Snapshot contract,
       List<TableShape> rowTables,
- List<Integer> blobCounts) {}
+      List<Integer> blobCounts) {}
 
   private final Disk disk;
   private final Genesis genesis;
@@ -100,7 +100,8 @@ final class ContractSnapshotFile {
   /** Replaces the file, and returns once {@code snapshot} is durable. */
   void write(Snapshot snapshot) {
     List<RowTable.Snapshot> tables = snapshot.tables.rowTables();
-    List<Integer> blobCounts = snapshot.tables.blobLists().stream().map(BlobList.Snapshot::blobCount).toList();
+    List<Integer> blobCounts =
+        snapshot.tables.blobLists().stream().map(BlobList.Snapshot::blobCount).toList();
     List<TableShape> shapes =
         tables.stream()
             .map(
@@ -109,7 +110,8 @@ final class ContractSnapshotFile {
                         it.rowCount(), it.pages().isEmpty() ? 0 : it.pages().getFirst().length))
             .toList();
     byte[] header =
-        HEADER_CODEC.encode(new Header(snapshot.head, snapshot.index, snapshot.contract, shapes, blobCounts));
+        HEADER_CODEC.encode(
+            new Header(snapshot.head, snapshot.index, snapshot.contract, shapes, blobCounts));
     disk.delete(TEMPORARY_NAME);
     try (DiskFile file = disk.open(TEMPORARY_NAME)) {
       Cursor out = new Cursor(file);

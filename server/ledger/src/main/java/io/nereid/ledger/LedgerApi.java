@@ -125,13 +125,22 @@ final class LedgerApi {
   private void submitBatch(HttpExchange exchange) {
     List<Claim> claims = ClaimBatchFormat.CLAIMS.decode(admitBody(exchange));
     Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
-    intake.submit(
-        claims,
-        results ->
-            exchange.respond(
-                200,
-                Map.of("content-type", BatchFormat.CONTENT_TYPE),
-                ClaimBatchFormat.RESULTS.encode(results)));
+    intake.submit(claims, results -> sendResults(exchange, claims, results));
+  }
+
+  private void sendResults(HttpExchange exchange, List<Claim> claims, List<ClaimResult> results) {
+    // The first release's TypeScript SDK sends each plain deposit as a batch, and would report the
+    // result REJECTED as final. It takes outcome_known only from an error response.
+    if (claims.size() == 1
+        && claims.getFirst() instanceof Claim.Deposit deposit
+        && results.getFirst().status() == ClaimResult.Status.REJECTED) {
+      sendResult(exchange, deposit, results.getFirst());
+    } else {
+      exchange.respond(
+          200,
+          Map.of("content-type", BatchFormat.CONTENT_TYPE),
+          ClaimBatchFormat.RESULTS.encode(results));
+    }
   }
 
   /** Sheds overload before it costs any parsing. */

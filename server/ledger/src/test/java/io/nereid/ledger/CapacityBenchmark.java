@@ -1,33 +1,32 @@
 package io.nereid.ledger;
+
+import io.nereid.ledger.contract.Contract;
+import io.nereid.ledger.contract.Instruction;
+import io.nereid.ledger.contract.Observation;
+import io.nereid.ledger.contract.Provenance;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.DisputeSummary;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.LedgerHeader;
+import io.nereid.protocol.ledger.LedgerSummary;
+import io.nereid.protocol.ledger.SignedLedgerHeader;
+import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.runtime.disk.LocalDisk;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.ledger.contract.Observation;
-import io.nereid.runtime.disk.LocalDisk;
-import io.nereid.ledger.contract.Contract;
-import io.nereid.protocol.core.PublicKey;
-import io.nereid.protocol.ledger.LedgerHeader;
-import io.nereid.protocol.core.Domain;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.core.Genesis;
-import io.nereid.protocol.ledger.ZoneAccount;
-import io.nereid.protocol.ledger.DisputeSummary;
-import io.nereid.protocol.ledger.SignedLedgerHeader;
-import io.nereid.protocol.ledger.LedgerSummary;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-import io.nereid.protocol.core.Hash;
 import java.util.List;
-import io.nereid.protocol.core.Int128;
 import java.util.Objects;
-import io.nereid.ledger.contract.Provenance;
-import io.nereid.ledger.contract.Instruction;
-import io.nereid.protocol.ledger.ExitTotals;
-import io.nereid.protocol.core.Address;
-import java.util.function.IntConsumer;
-
-import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Measures the contract's heap and its snapshot, without signatures or a log. With the arguments
@@ -159,7 +158,14 @@ final class CapacityBenchmark {
     LedgerSummary summary = contract.summarize();
     LedgerHeader header =
         new LedgerHeader(
-            GENESIS.computeNetworkId(), contract.getHeight(), Hash.ZERO, 0, 0, Hash.ZERO, Hash.ZERO, summary.computeHash());
+            GENESIS.computeNetworkId(),
+            contract.getHeight(),
+            Hash.ZERO,
+            0,
+            0,
+            Hash.ZERO,
+            Hash.ZERO,
+            summary.computeHash());
     return new LedgerHead(
         new SignedLedgerHeader(header, key.sign(Domain.LEDGER_HEADER, header)),
         summary,

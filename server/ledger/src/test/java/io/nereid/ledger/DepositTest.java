@@ -1,5 +1,4 @@
 package io.nereid.ledger;
-import io.nereid.ledger.table.TableSet;
 
 import static io.nereid.ledger.LedgerFixture.ALICE;
 import static io.nereid.ledger.LedgerFixture.BOB;
@@ -13,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
+import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;

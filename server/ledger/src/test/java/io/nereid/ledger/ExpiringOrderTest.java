@@ -7,6 +7,7 @@ import static io.nereid.ledger.LedgerFixture.toAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Json;
@@ -21,6 +22,7 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +105,21 @@ class ExpiringOrderTest {
     Claim challenge =
         new Claim.Challenge(channel, zone.signDebit(ALICE, toAccount(ALICE), 1), null, null);
     assertThat(postRejected(challenge).outcomeKnown()).isFalse();
+  }
+
+  @Test
+  void batchOfOnePlainDepositIsRejectedWithoutAKnownOutcomeAndCanBeRepeated() {
+    byte[] batch = ClaimBatchFormat.CLAIMS.encode(List.of(deposit.sign(ALICE)));
+    Supplier<byte[]> postBatch =
+        () -> cluster.send("POST", "/v1/claims/batch", Map.of(), batch).body().array();
+
+    ApiError error = Json.decode(postBatch.get(), ApiError.class);
+    assertThat(error.code()).isEqualTo(ErrorCode.CLAIM_REJECTED);
+    assertThat(error.outcomeKnown()).isFalse();
+
+    fundAll();
+    assertThat(ClaimBatchFormat.RESULTS.decode(postBatch.get()))
+        .containsExactly(ClaimResult.QUEUED);
   }
 
   private Claim signOrder(OrderType type, long height) {

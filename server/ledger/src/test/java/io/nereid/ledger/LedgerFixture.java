@@ -1,8 +1,4 @@
 package io.nereid.ledger;
-import io.nereid.ledger.table.TableSet;
-import java.nio.LongBuffer;
-import java.nio.ByteBuffer;
-import java.nio.Buffer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +7,7 @@ import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
+import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.codec.Codec;
@@ -36,6 +33,9 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneDisputes;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,15 +1,10 @@
 package io.nereid.ledger.contract;
-import io.nereid.ledger.table.TableSet;
-import io.nereid.ledger.table.RowTable;
 
+import io.nereid.ledger.table.RowTable;
+import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.api.DepositView;
-import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger accounts, and the signed orders that have moved money out of them. */

@@ -1,8 +1,8 @@
 package io.nereid.ledger.contract;
-import io.nereid.ledger.table.TableSet;
 
 import io.nereid.ledger.contract.Instruction.Debit;
 import io.nereid.ledger.contract.Instruction.Dispute;
+import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.codec.NewerVersionException;
@@ -38,8 +38,8 @@ public final class Contract {
   public static final int RULES_VERSION = 2;
 
   /**
-   * With {@link #takeTables}, the state between two blocks. It is immutable, so any thread may encode
-   * it.
+   * With {@link #takeTables}, the state between two blocks. It is immutable, so any thread may
+   * encode it.
    */
   public record Snapshot(
       long height,
@@ -81,9 +81,7 @@ public final class Contract {
     this.pool = new Pool(snapshot.pool);
     this.zones =
         IntStream.range(0, snapshot.zones.size())
-            .mapToObj(
-                zone ->
-                    new ZoneState(zone, snapshot.zones.get(zone), accounts, tables))
+            .mapToObj(zone -> new ZoneState(zone, snapshot.zones.get(zone), accounts, tables))
             .collect(Collectors.toCollection(ArrayList::new));
     this.deliveries = new Deliveries(zones, pool, events, snapshot.deliveries);
     this.rulesV1 = rules.version() == 1 ? new RulesV1(zones, pool, events) : null;
@@ -330,7 +328,8 @@ public final class Contract {
         new ZoneState(
             addition.zone(),
             ZoneState.Snapshot.createInitial(keys, zones.size() + 1, openHeight),
-            accounts, tables));
+            accounts,
+            tables));
   }
 
   private boolean checkAttestation(Attestation attestation) {

@@ -59,7 +59,8 @@ public final class ContractReader {
     long includedAt = state.withdrawals.findHeight(linkSequence);
     return includedAt == 0
         ? null
-        : new WithdrawalView(zone, linkSequence, includedAt, !state.payouts.hasWithdrawal(linkSequence));
+        : new WithdrawalView(
+            zone, linkSequence, includedAt, !state.payouts.hasWithdrawal(linkSequence));
   }
 
   public boolean hasExit(Address channel) {

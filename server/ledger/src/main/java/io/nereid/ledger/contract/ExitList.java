@@ -78,7 +78,9 @@ final class ExitList {
     long generationAndFlag = in.readLong();
     return new Observation(
         new Provenance(
-            in.readInt(), (int) (generationAndFlag >> 1), in.readDelta(prior.provenance().height())),
+            in.readInt(),
+            (int) (generationAndFlag >> 1),
+            in.readDelta(prior.provenance().height())),
         (in.readInt() - 1) & Integer.MAX_VALUE,
         (generationAndFlag & 1) == 1,
         in.readDelta(prior.sequence()),

@@ -1,13 +1,13 @@
 package io.nereid.ledger.contract;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,9 @@ final class ExitValuation {
   }
 
   private Int128 computeLedgerBalance(long sequence) {
-    return zone.records.getDepositTotal(owner).subtract(zone.records.sumDebitsAfter(owner, sequence));
+    return zone.records
+        .getDepositTotal(owner)
+        .subtract(zone.records.sumDebitsAfter(owner, sequence));
   }
 
   private boolean isCountersignedAfter(Incomes.Income income, Observation observation) {

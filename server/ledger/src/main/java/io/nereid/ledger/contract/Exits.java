@@ -1,9 +1,9 @@
 package io.nereid.ledger.contract;
-import io.nereid.protocol.codec.Bytes;
 
 import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
@@ -11,9 +11,7 @@ import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +86,12 @@ final class Exits {
 
   Snapshot takeSnapshot() {
     return new Snapshot(
-        new Bytes(unpaid.toByteArray()), approvedCount, startedCount, dueCount, windowClock, minDueAt);
+        new Bytes(unpaid.toByteArray()),
+        approvedCount,
+        startedCount,
+        dueCount,
+        windowClock,
+        minDueAt);
   }
 
   boolean contains(PublicKey owner) {

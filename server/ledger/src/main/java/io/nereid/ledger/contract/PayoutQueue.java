@@ -1,11 +1,11 @@
 package io.nereid.ledger.contract;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A zone's withdrawals and exit payouts that are due, oldest first. */

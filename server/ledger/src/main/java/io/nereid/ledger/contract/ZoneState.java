@@ -1,6 +1,6 @@
 package io.nereid.ledger.contract;
-import io.nereid.ledger.table.TableSet;
 
+import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.ledger.LedgerEvent;

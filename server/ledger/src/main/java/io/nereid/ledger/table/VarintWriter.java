@@ -3,7 +3,9 @@ package io.nereid.ledger.table;
 import io.nereid.protocol.core.Int128;
 import java.util.Arrays;
 
-/** Builds a blob of LEB128 numbers. Every value round-trips; a negative one takes the most bytes. */
+/**
+ * Builds a blob of LEB128 numbers. Every value round-trips; a negative one takes the most bytes.
+ */
 public final class VarintWriter {
   private byte[] bytes = new byte[32];
   private int length;

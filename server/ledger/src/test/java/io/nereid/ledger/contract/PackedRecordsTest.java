@@ -1,24 +1,24 @@
 package io.nereid.ledger.contract;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import io.nereid.protocol.core.PublicKey;
-import java.util.HashMap;
-import java.util.stream.Stream;
-import io.nereid.protocol.core.Hash;
-import java.util.NavigableMap;
-import io.nereid.ledger.table.TableSet;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.LongStream;
-import io.nereid.protocol.core.Int128;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.ledger.contract.Exits.Exit;
+import io.nereid.ledger.table.TableSet;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Compares each packed structure with an ordinary collection, on values of every width. */
 class PackedRecordsTest {
@@ -55,7 +55,8 @@ class PackedRecordsTest {
         long amount = generateLong() & Long.MAX_VALUE;
         assertThat(debits.hasDebit(head, sequence)).isEqualTo(expected.containsKey(sequence));
         assertThat(debits.sumDebitsAfter(head, sequence - 1))
-            .isEqualTo(expected.tailMap(sequence).values().stream().reduce(Int128.ZERO, Int128::add));
+            .isEqualTo(
+                expected.tailMap(sequence).values().stream().reduce(Int128.ZERO, Int128::add));
         head = debits.putDebit(head, sequence, amount);
         expected.put(sequence, Int128.of(amount));
       }

@@ -1,7 +1,7 @@
 package io.nereid.testkit.simulation;
-import io.nereid.protocol.ledger.WatchtowerSlot;
 
 import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.simulator.Simulation;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -135,9 +135,16 @@ enum Defect {
                   "lost",
                   returnValue(false)));
       case LOST_SLOT_KEEPS_KEY ->
-          List.of(new CodePatch(LEDGER + "Approvals", "applySlotChange", "set",
-              (code, call) -> code.invokestatic(ClassDesc.of(Replacements.class.getName()), "setSlotKeepingKey",
-                  call.typeSymbol().insertParameterTypes(0, ConstantDescs.CD_List))));
+          List.of(
+              new CodePatch(
+                  LEDGER + "Approvals",
+                  "applySlotChange",
+                  "set",
+                  (code, call) ->
+                      code.invokestatic(
+                          ClassDesc.of(Replacements.class.getName()),
+                          "setSlotKeepingKey",
+                          call.typeSymbol().insertParameterTypes(0, ConstantDescs.CD_List))));
       case SILENT_SLOT_COUNTED_AS_LOST ->
           // An attestation does not wait for a peer, although no order has declared it lost.
           List.of(
@@ -316,7 +323,8 @@ enum Defect {
     public static Object setSlotKeepingKey(List<WatchtowerSlot> slots, int index, Object value) {
       WatchtowerSlot slot = (WatchtowerSlot) value;
       return slots.set(
-          index, slot.lost() ? new WatchtowerSlot(slot.generation(), slots.get(index).key(), true) : slot);
+          index,
+          slot.lost() ? new WatchtowerSlot(slot.generation(), slots.get(index).key(), true) : slot);
     }
   }
 

@@ -1,11 +1,4 @@
 package io.nereid.testkit.simulation;
-import io.nereid.protocol.ledger.Claim;
-import io.nereid.protocol.ledger.ExitTotals;
-import io.nereid.protocol.ledger.Attestation;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.ledger.LedgerHead;
 
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -13,9 +6,16 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.Attestation;
+import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ExitOrder;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.watchtower.store.quorum.PeerTopics;
@@ -147,7 +147,14 @@ final class FaultScripts {
     ExitTotals totals = new ExitTotals(payer.getAddress().key(), 0, Int128.ZERO, Int128.of(500));
     Attestation attestation =
         new Attestation(
-            networkId, 0, slot, key.getPublicKey(), head.getZone(0).booksHeight(), head.getDisputes(0).booksHash(), 0, List.of(totals));
+            networkId,
+            0,
+            slot,
+            key.getPublicKey(),
+            head.getZone(0).booksHeight(),
+            head.getDisputes(0).booksHash(),
+            0,
+            List.of(totals));
     postClaim(attestation.sign(key));
   }
 
