@@ -79,5 +79,9 @@ was already paid. It misses nothing, but blocks a payroll that changes its notat
 `till-outage.test.ts` had failed once because a replica's process was gone. Fourteen runs at load averages of 100 to 200 logged no warning, so the
 cause is unknown. A stopped process cannot exit by itself: the replica ended before the pause, or something killed it. The error now includes its log.
 
-The test sent the signal inside `fetch`, whose errors the SDK retries. It now awaits the signal, which distinguishes those two cases. One race remains: the transfer must
-reach zone 0 within 2.5 s of the pause, or the link is down and it is refused. An earlier payment warms that path.
+The test sent the signal inside `fetch`, whose errors the SDK retries. It now awaits the signal, which distinguishes those two cases. `nereid dev` now also prints a node's exit code, which tells a signal from a halt.
+Forty more pauses of a zone under payments ended no process.
+
+The test had a race too: the transfer had to reach zone 0 within 2.5 s of zone 1's pause, or it was refused with `link_down`. An injected delay of 8 s reproduced that.
+Now the watchtowers are paused first, and zone 1 only once zone 0 has committed the transfer. That alone still hung under the same delay: at 500 ms ledger blocks, zone 0
+reaches its 16 unreleased blocks in 8 s. With 2 s blocks it passes.

@@ -133,7 +133,7 @@ test('a till exits from its store alone, after its zone and the watchtowers are 
   }
   await credits.return();
   cluster.signalZone(1, 'SIGKILL');
-  for (const { name, pid } of cluster.nodes) if (name.startsWith('watchtower-')) process.kill(pid, 'SIGKILL');
+  cluster.signalWatchtowers('SIGKILL');
 
   const reopened = await nereid.openWallet({ key, zone: 1, store });
   await reopened.exit();

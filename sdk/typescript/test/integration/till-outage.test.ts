@@ -7,15 +7,16 @@ import { loadClient } from '../../src/node/index.js';
 import { TestCluster, waitUntil } from '../support/test-cluster.js';
 import { assertStatus, openWallet } from '../support/test-wallets.js';
 
-// The outage must not seal the zone.
-const cluster = await TestCluster.startDev('--challenge-window', '3600');
+// The outage must not seal the zone. Without watchtowers, a zone commits 16 blocks, one for each ledger
+// block: at this interval they outlast the invoice.
+const cluster = await TestCluster.startDev('--challenge-window', '3600', '--block-interval', '2s');
 after(() => cluster.stop());
 
 test('a till reports its lost connection, and marks and refunds a late credit', async () => {
   let pausesAtSubmission = false;
   const submissions = new EventEmitter();
   // The SDK would retry an error that `pausingFetch` throws, so the test awaits this too.
-  const pause = once(submissions, 'request').then(() => cluster.signalZone(1, 'SIGSTOP'));
+  const pause = once(submissions, 'request').then(() => cluster.signalWatchtowers('SIGSTOP'));
   const pausingFetch: Fetch = async (url, init) => {
     if (pausesAtSubmission && url.includes('/v1/transfers')) {
       submissions.emit('request');
@@ -25,11 +26,9 @@ test('a till reports its lost connection, and marks and refunds a late credit', 
   };
   const key = SigningKey.generate();
   const [payer, till] = await Promise.all([
-    openWallet(cluster, { fetch: pausingFetch, balance: 101n }),
+    openWallet(cluster, { fetch: pausingFetch, balance: 100n }),
     openWallet(cluster, { key, zone: 1, balance: 1n }),
   ]);
-  // Zone 0 refuses a transfer to a zone that has been silent for 2.5 s, so the path must be warm.
-  assertStatus(await payer.pay({ recipient: till.address, amount: 1n, reference: 'warm-up' }), 'final');
   const directClient = await loadClient(cluster.clientFile, { useGateways: false });
   const directTill = await directClient.openWallet({ key, zone: 1, store: new MemoryStore() });
   // As in React Native, a response has no stream.
@@ -41,7 +40,7 @@ test('a till reports its lost connection, and marks and refunds a late credit', 
   const streams = [till, directTill, pollingTill].map((wallet) => {
     const states: boolean[] = [];
     const credits = wallet.credits.stream({
-      from: 3n,
+      from: 2n,
       onConnectionChange: ({ isConnected }) => states.push(isConnected),
     });
     return { states, credits, nextCredit: credits.next() };
@@ -57,6 +56,13 @@ test('a till reports its lost connection, and marks and refunds a late credit', 
   pausesAtSubmission = true;
   const payment = payer.payInvoice(invoice.uri);
   assert.equal(await Promise.race([pause, payment]), undefined);
+  // Zone 0 commits the transfer while zone 1 still answers, but cannot release it without the watchtowers.
+  await waitUntil('a pending transfer in zone 0', async () => {
+    const metrics = await fetch(`${(await cluster.waitForLeader(0)).url}/metrics`);
+    return /^nereid_zone_pending_transfers\S* 1$/m.test(await metrics.text());
+  });
+  cluster.signalZone(1, 'SIGSTOP');
+  cluster.signalWatchtowers('SIGCONT');
   await waitForState(false);
   await waitUntil("the invoice's expiry", () => Date.now() > invoice.expiresAt);
   assert.deepEqual(

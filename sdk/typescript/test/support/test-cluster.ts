@@ -81,8 +81,7 @@ export class TestCluster {
         'dev',
         '--data-dir',
         'cluster',
-        '--block-interval',
-        '500ms',
+        ...(options.includes('--block-interval') ? [] : ['--block-interval', '500ms']),
         '--json',
         ...options,
       );
@@ -195,7 +194,18 @@ export class TestCluster {
   }
 
   signalZone(zone: number, signal: NodeJS.Signals): void {
-    for (const { name, pid, log } of this.listReplicas(zone)) {
+    this.#signalNodes(this.listReplicas(zone), signal);
+  }
+
+  signalWatchtowers(signal: NodeJS.Signals): void {
+    this.#signalNodes(
+      this.nodes.filter(({ name }) => name.startsWith('watchtower-')),
+      signal,
+    );
+  }
+
+  #signalNodes(nodes: readonly ClusterNode[], signal: NodeJS.Signals): void {
+    for (const { name, pid, log } of nodes) {
       try {
         process.kill(pid, signal);
       } catch (cause) {

@@ -219,7 +219,9 @@ public final class DevCommand implements Callable<Integer> {
       for (NodeId node : cluster.listProcesses()) {
         if (!cluster.isRunning(node) && !isStopping && reported.add(node)) {
           ClusterManifest.Node entry = cluster.getNode(node);
-          output.printProgress(entry.getProcessName() + " has exited; its log is " + entry.log());
+          output.printProgress(
+              "%s has exited with code %d; its log is %s"
+                  .formatted(entry.getProcessName(), cluster.getExitCode(node), entry.log()));
         }
       }
     }

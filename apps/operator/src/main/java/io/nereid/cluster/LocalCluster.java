@@ -159,6 +159,13 @@ public final class LocalCluster implements AutoCloseable {
         deployment.getNodeDirectory(NodeId.ofReplica(zone, 0)).getZoneKeyFile(zone, 0));
   }
 
+  /**
+   * Returns the exit code of a launched node that has ended: after a signal, 128 plus its number.
+   */
+  public int getExitCode(NodeId node) {
+    return getHandle(node).getExitCode();
+  }
+
   public List<NodeId> listNodes() {
     return List.copyOf(entries.keySet());
   }

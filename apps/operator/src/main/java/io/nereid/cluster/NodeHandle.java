@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class NodeHandle {
 
   private ClusterManifest.Node entry;
   private @Nullable ProcessHandle process;
+  private @Nullable Process child;
   private Duration earlierCpuTime = Duration.ZERO;
   private Duration currentCpuTime = Duration.ZERO;
 
@@ -41,6 +43,11 @@ final class NodeHandle {
     return process != null && process.isAlive();
   }
 
+  /** The process must have been started by this object, and must have ended. */
+  synchronized int getExitCode() {
+    return Objects.requireNonNull(child).onExit().join().exitValue();
+  }
+
   synchronized Process start() {
     if (isRunning()) {
       throw new ClusterException(
@@ -52,6 +59,7 @@ final class NodeHandle {
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(new File(entry.log())))
               .start();
+      child = started;
       process = started.toHandle();
       entry = entry.withPid(started.pid());
       earlierCpuTime = earlierCpuTime.plus(currentCpuTime);
