@@ -28,7 +28,7 @@ class InputTest {
           """
       "amount":"1250" | "amount":"0"       | amount is 0
       "amount":"1250" | "amount":"-5"      | amount is -5
-      "amount":"1250" | "amount":12.5      | transfer.terms.amount
+      "amount":"1250" | "amount":12.5      | transfer.terms.amount: the value is 12.5, expected an integer
       "amount":"1250" | "amount":"12.50"   | transfer.terms.amount
       "amount":"1250" | "amount":"9223372036854775808" | transfer.terms.amount
       "amount":"1250" | "amount":null      | transfer.terms.amount

@@ -18,6 +18,7 @@ import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.InvalidNullException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -110,6 +111,9 @@ public final class Json {
         || (failure instanceof MismatchedInputException
             && message.startsWith("Cannot map `null`"))) {
       return "a value is required, but it is missing or null";
+    } else if (failure instanceof InvalidFormatException invalid
+        && message.startsWith("Cannot coerce Floating-point")) {
+      return "the value is " + invalid.getValue() + ", expected an integer";
     } else if (failure instanceof UnrecognizedPropertyException unknown) {
       return "unknown field '" + unknown.getPropertyName() + "'";
     }
