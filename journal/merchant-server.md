@@ -94,3 +94,8 @@ Only the catch-up improved beyond the old range: its median is 1.6 times as high
 
 The first old run waited 8 s for the host's CPUs, and the others at most 2 s. Against the other two old runs, the new p50 is 2 to 4 ms higher and the CPU time about 8% higher.
 The invoice stage's extra commit may explain the latency, but was not measured alone. Refunds stayed near 110 ms, so the 1.2 s above did not recur.
+
+## An hour's backlog
+
+The first long run stopped at a backlog of 6 million, for lack of disk. With the network on tmpfs, 18 million ran: 44,948/s in 1,238 MiB on 8 cores, beside builds and tests.
+Backlogs of 200,000 and 6 million had peaked at 1,330 and 1,425 MiB, so memory does not depend on the backlog.

@@ -66,6 +66,14 @@ public final class ListenCommand implements Callable<Integer> {
   int concurrency;
 
   @Option(
+      names = "--batch-size",
+      paramLabel = "N",
+      defaultValue = "1",
+      description =
+          "Events in a request, up to 1000. Above 1 (default), the body is {\"events\": [...]}.")
+  int batchSize;
+
+  @Option(
       names = "--max-rejections",
       paramLabel = "N",
       description =
@@ -84,7 +92,8 @@ public final class ListenCommand implements Callable<Integer> {
     }
     ReadCredentials credentials = read.createCredentials(options);
     WebhookEndpoint endpoint =
-        new WebhookEndpoint(url, secret.loadOrCreate(options.getDirectory(), output), concurrency);
+        new WebhookEndpoint(
+            url, secret.loadOrCreate(options.getDirectory(), output), concurrency, batchSize);
 
     IssuedInvoices invoices = options.getDirectory().getIssuedInvoices();
     try (WalletDirectory.Lock lock =

@@ -15,6 +15,7 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.client.store.ReceivedCredits;
 import io.nereid.client.store.StoredCredits;
 import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.client.wallet.PaymentResult.Status;
@@ -30,6 +31,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
@@ -52,7 +54,7 @@ import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 class MerchantTest {
@@ -156,9 +158,17 @@ class MerchantTest {
         .isEqualTo(Long.toString(shop.getBalance()));
   }
 
+  /** When the transfers that are in flight at the power loss reach the zone. */
+  enum Arrival {
+    BEFORE_RESTART,
+    DURING_RESTART,
+    AFTER_PLAN,
+    NEVER
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void payoutsResumeAfterPowerLoss(boolean restartsWithTransfersInFlight) {
+  @EnumSource
+  void payoutsResumeAfterPowerLoss(Arrival arrival) {
     List<PayoutRow> rows =
         IntStream.range(0, 1_000)
             .mapToObj(i -> new PayoutRow(i + 2, new Payment(alice.getAddress(), 2, "row" + i)))
@@ -167,21 +177,40 @@ class MerchantTest {
     PayoutPlan firstPlan = shop.join(PayoutPlan.compute(shop.getCore(), rows, TIMEOUT));
     PayoutRun.start(shop.getCore(), rows, firstPlan, TIMEOUT, count -> finished[0] = count);
     simulation.runUntil(() -> finished[0] > 100, TIMEOUT);
+    if (arrival == Arrival.AFTER_PLAN || arrival == Arrival.NEVER) {
+      Duration delay = arrival == Arrival.NEVER ? Duration.ofDays(1) : Duration.ofMillis(500);
+      setRequestConditions(NetworkConditions.RELIABLE.withDelay(delay, delay));
+      simulation.runFor(Duration.ofMillis(100));
+    }
     shop.getHost().losePower();
-    simulation.runFor(Duration.ofSeconds(restartsWithTransfersInFlight ? 0 : 1));
+    setRequestConditions(NetworkConditions.RELIABLE);
+    simulation.runFor(Duration.ofSeconds(arrival == Arrival.BEFORE_RESTART ? 1 : 0));
     shop.getHost().start();
+    Balance stored = shop.getCore().getStoredBalance();
 
     PayoutPlan plan = shop.join(PayoutPlan.compute(shop.getCore(), rows, TIMEOUT));
+    long paidCount = plan.alreadyPaidCount();
+    if (arrival == Arrival.AFTER_PLAN) {
+      simulation.runFor(Duration.ofSeconds(1));
+      paidCount = (alice.getBalance() - 10_000) / 2;
+      assertThat(paidCount).isGreaterThan(plan.alreadyPaidCount());
+    } else if (arrival == Arrival.NEVER) {
+      assertThat(shop.getCore().listUnresolvedPayments()).isNotEmpty();
+    }
     List<PayoutRun.RowResult> results =
         shop.join(PayoutRun.start(shop.getCore(), rows, plan, TIMEOUT, _ -> {}));
 
     assertThat(plan.alreadyPaidCount()).isBetween(101, 999);
     assertThat(results).hasSize(1_000).allMatch(result -> result.status() == Status.FINAL);
-    assertThat(results)
-        .filteredOn(PayoutRun.RowResult::duplicate)
-        // A transfer in flight can commit after the plan's read.
-        .hasSizeBetween(
-            plan.alreadyPaidCount(), restartsWithTransfersInFlight ? 999 : plan.alreadyPaidCount());
+    long duplicateCount = results.stream().filter(PayoutRun.RowResult::duplicate).count();
+    assertThat(results.stream().limit(duplicateCount)).allMatch(PayoutRun.RowResult::duplicate);
+    // A transfer that both runs send belongs to either.
+    assertThat(duplicateCount)
+        .isBetween(
+            paidCount,
+            arrival == Arrival.DURING_RESTART
+                ? stored.sequence() + stored.inFlightCount()
+                : paidCount);
     assertThat(alice.getBalance()).isEqualTo(12_000);
 
     List<PayoutRow> edited =
@@ -192,6 +221,12 @@ class MerchantTest {
         .containsExactly(
             "line 2: reference 'row0' was already paid with 0.02 EUR, not 0.03 EUR",
             "the unpaid rows need 480.01 EUR, but the balance is 480.00 EUR");
+  }
+
+  private void setRequestConditions(NetworkConditions conditions) {
+    simulation
+        .listHosts()
+        .forEach(host -> simulation.getNetwork().setConditions(shop.getHost(), host, conditions));
   }
 
   @Test
@@ -263,6 +298,33 @@ class MerchantTest {
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(accepted).containsExactly(1L, 3L, 4L, 2L);
     assertThat(directory.openDirectory("dead-letters").listFiles()).isEmpty();
+  }
+
+  @Test
+  void batchedWebhooksPassARejectedEvent() {
+    List<List<Long>> accepted = new ArrayList<>();
+    startEndpoint(
+        request -> {
+          List<Long> sequences =
+              Json.MAPPER
+                  .readTree(request.body().array())
+                  .get("events")
+                  .valueStream()
+                  .map(event -> event.at("/data/sequence").asLong())
+                  .toList();
+          return !sequences.contains(2L) && accepted.add(sequences);
+        });
+    alice.joinAll(alice.startPayments(shop, "a", 7));
+    WebhookSecret secret = WebhookSecret.generate(simulation.getRandom());
+    Disk directory = shop.getHost().getDisk().openDirectory("listen");
+
+    createForwarder(new WebhookEndpoint(URI.create("http://merchant/hooks"), secret, 1, 4))
+        .run(directory, null);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(accepted).anyMatch(batch -> batch.size() > 1).allMatch(batch -> batch.size() <= 4);
+    assertThat(accepted.stream().flatMap(List::stream)).containsExactly(1L, 3L, 4L, 5L, 6L, 7L, 8L);
+    assertThat(directory.openDirectory("dead-letters").listFiles()).containsExactly("2");
   }
 
   @Test
