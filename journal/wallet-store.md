@@ -32,7 +32,7 @@ Of these, only the chosen design was built; the others were estimated. [SQLite](
 | Replay the log into a map | O(n) | Memory | 2.5 GB to read at a million payments. |
 | Sorted runs with merges | O(log n) | O(log² n) reads | A second format, compaction, and recovery between two files. |
 | Hash chains in the log, 16,384 buckets | O(1) | n / 16,384 reads | Linear: about 600 reads at ten million. |
-| A hash trie in the log (`KeyValueLog`) | O(1) | About log2(n) / 2 reads | About 250 bytes of pointers per entry, and no space is reclaimed. |
+| A hash trie in the log (`KeyValueLog`) | O(1) | About log2(n) / 2 reads | About 250 bytes of pointers per entry, and it needs [compaction](#compaction). |
 
 With the trie, the index is the log, so they cannot disagree, and every read is checksummed. A commit
 record makes the changes of one event-loop task atomic. A checkpoint every 256 KiB, one at a time, bounds the replay.
@@ -63,6 +63,43 @@ a native library in a 12 MB jar, and the SDK has 0.3 MB to spare. SQLite for the
 The simulator also could not cut SQLite's power at each disk operation.
 
 SQLite still needs 2.1 KB a payment against 2.8 KB, so most of the store is the receipts themselves, and reclaiming the trie's garbage would save about a quarter.
+
+### SQLite without a native library
+
+`io.roastedroot:sqlite4j` 3.50.4.1 is SQLite compiled through WebAssembly to bytecode, in 1.6 MB with its dependencies. It ran behind the same prototype, with one connection.
+The stores alternated on 8 cores that also ran the cluster.
+
+| Command | Trie | Native SQLite | sqlite4j |
+| --- | --- | --- | --- |
+| Three payouts of 100,000 rows, in s | 8.8, 9.7, 12.3 | 11.2, 12.2, 17.0 | 21.9, 27.0, 29.8, each from an empty store |
+| Their CPU time, in s | 13.9, 15.7, 19.3 | 17.7, 19.0, 26.5 | 32.8, 40.2, 45.7 |
+| Their reruns, in s | 6.2, 4.7, 4.4 | 4.5, 3.7, 3.9 | |
+| `pay` from a new wallet, in s | 0.96, 0.78, 0.62 | 0.84, 0.85, 0.68 | 1.08, 0.89, 0.75 |
+| The store afterwards | 710 MiB | 596 MiB | 0 bytes |
+
+| Design | Verdict |
+| --- | --- |
+| sqlite4j | Rejected. Its driver copies the database into an in-memory file system, so commits never reach the disk: the reopened wallet showed a balance of 0. |
+| Its bytecode on a file layer of our own | Not built. Payouts take 2.4 to 2.8 times as long before any sync, and durability would again be hand-written. |
+| Native SQLite in a separate module | Rejected. No program can pay without a store, so each would need a native library and 22 MB. Payouts take 26 to 38% longer, the store is twice the compacted trie, its pages have no checksums, and the simulator could only test a substitute. |
+| The trie with compaction | Chosen. |
+
+## Compaction
+
+A pass appends the live entries of the log's prefix again, and a commit advances the start position. So it needs no second file and no recovery of its own.
+It drops confirmed transfers, and deflates about 32 KiB of values together. Deleting old receipts was rejected on paper: a repeated payment would then need the archive.
+
+| 300,000 payments | Before | After |
+| --- | --- | --- |
+| The store | 744 MB | 309 MB, in 17 s, after three runs that got SIGKILL |
+| Reruns of 100,000 rows, with identical result files | 5.6, 5.4, 5.8 s | 6.3, 7.0, 7.3 s |
+
+- `compact` first only finished the current pass, which had started when the store was small. It left 671 MB.
+- Each pass first waited 5 s, so a small, busy store outgrew its test's bound. Now only a newly opened store waits.
+- With background steps during payouts, those took 9.3, 9.5 and 13.9 s against 8.8, 9.7 and 12.3 s. The merchant server's refunds had a p99 of 229, 315 and 169 ms
+  against 390, 158 and 161 ms, on 8 cores with the network, which ranks nothing. A pass cannot keep up with a payout anyway, so it now pauses.
+
+Simulated wallets use 16 KiB segments: 40 seeds ran 163 passes. `KeyValueLogTest` stops a pass at every disk operation.
 
 ## Expiry uses the zone's clock
 

@@ -295,6 +295,7 @@ class WalletCommandsIT {
     assertThat(runCommand(0, "wallet watch -w @shop --from 1 --count 1").get("late").asBoolean())
         .isTrue();
 
+    assertThat(runCommand(0, "wallet compact -w @tablet").get("store_bytes").asLong()).isPositive();
     Files.writeString(directory.resolve("passphrase"), "correct horse");
     runCommand(0, "wallet passphrase -w @tablet --new-passphrase-file @passphrase");
     runCommand(1, "wallet balance -w @tablet");

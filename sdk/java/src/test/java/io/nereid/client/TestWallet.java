@@ -24,6 +24,9 @@ import java.util.stream.IntStream;
 public final class TestWallet implements Connection {
   public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** Small, so that the tests run on compacted stores. */
+  private static final int SEGMENT_BYTES = 16 << 10;
+
   private final SimulatedCluster cluster;
   private final int zone;
   private final SigningKey key;
@@ -61,7 +64,8 @@ public final class TestWallet implements Connection {
                       cluster.getGenesis(),
                       cluster.getTopology());
               wallet =
-                  new AsyncWallet(network, started.getDisk().openDirectory("store"), zone, key);
+                  new AsyncWallet(
+                      network, started.getDisk().openDirectory("store"), zone, key, SEGMENT_BYTES);
             });
     simulation
         .getNetwork()

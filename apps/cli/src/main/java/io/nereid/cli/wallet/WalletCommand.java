@@ -38,6 +38,7 @@ public final class WalletCommand {
     factories.put("delegate", () -> new DelegateCommand());
     factories.put("revoke", () -> new RevokeCommand());
     factories.put("passphrase", () -> new PassphraseCommand());
+    factories.put("compact", () -> new CompactCommand());
     factories.put("export", () -> new ExportCommand());
     factories.put("restore", () -> new RestoreCommand());
     factories.put("exit", () -> new ExitCommand());

@@ -257,11 +257,16 @@ public final class RecordLog implements AutoCloseable {
    * The last segment always stays.
    */
   public void deleteBefore(long position) {
+    deleteBefore(position, () -> {});
+  }
+
+  /** Like {@link #deleteBefore(long)}, and then runs {@code callback} on the event loop. */
+  public void deleteBefore(long position, Runnable callback) {
     synchronized (this) {
       checkRange("position", position, 0, endPosition);
       retainedPosition = Math.max(retainedPosition, position);
     }
-    flush(() -> loop.runBlocking(() -> segments.deleteBefore(position), () -> {}));
+    flush(() -> loop.runBlocking(() -> segments.deleteBefore(position), callback));
   }
 
   /**

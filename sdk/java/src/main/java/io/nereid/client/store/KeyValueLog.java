@@ -10,12 +10,18 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.RecordLog;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +31,19 @@ import org.jspecify.annotations.Nullable;
  * points to the newest earlier entry whose key first differs at that bit. A lookup starts at the
  * newest entry and follows about log2(n) / 2 pointers. So opening reads only the records after the
  * last checkpoint, and no second file can disagree with the log (journal/wallet-store.md).
+ *
+ * <p>Compaction appends the live entries of the log's prefix again, compressed, and advances the
+ * start position. A pointer names the newest entry of a subtree, so one below the start position
+ * means that the subtree is empty.
  */
 public final class KeyValueLog implements AutoCloseable {
+  public static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
+
+  private static final int PREFIX_BYTES = 64 << 10;
+
+  /** The window of Deflate. */
+  private static final int PACK_BYTES = 32 << 10;
+
   private static final int CHECKPOINT_INTERVAL_BYTES = 256 << 10;
 
   /** About 75 MB: the references of as many payments, and the upper levels of a larger trie. */
@@ -55,6 +72,10 @@ public final class KeyValueLog implements AutoCloseable {
     public static TrieKey ofSequence(int table, long sequence) {
       return new TrieKey(new Hash(Integer.toUnsignedLong(table), sequence, 0, 0));
     }
+
+    boolean isSequenceAtMost(int table, long maxSequence) {
+      return bits.word0() == Integer.toUnsignedLong(table) && bits.word1() <= maxSequence;
+    }
   }
 
   sealed interface LogRecord {}
@@ -62,9 +83,32 @@ public final class KeyValueLog implements AutoCloseable {
   @Variant(1)
   record Put(Node node, Bytes value) implements LogRecord {}
 
-  /** Makes the entries that are reachable from {@code rootPosition} visible after a restart. */
+  /** The first release's commit, which is only read. */
   @Variant(2)
   record Commit(@Nullable Long rootPosition) implements LogRecord {}
+
+  /** Makes the entries that are reachable from {@code rootPosition} visible after a restart. */
+  @Variant(3)
+  record CompactedCommit(@Nullable Long rootPosition, Compaction compaction) implements LogRecord {}
+
+  /** The {@link ValuePacks} values of the {@link PackedPut} records that directly follow. */
+  @Variant(4)
+  record Pack(Bytes compressedValues) implements LogRecord {}
+
+  @Variant(5)
+  record PackedPut(Node node, long packPosition, int valueIndex) implements LogRecord {}
+
+  /**
+   * The state of the current or the last pass.
+   *
+   * @param startPosition no record below it is read again
+   * @param endPosition the pass ends when {@code startPosition} reaches it
+   * @param writtenBytes what the pass has appended
+   */
+  record Compaction(long startPosition, long endPosition, long writtenBytes) {}
+
+  /** The live entries between the start position and {@code endPosition}, in log order. */
+  record Prefix(Map<Hash, Bytes> entries, long endPosition) {}
 
   /** {@code branches} are sorted by bit index. */
   record Node(Hash keyBits, List<Branch> branches) {}
@@ -76,45 +120,179 @@ public final class KeyValueLog implements AutoCloseable {
   private final AtomicFile checkpointFile;
   private final TrieNodeCache namedNodes = new TrieNodeCache(MAX_CACHED_NAMED_NODES);
   private final TrieNodeCache sequenceNodes = new TrieNodeCache(MAX_CACHED_SEQUENCE_NODES);
+  private final int segmentBytes;
+  private final Deque<Runnable> checkpointCallbacks = new ArrayDeque<>();
   private long rootPosition = NO_POSITION;
+  private Compaction compaction = new Compaction(0, 0, 0);
   private boolean dirty;
+  private long commitPosition;
+  private long committedStartPosition;
   private long checkpointPosition;
-  private boolean checkpointInProgress;
+  private long cachedPackPosition = NO_POSITION;
+  private List<Bytes> cachedPack = List.of();
 
-  /** Opens or creates the map in {@code directory}, as of its last durable commit. */
-  public KeyValueLog(EventLoop loop, Disk directory) {
+  /**
+   * Opens or creates the map in {@code directory}, as of its last durable commit.
+   *
+   * @param segmentBytes the size of the log's files, which compaction deletes whole
+   */
+  public KeyValueLog(EventLoop loop, Disk directory, int segmentBytes) {
     this.loop = loop;
-    this.log = RecordLog.open(loop, directory.openDirectory("log"));
+    this.segmentBytes = segmentBytes;
+    this.log = RecordLog.open(loop, directory.openDirectory("log"), segmentBytes);
     this.checkpointFile = new AtomicFile(directory, "checkpoint");
     this.checkpointPosition = checkpointFile.read().map(CHECKPOINT_CODEC::decode).orElse(0L);
     log.replay(
-        checkpointPosition,
-        (unused, bytes) -> {
-          if (RECORD_CODEC.decode(bytes) instanceof Commit commit) {
-            rootPosition = Objects.requireNonNullElse(commit.rootPosition, NO_POSITION);
+        Math.max(checkpointPosition, log.getStartPosition()),
+        (position, bytes) -> {
+          LogRecord record = RECORD_CODEC.decode(bytes);
+          if (record instanceof Commit commit) {
+            applyCommit(position, new CompactedCommit(commit.rootPosition, compaction));
+          } else if (record instanceof CompactedCommit commit) {
+            applyCommit(position, commit);
           }
         });
+    if (log.getStartPosition() > compaction.startPosition) {
+      log.close();
+      throw new CorruptDataException(
+          directory + "/log lacks the segment with position " + compaction.startPosition);
+    }
   }
 
   public <T> @Nullable T get(TrieKey key, Class<T> type) {
-    Hash keyBits = key.bits;
-    for (long position = rootPosition; position != NO_POSITION; ) {
-      TrieNode node = getNode(position);
-      int bitIndex = node.findFirstDifference(keyBits);
-      if (bitIndex == KEY_BITS) {
-        return Codec.of(type).decode(readEntry(position).value.array());
-      }
-      position = node.findBranch(bitIndex);
-    }
-    return null;
+    long position = findPosition(key.bits);
+    return position == NO_POSITION
+        ? null
+        : Codec.of(type).decode(readValue(readRecord(position)).array());
   }
 
   /** Sets {@code key} at once for readers, and on disk with the next {@link #commit}. */
   public <T> void put(TrieKey key, Class<T> type, T value) {
-    Hash keyBits = key.bits;
+    Node node = createNode(key.bits);
+    appendEntry(node, new Put(node, new Bytes(Codec.of(type).encode(value))));
+  }
+
+  /** Runs {@code callback} once every earlier {@link #put} is durable. All survive, or none. */
+  public void commit(Runnable callback) {
+    if (dirty) {
+      dirty = false;
+      CompactedCommit commit =
+          new CompactedCommit(rootPosition == NO_POSITION ? null : rootPosition, compaction);
+      applyCommit(log.append(RECORD_CODEC.encode(commit)), commit);
+      if (checkpointCallbacks.isEmpty()
+          && commitPosition - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
+        writeCheckpoint(() -> {});
+      }
+    }
+    log.flush(callback);
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  long getSizeBytes() {
+    return log.getEndPosition() - log.getStartPosition();
+  }
+
+  boolean hasSeveralSegments() {
+    return log.listSegmentStarts().size() > 1;
+  }
+
+  boolean isCompacting() {
+    return compaction.startPosition < compaction.endPosition;
+  }
+
+  boolean isCompactionDue() {
+    return isCompacting()
+        || log.getEndPosition() - compaction.startPosition
+            >= 2 * Math.max(segmentBytes, compaction.writtenBytes);
+  }
+
+  /** Starts a pass over the whole log, which replaces any current one. */
+  void startPass() {
+    compaction = new Compaction(compaction.startPosition, log.getEndPosition(), 0);
+  }
+
+  /** Reads the input of one compaction step, and changes nothing. */
+  Prefix readPrefix(Predicate<TrieKey> isObsolete) {
+    Map<Hash, Bytes> entries = new LinkedHashMap<>();
+    long position = compaction.startPosition;
+    long valueBytes = 0;
+    while (position < compaction.endPosition) {
+      byte[] bytes = log.read(position);
+      LogRecord record = RECORD_CODEC.decode(bytes);
+      boolean isFull =
+          valueBytes >= PACK_BYTES || position - compaction.startPosition >= PREFIX_BYTES;
+      // The start position must never separate a pack from its entries.
+      if (isFull && !(record instanceof PackedPut)) {
+        break;
+      }
+      Node node = findNode(record);
+      if (node != null
+          && !isObsolete.test(new TrieKey(node.keyBits))
+          && findPosition(node.keyBits) == position) {
+        Bytes value = readValue(record);
+        entries.put(node.keyBits, value);
+        valueBytes += value.size();
+      }
+      position = RecordLog.getNextPosition(position, bytes);
+    }
+    return new Prefix(entries, position);
+  }
+
+  /** Appends {@code prefix}, which was read in this task. The next commit makes that durable. */
+  void movePrefix(Prefix prefix) {
+    long packPosition = log.getEndPosition();
+    if (!prefix.entries.isEmpty()) {
+      Bytes values = ValuePacks.compressValues(List.copyOf(prefix.entries.values()));
+      log.append(RECORD_CODEC.encode(new Pack(values)));
+    }
+    int valueIndex = 0;
+    for (Hash keyBits : prefix.entries.keySet()) {
+      Node node = createNode(keyBits);
+      appendEntry(node, new PackedPut(node, packPosition, valueIndex++));
+    }
+    long writtenBytes = compaction.writtenBytes + log.getEndPosition() - packPosition;
+    compaction = new Compaction(prefix.endPosition, compaction.endPosition, writtenBytes);
+    dirty = true;
+  }
+
+  /**
+   * Runs {@code callback} once the last commit is the checkpoint and the segments below its start
+   * position are deleted. One runs at a time, since its syncs compete with those of the log.
+   */
+  void writeCheckpoint(Runnable callback) {
+    checkpointCallbacks.add(callback);
+    if (checkpointCallbacks.size() == 1) {
+      startCheckpoint();
+    }
+  }
+
+  private void applyCommit(long position, CompactedCommit commit) {
+    commitPosition = position;
+    rootPosition = Objects.requireNonNullElse(commit.rootPosition, NO_POSITION);
+    compaction = commit.compaction;
+    committedStartPosition = compaction.startPosition;
+  }
+
+  private long findPosition(Hash keyBits) {
+    for (long position = rootPosition; position >= compaction.startPosition; ) {
+      TrieNode node = getNode(position);
+      int bitIndex = node.findFirstDifference(keyBits);
+      if (bitIndex == KEY_BITS) {
+        return position;
+      }
+      position = node.findBranch(bitIndex);
+    }
+    return NO_POSITION;
+  }
+
+  private Node createNode(Hash keyBits) {
     List<Branch> branches = new ArrayList<>();
     int firstUnvisitedBit = 0;
-    for (long position = rootPosition; position != NO_POSITION; ) {
+    for (long position = rootPosition; position >= compaction.startPosition; ) {
       TrieNode node = getNode(position);
       int bitIndex = node.findFirstDifference(keyBits);
       for (int i = 0; i < node.getBranchCount() && node.getBitIndex(i) < bitIndex; i++) {
@@ -128,40 +306,32 @@ public final class KeyValueLog implements AutoCloseable {
       firstUnvisitedBit = bitIndex + 1;
       position = node.findBranch(bitIndex);
     }
-    Node node = new Node(keyBits, branches);
-    long position =
-        log.append(RECORD_CODEC.encode(new Put(node, new Bytes(Codec.of(type).encode(value)))));
-    cacheNode(position, node);
-    rootPosition = position;
+    return new Node(keyBits, branches);
+  }
+
+  private void appendEntry(Node node, LogRecord entry) {
+    rootPosition = log.append(RECORD_CODEC.encode(entry));
+    cacheNode(rootPosition, node);
     dirty = true;
   }
 
-  /** Runs {@code callback} once every earlier {@link #put} is durable. All survive, or none. */
-  public void commit(Runnable callback) {
-    if (dirty) {
-      dirty = false;
-      long position = log.append(RECORD_CODEC.encode(new Commit(rootPosition)));
-      if (!checkpointInProgress && position - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
-        startCheckpoint(position);
-      }
-    }
-    log.flush(callback);
-  }
-
-  @Override
-  public void close() {
-    log.close();
-  }
-
-  /** One runs at a time, since its two syncs compete with those of the log. */
-  private void startCheckpoint(long commitPosition) {
-    checkpointInProgress = true;
+  private void startCheckpoint() {
     checkpointPosition = commitPosition;
+    byte[] checkpoint = CHECKPOINT_CODEC.encode(commitPosition);
+    long startPosition = committedStartPosition;
     log.flush(
         () ->
             loop.runBlocking(
-                () -> checkpointFile.write(CHECKPOINT_CODEC.encode(commitPosition)),
-                () -> checkpointInProgress = false));
+                () -> checkpointFile.write(checkpoint),
+                () -> log.deleteBefore(startPosition, this::finishCheckpoint)));
+  }
+
+  private void finishCheckpoint() {
+    Runnable callback = checkpointCallbacks.remove();
+    if (!checkpointCallbacks.isEmpty()) {
+      startCheckpoint();
+    }
+    callback.run();
   }
 
   private TrieNode getNode(long position) {
@@ -169,7 +339,9 @@ public final class KeyValueLog implements AutoCloseable {
     if (node == null) {
       node = namedNodes.findNode(position);
     }
-    return node != null ? node : cacheNode(position, readEntry(position).node);
+    return node != null
+        ? node
+        : cacheNode(position, Objects.requireNonNull(findNode(readRecord(position))));
   }
 
   private TrieNode cacheNode(long position, Node node) {
@@ -178,7 +350,26 @@ public final class KeyValueLog implements AutoCloseable {
     return cached;
   }
 
-  private Put readEntry(long position) {
-    return (Put) RECORD_CODEC.decode(log.read(position));
+  private LogRecord readRecord(long position) {
+    return RECORD_CODEC.decode(log.read(position));
+  }
+
+  private static @Nullable Node findNode(LogRecord record) {
+    if (record instanceof PackedPut packed) {
+      return packed.node;
+    }
+    return record instanceof Put put ? put.node : null;
+  }
+
+  private Bytes readValue(LogRecord entry) {
+    if (!(entry instanceof PackedPut packed)) {
+      return ((Put) entry).value;
+    }
+    if (packed.packPosition != cachedPackPosition) {
+      Pack pack = (Pack) readRecord(packed.packPosition);
+      cachedPack = ValuePacks.decompressValues(pack.compressedValues);
+      cachedPackPosition = packed.packPosition;
+    }
+    return cachedPack.get(packed.valueIndex);
   }
 }

@@ -79,6 +79,7 @@ public final class WalletStore implements AutoCloseable {
 
   private final EventLoop loop;
   private final KeyValueLog log;
+  private final Compactor compactor;
   private final Address address;
   private final Hash initialStateHash;
   private final PaymentIndex index;
@@ -100,10 +101,13 @@ public final class WalletStore implements AutoCloseable {
   private @Nullable StateEvidence confirmedState;
 
   /** Opens or creates the store of {@code address}. The transfers in flight become orphans. */
-  public WalletStore(NetworkClient network, Disk directory, Address address) {
+  public WalletStore(NetworkClient network, Disk directory, int segmentBytes, Address address) {
     Hash networkId = network.getNetworkId();
     this.loop = network.getLoop();
-    this.log = new KeyValueLog(loop, directory);
+    this.log = new KeyValueLog(loop, directory, segmentBytes);
+    this.compactor =
+        new Compactor(
+            loop, log, key -> key.isSequenceAtMost(SIGNED_TABLE, confirmedSequence), this::commit);
     this.address = address;
     this.initialStateHash = Transfer.computeInitialStateHash(networkId, address);
     int version = Objects.requireNonNullElse(log.get(VERSION_KEY, Integer.class), 1);
@@ -350,6 +354,11 @@ public final class WalletStore implements AutoCloseable {
     return durable;
   }
 
+  /** Compacts the whole log, and returns its size in bytes. */
+  public CompletableFuture<Long> compactLog() {
+    return compactor.runFullPass().thenApply(unused -> log.getSizeBytes());
+  }
+
   @Override
   public void close() {
     log.close();
@@ -420,5 +429,6 @@ public final class WalletStore implements AutoCloseable {
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();
     log.commit(() -> callbacks.forEach(Runnable::run));
+    compactor.schedulePass();
   }
 }

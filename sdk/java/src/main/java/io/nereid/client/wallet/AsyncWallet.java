@@ -9,6 +9,7 @@ import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.SealMonitor;
+import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
@@ -65,9 +66,15 @@ public final class AsyncWallet implements AutoCloseable {
    * nothing.
    */
   public AsyncWallet(NetworkClient network, Disk directory, int zone, SigningKey key) {
+    this(network, directory, zone, key, KeyValueLog.DEFAULT_SEGMENT_BYTES);
+  }
+
+  /** Also sets the size of the store's files. Compaction starts at twice {@code segmentBytes}. */
+  public AsyncWallet(
+      NetworkClient network, Disk directory, int zone, SigningKey key, int segmentBytes) {
     this.network = network;
     this.owner = ReadCredentials.ofOwner(network.requireZone(zone), key);
-    this.context = WalletContext.open(network, directory, owner);
+    this.context = WalletContext.open(network, directory, segmentBytes, owner);
     this.store = context.store();
     this.refresher = context.refresher();
     this.payments = new PaymentQueue(context);
@@ -345,6 +352,13 @@ public final class AsyncWallet implements AutoCloseable {
    */
   public CompletableFuture<ExitResult> exit(Duration timeout) {
     return ledgerOperations.exit(createDeadline(timeout));
+  }
+
+  /**
+   * Shrinks the store now, and returns its size in bytes. An open wallet also does so gradually.
+   */
+  public CompletableFuture<Long> compactStore() {
+    return store.compactLog();
   }
 
   public CompletableFuture<Optional<ExitView>> getExitStatus(Duration timeout) {

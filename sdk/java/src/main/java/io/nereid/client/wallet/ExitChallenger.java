@@ -7,6 +7,7 @@ import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.Compactor;
 import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.api.ErrorCode;
@@ -55,6 +56,7 @@ public final class ExitChallenger implements AutoCloseable {
   private final ChannelReader watchtowerReader;
 
   private final KeyValueLog store;
+  private final Compactor compactor;
 
   private final List<Long> exitCounts;
   private final Set<Address> stalePayers;
@@ -71,7 +73,8 @@ public final class ExitChallenger implements AutoCloseable {
         network.createStaleReader(
             credentials, network.getWatchtowers(credentials.channel().zone()));
 
-    this.store = new KeyValueLog(loop, directory);
+    this.store = new KeyValueLog(loop, directory, KeyValueLog.DEFAULT_SEGMENT_BYTES);
+    this.compactor = new Compactor(loop, store, unused -> false, this::commit);
 
     Progress progress =
         Objects.requireNonNullElse(
@@ -236,6 +239,12 @@ public final class ExitChallenger implements AutoCloseable {
   }
 
   private CompletableFuture<Void> commit() {
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    commit(() -> durable.complete(null));
+    return durable;
+  }
+
+  private void commit(Runnable callback) {
     if (changed) {
       changed = false;
       store.put(
@@ -243,8 +252,7 @@ public final class ExitChallenger implements AutoCloseable {
           Progress.class,
           new Progress(creditSequence, exitCounts, List.copyOf(stalePayers)));
     }
-    CompletableFuture<Void> durable = new CompletableFuture<>();
-    store.commit(() -> durable.complete(null));
-    return durable;
+    store.commit(callback);
+    compactor.schedulePass();
   }
 }

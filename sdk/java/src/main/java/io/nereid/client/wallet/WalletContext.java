@@ -19,9 +19,10 @@ record WalletContext(
     HistoryIndexer watchtowerHistory,
     OtherChannels otherChannels,
     ChannelRefresher refresher) {
-  static WalletContext open(NetworkClient network, Disk directory, ReadCredentials owner) {
+  static WalletContext open(
+      NetworkClient network, Disk directory, int segmentBytes, ReadCredentials owner) {
     EventLoop loop = network.getLoop();
-    WalletStore store = new WalletStore(network, directory, owner.channel());
+    WalletStore store = new WalletStore(network, directory, segmentBytes, owner.channel());
     ZoneClock clock = new ZoneClock(loop);
     ChannelReader watchtowers = network.createWatchtowerReader(owner);
     HistoryIndexer zoneHistory = new HistoryIndexer(loop, network.createReader(owner), store);

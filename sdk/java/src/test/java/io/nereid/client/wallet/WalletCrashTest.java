@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +61,26 @@ class WalletCrashTest {
       checkRecovery(started, "time" + step + "-");
     }
     assertThat(expectedPaymentCount).isGreaterThan(10 * PAYMENT_COUNT);
+  }
+
+  @Test
+  void compactionKeepsReceiptsAndTransfersInFlight() {
+    List<PaymentResult> paid = alice.joinAll(alice.startPayments(shop, "paid", 200));
+    simulation.getNetwork().isolate(alice.getHost());
+    alice.startPayments(shop, "unsent", PAYMENT_COUNT);
+    simulation.runFor(Duration.ofMillis(100));
+    long initialBytes = alice.getHost().getDrive().getUsedBytes();
+
+    alice.join(alice.getCore().compactStore());
+    alice.getHost().losePower();
+    alice.getHost().start();
+
+    assertThat(alice.getHost().getDrive().getUsedBytes()).isLessThan(initialBytes / 2);
+    assertThat(alice.getCore().listUnresolvedPayments()).hasSize(PAYMENT_COUNT);
+    assertThat(alice.joinAll(alice.startPayments(shop, "paid", 200)))
+        .allMatch(PaymentResult::duplicate)
+        .map(result -> result.toReceipt().orElseThrow())
+        .isEqualTo(paid.stream().map(result -> result.toReceipt().orElseThrow()).toList());
   }
 
   private void checkRecovery(List<CompletableFuture<PaymentResult>> started, String prefix) {

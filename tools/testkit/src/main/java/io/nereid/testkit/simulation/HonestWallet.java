@@ -36,6 +36,9 @@ final class HonestWallet {
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(400);
 
+  /** Small, so that faults interrupt compactions. */
+  private static final int SEGMENT_BYTES = 16 << 10;
+
   private final RunContext context;
   private final ReadCredentials owner;
   private final Host host;
@@ -155,7 +158,11 @@ final class HonestWallet {
     wallet = null;
     AsyncWallet opened =
         new AsyncWallet(
-            context.createClient(started), started.getDisk(), owner.channel().zone(), owner.key());
+            context.createClient(started),
+            started.getDisk(),
+            owner.channel().zone(),
+            owner.key(),
+            SEGMENT_BYTES);
     wallet = opened;
     openPayments.forEach(payment -> requestPayment(opened, payment));
     if (isExiting) {
