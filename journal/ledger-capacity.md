@@ -22,9 +22,31 @@ Each run was stopped abruptly after its last block. The machine was a shared 32-
 
 The snapshot took 1.8 GB, and the log about 9 GB. The longest gap between two blocks was 875 ms and 362 ms.
 
-A later run used a real process with signature checks and HTTP, and peaked at 3.33 GiB. [The ledger's page](../docs/ledger.md#capacity) has its figures.
+A later run used a real process with signature checks and HTTP, and peaked at 3.33 GiB. It took 5,332 blocks, 1.7 GiB of snapshot and 8.6 GiB of log. With a load average
+of 300, it restarted in 19.4, 20.6 and 22.2 s at a raised scheduling priority, and in 202 s at the normal one. That run was not repeated after the next change.
 
-Withdrawals and their known debits still live in ordinary maps, and grow with each withdrawal.
+## Withdrawals and exits
+
+These stayed in ordinary maps. `CapacityBenchmark`, with 310,000 channels:
+
+| Bytes of heap | Maps | Packed |
+| --- | --- | --- |
+| A channel and its first deposit | 91 | 99 |
+| A withdrawal | 278 | 5.6 |
+| A paid exit, with its owner's ledger account | 653 | 56 |
+
+| Option | Result |
+| --- | --- |
+| Forget paid exits and old withdrawals | Rejected on paper. A later credit raises a paid exit, and the fallback subtracts every withdrawal after a stale state. |
+| Fixed-width rows, as for deposits | Rejected on paper. An exit with three observations would take about 280 bytes, or 3.2 GiB in all. |
+| Varints in pages of 32 records, with each key stored once | Chosen. A write replaces its page, so a snapshot still copies nothing. |
+
+The hash index now grows by a third instead of doubling. The bitmap of unpaid exits is in the snapshot, since a restart used to value every exit again.
+
+A deposit became slower, 7.7 µs against 2.9 in one pair of small runs on a loaded machine, and a withdrawal 16 against 10. Snapshots are therefore about five times as frequent for a large state,
+which keeps the replay short. [The ledger's page](../docs/ledger.md#capacity) has the full-size run.
+
+Memory still grows without a bound. If 400,000 merchants withdrew daily, they would add 750 MiB a year, and the tables would have to move to disk.
 
 ## Files
 
