@@ -140,3 +140,21 @@ So `wallet pay` is no faster than before. It loads 4,400 classes, and its time i
 initialization of picocli, Jackson, BouncyCastle and Netty. A program that pays often should use an SDK.
 
 The commands' own archives have since been replaced by the one above.
+
+### Support lookups
+
+`nereid support` took 3 to 6 s at a load average near 100, against a target of 1 s. The launcher had not given it, or `operator`, the client options, so both
+loaded the native signature library and ran the optimizing compiler. The rest was the libraries' initialization, one after the other; the requests themselves took tens of milliseconds.
+
+Medians of five alternating runs against `dev --tls`, on 5 cores of a machine with a load average of 30 to 46:
+
+| Command | Change | Wall time | CPU time |
+| --- | --- | --- | --- |
+| `support ID` | None | 1.58 s | 3.60 s |
+| | The client options | 1.26 s | 1.91 s |
+| | That, `LibraryPreloader`, and a lookup over TLS in the training run | 0.87 s | 1.85 s |
+| `wallet balance` | None; then the last two changes | 1.07 s; 0.75 s | 1.60 s; 1.65 s |
+| `operator restart --dry-run` | None; then all | 1.36 s; 0.87 s | 2.94 s; 1.90 s |
+
+Loading on other threads had shown no gain above, when the machine had no idle core. In other runs, the JDK's TLS instead of BoringSSL was slower, 1.08 s against 0.98 s. An ahead-of-time
+cache trained on this very command took 1.06 s without the launcher's 0.08 s, against 1.31 s with it. It would add 10 s and 48 MB to each installation, and was rejected.

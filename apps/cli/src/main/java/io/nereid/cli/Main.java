@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,14 +24,19 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    CompletableFuture<?> libraries = LibraryPreloader.startLoading(arguments);
+    CommandLine commandLine = createCommandLine(arguments);
+    libraries.join();
+    System.exit(commandLine.execute(arguments));
   }
 
   /** Returns the parser for {@code arguments}, with only the subcommand that they name, if any. */
   public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(CommandSpec.forAnnotatedObject(new Main()));
     Map<String, Supplier<Object>> subcommands = Subcommands.listFactories(arguments);
-    if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
+    if (arguments.length > 0
+        && (subcommands.containsKey(arguments[0])
+            || List.of(arguments).equals(List.of("--version")))) {
       subcommands.keySet().retainAll(List.of(arguments[0]));
     }
     subcommands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));

@@ -27,7 +27,8 @@ public final class TrainingRun {
           System.err.println(failure);
           Runtime.getRuntime().halt(1);
         });
-    ClusterOptions options = ClusterOptions.ofZones(1).withBlockInterval(BLOCK_INTERVAL);
+    ClusterOptions options =
+        ClusterOptions.ofZones(1).withBlockInterval(BLOCK_INTERVAL).withTls(true);
     Deployment deployment =
         Deployment.create(directory, options.createSpec(), Placement.Isolation.SHARED_HOST);
     ClientConfig network = deployment.readNetwork();
@@ -51,6 +52,11 @@ public final class TrainingRun {
     runCommand("wallet", "balance", "-w", payee.path(), "--json");
     runCommand("wallet", "history", "-w", payee.path());
     runCommand("audit", "--cluster", directory);
+    Path supportKey = directory.resolve("support.key");
+    runCommand(
+        "operator", "grant-support", "training", "--output", supportKey, "--deployment", directory);
+    runCommand(
+        "support", payee.readKeyFile().address(), "--key", supportKey, "--cluster", directory);
     System.exit(0);
   }
 
