@@ -24,6 +24,7 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
   public static final int ZONE_COUNT = 2;
   static final int SIZE_RATIO = 10;
   static final int PAGE_SIZE = 100;
+  static final int SUMMARY_DAYS = 365;
 
   /** How many entries of the sparse channel are spread evenly over the long chain's blocks. */
   private static final int SPREAD_ENTRY_COUNT = 500;
@@ -54,6 +55,7 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
       progress.accept(Timing.HEADING);
       SdkCalls sdk = new SdkCalls(fixture, timer);
       CliCalls cli = new CliCalls(fixture, timer, launcher);
+      SupportCalls support = new SupportCalls(fixture, timer, cli);
       sdk.timeSpreadPage(sparse);
       http.timePayment(CallFixture.deriveAddress(CallFixture.ZONE, 0));
       Address remoteRecipient = CallFixture.deriveAddress(ZONE_COUNT - 1, 0);
@@ -67,6 +69,10 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
         http.timeReads(merchant);
         sdk.timeReads(merchant);
         cli.timeReads(merchant);
+        support.timeLookups(merchant);
+        sdk.timeSummaryAndRevocation(merchant);
+        cli.timeSummaryAndRevocation(merchant);
+        cli.timeFunding(rowCount);
         cli.timeWebhooks(merchant, rowCount / SIZE_RATIO, WEBHOOK_CONCURRENCY);
       }
       cli.timeWebhooks(small, small.creditCount() / SIZE_RATIO / SIZE_RATIO, 1);

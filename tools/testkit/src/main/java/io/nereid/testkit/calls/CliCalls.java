@@ -1,6 +1,7 @@
 package io.nereid.testkit.calls;
 
 import com.sun.net.httpserver.HttpServer;
+import io.nereid.cluster.deploy.Deployment;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.testkit.calls.CallFixture.Account;
@@ -12,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -26,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Whole {@code nereid} commands, from the start of the process to its end. */
 final class CliCalls {
-  private static final int SAMPLE_COUNT = 3;
+  static final int SAMPLE_COUNT = 3;
 
   /** The time that the benchmark's webhook endpoint takes for each event. */
   private static final Duration ENDPOINT_DELAY = Duration.ofMillis(5);
@@ -45,6 +48,18 @@ final class CliCalls {
 
   void timeStartUpAndAudit() {
     timeCall("start-up (--version)", 0, SAMPLE_COUNT, _ -> runCommand("--version"));
+    timeCall(
+        "operator restart --dry-run",
+        0,
+        SAMPLE_COUNT,
+        _ ->
+            runCommand(
+                "operator",
+                "restart",
+                "--dry-run",
+                "--command=false",
+                "--cluster",
+                fixture.getCluster().getManifestFile()));
     timeCall(
         "audit",
         0,
@@ -128,6 +143,54 @@ final class CliCalls {
                 size));
   }
 
+  void timeSummaryAndRevocation(Account merchant) {
+    int size = merchant.creditCount();
+    LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(CallBenchmark.SUMMARY_DAYS - 1L);
+    timeCall(
+        "summary of a year",
+        size,
+        SAMPLE_COUNT,
+        _ ->
+            CallTimer.requireEqual(
+                "the day count",
+                runWallet(merchant, "summary", "--from", firstDay).path("days").size(),
+                CallBenchmark.SUMMARY_DAYS));
+    timeCall(
+        "revoke a delegate",
+        size,
+        SAMPLE_COUNT,
+        index ->
+            runWallet(merchant, "revoke", CallFixture.deriveAddress(CallFixture.ZONE, -1 - index)));
+  }
+
+  /** Deposits to {@code rowCount} channels in all zones. */
+  void timeFunding(int rowCount) throws IOException {
+    Stream<String> rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(
+                row -> CallFixture.deriveAddress(row % CallBenchmark.ZONE_COUNT, row) + ",1.25");
+    Path file =
+        Files.write(
+            fixture.directory.resolve("funding.csv"),
+            Stream.concat(Stream.of("recipient,amount"), rows).toList());
+    Deployment deployment = fixture.getCluster().getDeployment();
+    timeCall(
+        "operator fund",
+        rowCount,
+        1,
+        _ ->
+            runCommand(
+                "operator",
+                "fund",
+                "--deployment",
+                deployment.path(),
+                "--from",
+                deployment.getTreasuryKeyFile(),
+                "--batch",
+                rowCount,
+                file));
+  }
+
   /** Pays {@code rowCount} recipients in all zones, and then runs the same file again. */
   void timePayouts(Account payer, int rowCount) throws IOException {
     int zoneCount = fixture.getCluster().getClientConfig().genesis().zones().size();
@@ -192,7 +255,7 @@ final class CliCalls {
     CallTimer.requireEqual("the webhook count", receivedCount.get(), eventCount);
   }
 
-  private void timeCall(String call, int size, int sampleCount, IntConsumer operation) {
+  void timeCall(String call, int size, int sampleCount, IntConsumer operation) {
     timer.timeCall(call, Timing.Interface.CLI, size, sampleCount, operation);
   }
 
@@ -209,7 +272,7 @@ final class CliCalls {
     return JsonFiles.read(outputFile, JsonNode.class);
   }
 
-  private void runCommand(Object... arguments) {
+  void runCommand(Object... arguments) {
     List<String> command =
         Stream.concat(Stream.of(launcher), Arrays.stream(arguments)).map(String::valueOf).toList();
     Path errorFile = outputFile.resolveSibling("errors.txt");

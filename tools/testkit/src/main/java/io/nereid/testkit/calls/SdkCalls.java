@@ -2,11 +2,15 @@ package io.nereid.testkit.calls;
 
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.Wallet;
+import io.nereid.client.merchant.DailySummary;
 import io.nereid.client.rpc.Chain;
 import io.nereid.cluster.operator.AuditClient;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.audit.AuditVerifier;
 import io.nereid.protocol.core.Address;
 import io.nereid.testkit.calls.CallFixture.Account;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -92,6 +96,41 @@ final class SdkCalls {
               subscription.poll(CallFixture.TIMEOUT);
             }
           }
+        });
+  }
+
+  void timeSummaryAndRevocation(Account merchant) {
+    ChannelViewer viewer = fixture.createViewer(merchant);
+    int size = merchant.creditCount();
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    timeCall(
+        "summary of a year",
+        size,
+        SAMPLE_COUNT,
+        _ ->
+            CallTimer.requireEqual(
+                "the credit count",
+                DailySummary.listDays(
+                        viewer,
+                        today.minusDays(CallBenchmark.SUMMARY_DAYS - 1L),
+                        today,
+                        ZoneOffset.UTC)
+                    .stream()
+                    .mapToLong(DailySummary::creditCount)
+                    .sum(),
+                size));
+    timeCall(
+        "revoke a delegate",
+        size,
+        SAMPLE_COUNT,
+        index -> {
+          Revocation revocation =
+              merchant
+                  .signer()
+                  .signRevocation(CallFixture.deriveAddress(CallFixture.ZONE, index).key());
+          fixture.connection.await(
+              () ->
+                  fixture.connection.getNetwork().revokeDelegate(revocation, CallFixture.TIMEOUT));
         });
   }
 
