@@ -14,12 +14,14 @@ import io.nereid.watchtower.archive.DirectoryObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +92,34 @@ class HistoryIndexTest {
         .isLessThanOrEqualTo(Math.max(maxLocalBytes, 2 * LocalRun.PAGE_BYTES));
     assertThat(index.countBytes(true)).isEqualTo(measureRuns(archive));
     assertThat(index.countBytes(true) > 0).isEqualTo(maxLocalBytes < 1_000_000_000);
+  }
+
+  /** The rebuild sorts 64 tables and merges them twice. The disk is measured at every sync. */
+  @Test
+  void rebuildOfTheArchivedRunsTakesOnlyTheSummarysLocalSpace() {
+    Simulation simulation = new Simulation(1);
+    Host host = simulation.addClient("index", _ -> {});
+    HistoryIndex index = openIndex(host, 0);
+    LongSummaryStatistics samples = new LongSummaryStatistics();
+    host.getDrive().addSyncObserver(_ -> samples.accept(measureRuns(host.getDisk())));
+    index.resetToArchive(Bytes.EMPTY, Bytes.EMPTY);
+    RunBuilder builder = Objects.requireNonNull(index.startRebuild(100));
+    IndexKey key = IndexKey.of(Hash.ZERO, IndexKey.Retention.LAST_IS_LOCAL);
+    for (int sequence = 1; sequence <= 6_400; sequence++) {
+      RecordArray batch = new RecordArray(1);
+      batch.add(key, sequence, sequence, 0);
+      builder.addAll(batch);
+    }
+    index.finishRebuild(builder);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(samples.getMax()).isEqualTo(LocalRun.computeBytes(1));
+    assertThat(host.getDisk().openDirectory("archive").listFiles()).hasSize(1);
+    try (IndexView view = index.openView()) {
+      assertThat(view.listEntries(key, 1, 10_000))
+          .extracting(IndexEntry::location)
+          .isEqualTo(LongStream.rangeClosed(1, 6_400).boxed().toList());
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.nereid.watchtower.store.log.ZoneChain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -301,6 +302,31 @@ class ArchiveTest {
     bucket.setOutOfDescriptors(true);
     host.restart();
     assertThat(readExitEvidence()).contains(evidence);
+  }
+
+  @Test
+  void rebuildOfALostIndexNeverTakesMoreLocalSpaceThanItHad() {
+    for (int round = 0; round < 6; round++) {
+      extendHistory();
+    }
+    long maxBytes = measureLocalIndexBytes();
+    host.crash();
+    deleteFiles(host.getDrive(), "/index/");
+    LongSummaryStatistics samples = new LongSummaryStatistics();
+    host.getDrive().addSyncObserver(_ -> samples.accept(measureLocalIndexBytes()));
+    host.start();
+    simulation.runFor(TRIM_TIME);
+
+    assertThat(host.getMetrics().getValue("nereid_watchtower_rebuilt_index_runs_total")).isOne();
+    assertThat(samples.getMax()).isPositive().isLessThanOrEqualTo(maxBytes);
+    assertHistoryIsServed(List.of(host));
+  }
+
+  private long measureLocalIndexBytes() {
+    return host.getDrive().copyImage().files().entrySet().stream()
+        .filter(file -> file.getKey().startsWith("/index/") && !file.getKey().contains("manifest"))
+        .mapToLong(file -> file.getValue().size())
+        .sum();
   }
 
   /**
