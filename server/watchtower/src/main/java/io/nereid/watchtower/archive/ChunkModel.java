@@ -2,12 +2,15 @@ package io.nereid.watchtower.archive;
 
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.Leaves;
+import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.CreditSegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +50,11 @@ final class ChunkModel {
     }
   }
 
+  /** A peer zone's header that the chunk has stored. */
+  record PeerHeader(SignedHeader signed, PeerBlock block) {}
+
+  private record BlockPosition(int zone, long height) {}
+
   private record LinkPosition(int peerZone, long linkSequence) {}
 
   final List<Channel> channels = new ArrayList<>();
@@ -56,6 +64,8 @@ final class ChunkModel {
 
   private final Map<Address, Channel> channelsByAddress = new HashMap<>();
   private final Map<Integer, BlockHeader> lastHeaders = new HashMap<>();
+  private final Map<BlockPosition, PeerHeader> peerHeaders = new HashMap<>();
+  private final Map<Integer, Long> lastConfirmations = new HashMap<>();
   private final Map<Integer, Long> lastDebits = new HashMap<>();
   private final Map<Integer, Long> lastCredits = new HashMap<>();
   private final Map<LinkPosition, Hash> transferIds = new HashMap<>();
@@ -80,6 +90,34 @@ final class ChunkModel {
     return lastHeaders.getOrDefault(zone, header);
   }
 
+  @Nullable PeerHeader findPeerHeader(int zone, long height) {
+    return peerHeaders.get(new BlockPosition(zone, height));
+  }
+
+  /** Returns the debit leaves of the up to {@code count} credits from {@code firstIndex} on. */
+  static List<Hash> listArrivalLeaves(
+      List<? extends @Nullable Entry> entries, int firstIndex, int count) {
+    List<Hash> leaves = new ArrayList<>();
+    for (int index = firstIndex;
+        index < entries.size()
+            && leaves.size() < count
+            && entries.get(index) instanceof Entry.Credit credit;
+        index++) {
+      leaves.add(Leaves.hashDebit(credit.transfer().id(), credit.linkSequence()));
+    }
+    return leaves;
+  }
+
+  static List<Hash> listConfirmationLeaves(List<CreditSegment.Item> items) {
+    return items.stream()
+        .map(it -> Leaves.hashCredit(it.transferId(), it.creditStateHash()))
+        .toList();
+  }
+
+  long predictConfirmationSequence(int peerZone) {
+    return lastConfirmations.getOrDefault(peerZone, lastDebits.getOrDefault(peerZone, 0L) - 1) + 1;
+  }
+
   long predictDebitSequence(Transfer terms) {
     return terms.isSameZone() ? 0 : lastDebits.getOrDefault(terms.recipient().zone(), 0L) + 1;
   }
@@ -94,6 +132,17 @@ final class ChunkModel {
 
   void applyHeader(BlockHeader known) {
     lastHeaders.put(known.zone(), known);
+  }
+
+  void applyPeerHeader(SignedHeader signed, PeerBlock block) {
+    applyHeader(signed.header());
+    peerHeaders.put(
+        new BlockPosition(signed.header().zone(), signed.header().height()),
+        new PeerHeader(signed, block));
+  }
+
+  void applyConfirmation(CreditSegment segment) {
+    lastConfirmations.put(segment.getRecipientZone(), segment.getLastLinkSequence());
   }
 
   void applyEntry(Entry entry) {

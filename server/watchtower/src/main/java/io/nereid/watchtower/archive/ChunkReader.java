@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The inverse of {@link ChunkWriter}. It recomputes each block's Merkle root. */
 final class ChunkReader {
+  private record PeerInclusion(SignedHeader header, Multiproof proof) {}
+
   private final ChunkModel model = new ChunkModel();
   private final Decoder random;
   private final Decoder fields;
@@ -68,26 +70,45 @@ final class ChunkReader {
   }
 
   private ProvenBlock readBlock() {
-    SignedHeader partial = readHeader();
+    int zone = (int) readNumber();
+    SignedHeader partial = readHeader(zone, readHeight(zone));
     model.header = partial.header();
-    List<Entry> entries = new ArrayList<>();
-    while (entries.size() < partial.header().entryCount()) {
-      entries.add(readEntry(entries.isEmpty() ? null : entries.getLast()));
-      model.applyEntry(entries.getLast());
+    List<@Nullable Entry> slots = new ArrayList<>();
+    List<Integer> tags = new ArrayList<>();
+    while (slots.size() < partial.header().entryCount()) {
+      tags.add((int) readNumber());
+      Entry entry = readEntry(tags.getLast(), slots.isEmpty() ? null : slots.getLast());
+      slots.add(entry);
+      if (entry != null) {
+        model.applyEntry(entry);
+      }
+    }
+    List<Entry> entries = new ArrayList<>(slots.size());
+    for (int index = 0; index < slots.size(); index++) {
+      Entry entry = slots.get(index);
+      entries.add(
+          entry != null
+              ? entry
+              : tags.get(index) == ARRIVAL_TAG ? readArrival(slots, index) : readConfirmation());
     }
     MerkleTree tree = ProvenBlock.buildTree(entries);
-    return new ProvenBlock(new SignedBlock(completeHeader(partial, tree.getRoot()), entries), tree);
+    SignedHeader signed = completeHeader(partial, tree.getRoot());
+    model.applyHeader(signed.header());
+    return new ProvenBlock(new SignedBlock(signed, entries), tree);
   }
 
-  private SignedHeader readHeader() {
-    int zone = (int) readNumber();
+  private long readHeight(int zone) {
+    return readNumber() + model.getLastHeader(zone).height();
+  }
+
+  private SignedHeader readHeader(int zone, long height) {
     BlockHeader last = model.getLastHeader(zone);
     return new SignedHeader(
         new BlockHeader(
             readHash(last.networkId()),
             zone,
             (int) readNumber(),
-            readNumber() + last.height(),
+            height,
             readHash(last.computeHash()),
             readNumber() + last.epoch(),
             readNumber() + last.ledgerHeight(),
@@ -98,7 +119,7 @@ final class ChunkReader {
         Signature.read(random));
   }
 
-  private SignedHeader completeHeader(SignedHeader signed, Hash entriesRoot) {
+  private static SignedHeader completeHeader(SignedHeader signed, Hash entriesRoot) {
     BlockHeader partial = signed.header();
     BlockHeader header =
         new BlockHeader(
@@ -113,20 +134,18 @@ final class ChunkReader {
             partial.entryCount(),
             entriesRoot,
             partial.booksHash());
-    model.applyHeader(header);
     return new SignedHeader(header, signed.signature());
   }
 
-  private Entry readEntry(@Nullable Entry previous) {
-    int tag = (int) readNumber();
+  /** Returns null for an arrival or a confirmation, which follow the block's other entries. */
+  private @Nullable Entry readEntry(int tag, @Nullable Entry previous) {
     if (tag == SAME_ZONE_CREDIT_TAG && previous instanceof Entry.Debit debit) {
       return new Entry.Credit(debit.transfer(), 0, readCreditOpening(debit.transfer().terms()));
     }
     return switch (tag) {
       case DEBIT_TAG -> readDebit();
       case CREDIT_TAG -> readCredit();
-      case ARRIVAL_TAG -> new Entry.Arrival(readPeerHeader(), readProof());
-      case CONFIRMATION_TAG -> new Entry.Confirmation(readSegment());
+      case ARRIVAL_TAG, CONFIRMATION_TAG -> null;
       case OTHER_TAG -> Codec.of(Entry.class).read(fields);
       default -> throw new MalformedException("entry tag " + tag + " is invalid here");
     };
@@ -193,34 +212,64 @@ final class ChunkReader {
         Hash.read(random));
   }
 
-  private CreditSegment readSegment() {
-    SignedHeader block = readPeerHeader();
-    Multiproof proof = readProof();
-    long firstLinkSequence = readNumber();
+  private Entry readArrival(List<@Nullable Entry> entries, int index) {
+    int peerZone = (int) readNumber();
+    List<Integer> indices = readIndices();
+    PeerInclusion inclusion =
+        readInclusion(
+            peerZone, indices, ChunkModel.listArrivalLeaves(entries, index + 1, indices.size()));
+    return new Entry.Arrival(inclusion.header, inclusion.proof);
+  }
+
+  private Entry readConfirmation() {
+    int peerZone = (int) readNumber();
+    List<Integer> indices = readIndices();
+    long firstLinkSequence = readNumber() + model.predictConfirmationSequence(peerZone);
     List<CreditSegment.Item> items = new ArrayList<>();
     for (long count = readNumber(); items.size() < count; ) {
       items.add(
           new CreditSegment.Item(
-              readHash(
-                  model.predictTransferId(block.header().zone(), firstLinkSequence + items.size())),
+              readHash(model.predictTransferId(peerZone, firstLinkSequence + items.size())),
               Hash.read(random)));
     }
-    return new CreditSegment(block, proof, firstLinkSequence, items);
+    PeerInclusion inclusion =
+        readInclusion(peerZone, indices, ChunkModel.listConfirmationLeaves(items));
+    CreditSegment segment =
+        new CreditSegment(inclusion.header, inclusion.proof, firstLinkSequence, items);
+    model.applyConfirmation(segment);
+    return new Entry.Confirmation(segment);
   }
 
-  private SignedHeader readPeerHeader() {
-    return completeHeader(readHeader(), Hash.read(random));
+  private PeerInclusion readInclusion(int peerZone, List<Integer> indices, List<Hash> leaves) {
+    long height = readHeight(peerZone);
+    if (fields.readBoolean()) {
+      ChunkModel.PeerHeader known = model.findPeerHeader(peerZone, height);
+      if (known == null) {
+        throw new MalformedException(
+            "the chunk lacks the header of block " + height + " of zone " + peerZone);
+      }
+      return new PeerInclusion(known.signed(), readProof(indices, known.block()));
+    }
+    SignedHeader partial = readHeader(peerZone, height);
+    PeerBlock block = new PeerBlock(partial.header().entryCount());
+    Multiproof proof = readProof(indices, block);
+    SignedHeader signed = completeHeader(partial, readHash(block.applyProof(proof, leaves)));
+    model.applyPeerHeader(signed, block);
+    return new PeerInclusion(signed, proof);
   }
 
-  private Multiproof readProof() {
+  private List<Integer> readIndices() {
     List<Integer> indices = new ArrayList<>();
     for (long count = readNumber(); indices.size() < count; ) {
       indices.add((int) (readNumber() + (indices.isEmpty() ? 0 : indices.getLast())));
     }
-    List<Hash> siblings = new ArrayList<>();
-    for (long count = readNumber(); siblings.size() < count; ) {
-      siblings.add(Hash.read(random));
-    }
+    return indices;
+  }
+
+  private Multiproof readProof(List<Integer> indices, PeerBlock block) {
+    int count = (int) Ranges.require("sibling count", readNumber(), 0, fields.remaining());
+    List<Hash> siblings = block.predictSiblings(indices, count);
+    siblings.replaceAll(this::readHash);
     return new Multiproof(indices, siblings);
   }
 

@@ -56,6 +56,8 @@ final class ChunkWriter {
   }
 
   private void writeBlock(SignedBlock block) {
+    writeNumber(block.header().zone());
+    writeHeight(block.header());
     writeHeader(block.signedHeader());
     model.header = block.header();
     Entry previous = null;
@@ -64,17 +66,23 @@ final class ChunkWriter {
       model.applyEntry(entry);
       previous = entry;
     }
+    // These come last, since an arrival's root is computed from the credits after it.
+    for (int index = 0; index < block.entries().size(); index++) {
+      writeLinkEvidence(block.entries(), index);
+    }
     model.applyHeader(block.header());
   }
 
-  /** Omits the root of the entries. */
+  private void writeHeight(BlockHeader header) {
+    writeNumber(header.height() - model.getLastHeader(header.zone()).height());
+  }
+
+  /** Omits the zone, the height and the root of the entries. */
   private void writeHeader(SignedHeader signed) {
     BlockHeader header = signed.header();
     BlockHeader last = model.getLastHeader(header.zone());
-    writeNumber(header.zone());
     writeHash(header.networkId(), last.networkId());
     writeNumber(header.generation());
-    writeNumber(header.height() - last.height());
     writeHash(header.priorHash(), last.computeHash());
     writeNumber(header.epoch() - last.epoch());
     writeNumber(header.ledgerHeight() - last.ledgerHeight());
@@ -108,15 +116,8 @@ final class ChunkWriter {
         }
         writeCreditOpening(opening, transfer.terms());
       }
-      case Entry.Arrival(SignedHeader source, Multiproof proof) -> {
-        writeNumber(ARRIVAL_TAG);
-        writePeerHeader(source);
-        writeProof(proof);
-      }
-      case Entry.Confirmation(CreditSegment segment) -> {
-        writeNumber(CONFIRMATION_TAG);
-        writeSegment(segment);
-      }
+      case Entry.Arrival _ -> writeNumber(ARRIVAL_TAG);
+      case Entry.Confirmation _ -> writeNumber(CONFIRMATION_TAG);
       default -> {
         writeNumber(OTHER_TAG);
         Codec.of(Entry.class).write(fields, entry);
@@ -150,34 +151,67 @@ final class ChunkWriter {
     opening.salt().writeTo(random);
   }
 
-  private void writeSegment(CreditSegment segment) {
-    writePeerHeader(segment.block());
-    writeProof(segment.proof());
-    writeNumber(segment.firstLinkSequence());
-    writeNumber(segment.credits().size());
-    long linkSequence = segment.firstLinkSequence();
-    for (CreditSegment.Item item : segment.credits()) {
-      writeHash(
-          item.transferId(), model.predictTransferId(segment.getRecipientZone(), linkSequence++));
-      item.creditStateHash().writeTo(random);
+  private void writeLinkEvidence(List<Entry> entries, int index) {
+    if (entries.get(index) instanceof Entry.Arrival(SignedHeader source, Multiproof proof)) {
+      writeNumber(source.header().zone());
+      writeIndices(proof.indices());
+      writeInclusion(
+          source, proof, ChunkModel.listArrivalLeaves(entries, index + 1, proof.indices().size()));
+    } else if (entries.get(index) instanceof Entry.Confirmation(CreditSegment segment)) {
+      writeSegment(segment);
     }
   }
 
-  private void writePeerHeader(SignedHeader signed) {
-    writeHeader(signed);
-    signed.header().entriesRoot().writeTo(random);
-    model.applyHeader(signed.header());
+  private void writeSegment(CreditSegment segment) {
+    int peerZone = segment.getRecipientZone();
+    long linkSequence = segment.firstLinkSequence();
+    writeNumber(peerZone);
+    writeIndices(segment.proof().indices());
+    writeNumber(linkSequence - model.predictConfirmationSequence(peerZone));
+    writeNumber(segment.credits().size());
+    for (CreditSegment.Item item : segment.credits()) {
+      writeHash(item.transferId(), model.predictTransferId(peerZone, linkSequence++));
+      item.creditStateHash().writeTo(random);
+    }
+    writeInclusion(
+        segment.block(), segment.proof(), ChunkModel.listConfirmationLeaves(segment.credits()));
+    model.applyConfirmation(segment);
   }
 
-  private void writeProof(Multiproof proof) {
-    writeNumber(proof.indices().size());
+  /** Writes a peer's header, unless the chunk has it, and the siblings of {@code proof}. */
+  private void writeInclusion(SignedHeader signed, Multiproof proof, List<Hash> leaves) {
+    writeHeight(signed.header());
+    ChunkModel.PeerHeader known =
+        model.findPeerHeader(signed.header().zone(), signed.header().height());
+    if (known != null && known.signed().equals(signed)) {
+      fields.writeBoolean(true);
+      writeSiblings(proof, known.block());
+      return;
+    }
+    fields.writeBoolean(false);
+    writeHeader(signed);
+    PeerBlock block = new PeerBlock(signed.header().entryCount());
+    writeSiblings(proof, block);
+    writeHash(signed.header().entriesRoot(), block.applyProof(proof, leaves));
+    model.applyPeerHeader(signed, block);
+  }
+
+  private void writeIndices(List<Integer> indices) {
+    writeNumber(indices.size());
     long lastIndex = 0;
-    for (int index : proof.indices()) {
+    for (int index : indices) {
       writeNumber(index - lastIndex);
       lastIndex = index;
     }
-    writeNumber(proof.siblings().size());
-    proof.siblings().forEach(sibling -> sibling.writeTo(random));
+  }
+
+  private void writeSiblings(Multiproof proof, PeerBlock block) {
+    List<Hash> siblings = proof.siblings();
+    writeNumber(siblings.size());
+    List<Hash> predicted = block.predictSiblings(proof.indices(), siblings.size());
+    for (int i = 0; i < siblings.size(); i++) {
+      writeHash(siblings.get(i), predicted.get(i));
+    }
   }
 
   private Channel writeAddress(Address address) {

@@ -1,6 +1,6 @@
 package io.nereid.testkit.chaos;
 
-import io.nereid.cluster.LocalCluster;
+import io.nereid.cluster.deploy.Deployment;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
 import java.util.Map;
@@ -17,7 +17,7 @@ public final class NodeSettings {
 
   public static void restartWithSettings(
       ChaosRun run, NodeId node, String section, Map<String, Number> values) {
-    writeSettings(run.getCluster(), node, section, values);
+    writeSettings(run.getCluster().getDeployment(), node, section, values);
     try (var _ = run.beginFault("restart", node)) {
       run.getCluster().stop(node);
       run.getCluster().start(node);
@@ -26,9 +26,9 @@ public final class NodeSettings {
   }
 
   public static void writeSettings(
-      LocalCluster cluster, NodeId node, String section, Map<String, Number> values) {
+      Deployment deployment, NodeId node, String section, Map<String, Number> values) {
     JsonFiles.write(
-        cluster.getDeployment().getNodeDirectory(node).path().resolve("node.json"),
+        deployment.getNodeDirectory(node).path().resolve("node.json"),
         Map.of("version", 1, "name", node.toString(), section, values));
   }
 }

@@ -143,12 +143,13 @@ public class MaintenanceIT {
           NodeId replica = NodeId.ofReplica(1, 0);
           try (var _ = run.beginFault("restart", replica)) {
             cluster.stop(replica);
-            NodeSettings.writeSettings(cluster, replica, "zone", Map.of("max_channels", 2_000_000));
+            NodeSettings.writeSettings(
+                cluster.getDeployment(), replica, "zone", Map.of("max_channels", 2_000_000));
             cluster.start(replica);
             Waits.waitUntil("the replica refuses to start", () -> !cluster.isRunning(replica));
             assertThat(readLog(cluster, replica))
                 .contains("max_channels is 2000000, which needs -Xmx2930m");
-            NodeSettings.writeSettings(cluster, replica, "zone", Map.of());
+            NodeSettings.writeSettings(cluster.getDeployment(), replica, "zone", Map.of());
             cluster.start(replica);
           }
           run.waitUntilHealthy();

@@ -358,14 +358,16 @@ public final class HistoryReader implements ZoneHistory {
 
   private <E, T> List<T> readPage(List<E> entries, int minSize, Function<E, T> reader) {
     long byteLimit = blocks.getReadBytes() + MAX_PAGE_READ_BYTES;
-    long deadlineNanos = loop.nanoTime() + MAX_PAGE_NANOS;
+    long startNanos = loop.nanoTime();
     List<T> page = new ArrayList<>();
-    for (int i = 0;
-        i < entries.size()
-            && (i < minSize
-                || (blocks.getReadBytes() < byteLimit && loop.nanoTime() - deadlineNanos < 0));
-        i++) {
-      page.add(reader.apply(entries.get(i)));
+    for (E entry : entries) {
+      page.add(reader.apply(entry));
+      // One more read of average duration must fit, since a read of the archive takes long.
+      long nextEndNanos = (loop.nanoTime() - startNanos) * (page.size() + 1) / page.size();
+      if (page.size() >= minSize
+          && (blocks.getReadBytes() >= byteLimit || nextEndNanos > MAX_PAGE_NANOS)) {
+        break;
+      }
     }
     return page;
   }

@@ -5,6 +5,7 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.cluster.deploy.Deployment;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.SigningKey;
@@ -48,7 +49,7 @@ final class ArchiveOutage extends CrowdScenario {
   /** Where the watchtowers archive their history. */
   interface Archive {
     /** Runs before each watchtower is restarted with a small log. */
-    default void configureNode(ChaosRun run, NodeId watchtower) {}
+    default void configureNode(Deployment deployment, NodeId watchtower) {}
 
     /** Makes every read and write of {@code watchtower} fail from now on. */
     void beginOutage(ChaosRun run, NodeId watchtower);
@@ -81,7 +82,8 @@ final class ArchiveOutage extends CrowdScenario {
   @Override
   public void run(ChaosRun run) {
     List<NodeId> watchtowers = Zones.listWatchtowers(run, ZONE);
-    restartWithSettings(run, STORE_SETTINGS, 100, archive::configureNode);
+    writeSettings(run.getCluster().getDeployment(), STORE_SETTINGS, 100, archive::configureNode);
+    restartNodes(run);
     SigningKey payeeKey = SigningKey.generate(run.getRandom());
     try (Wallet payer = createWallet(run, SigningKey.generate(run.getRandom()));
         Wallet payee = createWallet(run, payeeKey)) {
@@ -175,23 +177,26 @@ final class ArchiveOutage extends CrowdScenario {
   /**
    * Blocks leave a log only after a snapshot, which a zone uploads every {@code entriesPerUpload}.
    */
-  static void restartWithSettings(
-      ChaosRun run,
+  static void writeSettings(
+      Deployment deployment,
       Map<String, Number> store,
       int entriesPerUpload,
-      BiConsumer<ChaosRun, NodeId> watchtowerConfigurer) {
+      BiConsumer<Deployment, NodeId> watchtowerConfigurer) {
+    for (NodeId node : deployment.readNetwork().topology().listPeerNames()) {
+      if (node.role() == NodeId.Role.WATCHTOWER) {
+        NodeSettings.writeSettings(deployment, node, "store", store);
+        watchtowerConfigurer.accept(deployment, node);
+      } else if (node.role() == NodeId.Role.ZONE) {
+        NodeSettings.writeSettings(
+            deployment, node, "zone", Map.of("entries_per_upload", entriesPerUpload));
+      }
+    }
+  }
+
+  private static void restartNodes(ChaosRun run) {
     LocalCluster cluster = run.getCluster();
     List<NodeId> nodes =
         cluster.listProcesses().stream().filter(node -> !node.equals(NodeId.LEDGER)).toList();
-    for (NodeId node : nodes) {
-      if (node.role() == NodeId.Role.WATCHTOWER) {
-        NodeSettings.writeSettings(cluster, node, "store", store);
-        watchtowerConfigurer.accept(run, node);
-      } else if (node.role() == NodeId.Role.ZONE) {
-        NodeSettings.writeSettings(
-            cluster, node, "zone", Map.of("entries_per_upload", entriesPerUpload));
-      }
-    }
     try (var _ = run.beginFault("restart", "every node but the ledger")) {
       nodes.forEach(cluster::kill);
       nodes.forEach(cluster::start);

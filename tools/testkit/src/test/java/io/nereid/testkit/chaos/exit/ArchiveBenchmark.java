@@ -2,7 +2,10 @@ package io.nereid.testkit.chaos.exit;
 
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.deploy.Placement;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
@@ -23,6 +26,7 @@ import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.archive.GuardedObjectStore;
 import io.nereid.watchtower.archive.S3ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +41,7 @@ import org.HdrHistogram.Histogram;
  */
 final class ArchiveBenchmark implements Scenario {
   private static final int PAGE_COUNT = 400;
+  private static final int ENTRIES_PER_UPLOAD_OF_ALL_ZONES = 80_000;
   private static final Map<String, Number> STORE_SETTINGS =
       Map.of(
           "flush_log_bytes",
@@ -80,10 +85,29 @@ final class ArchiveBenchmark implements Scenario {
               new ArchiveBenchmark(server, values[1], Duration.ofSeconds(values[3])),
               new ChaosOptions(values[0], workload, 1, false),
               directory.resolve("cluster"),
-              options -> LocalCluster.start(directory.resolve("cluster"), options),
+              options -> startCluster(directory.resolve("cluster"), options, server),
               System.out::println);
       System.out.println("violations: " + report.violations());
     }
+  }
+
+  private static LocalCluster startCluster(
+      Path directory, ClusterOptions options, SeaweedFs server) {
+    try {
+      ArchiveOutage.writeSettings(
+          Deployment.create(directory, options.createSpec(), Placement.Isolation.SHARED_HOST),
+          STORE_SETTINGS,
+          ENTRIES_PER_UPLOAD_OF_ALL_ZONES / options.zoneCount(),
+          server::configureNode);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return LocalCluster.start(directory, options);
+  }
+
+  @Override
+  public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
+    return options.withServers(3, List.of());
   }
 
   @Override
@@ -94,10 +118,6 @@ final class ArchiveBenchmark implements Scenario {
   @Override
   public void run(ChaosRun run) {
     List<NodeId> watchtowers = Zones.listWatchtowers(run, 0);
-    // No backlog builds up during the restart.
-    run.getClients().setSpeed(0.01);
-    ArchiveOutage.restartWithSettings(run, STORE_SETTINGS, 20_000, server::configureNode);
-    run.getClients().setSpeed(1);
     Waits.sleep(duration);
     run.getClients().setSpeed(0.01);
     Waits.sleep(Duration.ofSeconds(15));

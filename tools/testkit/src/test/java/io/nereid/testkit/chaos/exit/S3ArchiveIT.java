@@ -3,6 +3,7 @@ package io.nereid.testkit.chaos.exit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.cluster.deploy.Deployment;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.net.NodeId;
@@ -68,8 +69,8 @@ class S3ArchiveIT {
       var bucket =
           new ArchiveOutage.Archive() {
             @Override
-            public void configureNode(ChaosRun run, NodeId watchtower) {
-              server.configureNode(run, watchtower);
+            public void configureNode(Deployment deployment, NodeId watchtower) {
+              server.configureNode(deployment, watchtower);
             }
 
             @Override

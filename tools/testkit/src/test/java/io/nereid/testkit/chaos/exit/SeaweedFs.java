@@ -2,9 +2,9 @@ package io.nereid.testkit.chaos.exit;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.nereid.cluster.deploy.Deployment;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Waits;
 import io.nereid.watchtower.archive.S3ObjectStore;
 import java.io.File;
@@ -104,13 +104,9 @@ final class SeaweedFs implements AutoCloseable {
   }
 
   /** Makes {@code watchtower} use the bucket from its next start. */
-  void configureNode(ChaosRun run, NodeId watchtower) {
+  void configureNode(Deployment deployment, NodeId watchtower) {
     JsonFiles.writeSecret(
-        run.getCluster()
-            .getDeployment()
-            .getNodeDirectory(watchtower)
-            .path()
-            .resolve("archive.json"),
+        deployment.getNodeDirectory(watchtower).path().resolve("archive.json"),
         createSettings("secret"));
   }
 
