@@ -71,7 +71,7 @@ class AccessControlIT {
   private static final NodeId OTHER_WATCHTOWER = NodeId.ofWatchtower(2);
 
   private static final SigningKey OWNER = SigningKey.generate(new SplittableRandom(1));
-  private static final SigningKey STRANGER = SigningKey.generate(new SplittableRandom(2));
+  private static final SigningKey UNAUTHORIZED_KEY = SigningKey.generate(new SplittableRandom(2));
   private static final Address CHANNEL = new Address(0, OWNER.getPublicKey());
 
   private static LocalCluster cluster;
@@ -108,13 +108,13 @@ class AccessControlIT {
       strings = {"", "/evidence", "/states", "/credits", "/title-proof", "/credits/stream"})
   void servesAChannelToItsOwnerOnly(String suffix) throws Exception {
     Delegation.Terms grant =
-        new Delegation.Terms(networkId, CHANNEL, STRANGER.getPublicKey(), Long.MAX_VALUE);
+        new Delegation.Terms(networkId, CHANNEL, UNAUTHORIZED_KEY.getPublicKey(), Long.MAX_VALUE);
     List<String> invalidTokens =
         List.of(
             "none",
-            signToken(CHANNEL, STRANGER, null),
-            signToken(new Address(0, STRANGER.getPublicKey()), STRANGER, null),
-            signToken(CHANNEL, STRANGER, Delegation.sign(grant, STRANGER)),
+            signToken(CHANNEL, UNAUTHORIZED_KEY, null),
+            signToken(new Address(0, UNAUTHORIZED_KEY.getPublicKey()), UNAUTHORIZED_KEY, null),
+            signToken(CHANNEL, UNAUTHORIZED_KEY, Delegation.sign(grant, UNAUTHORIZED_KEY)),
             signToken(CHANNEL, cluster.getOperatorKey(), null));
     List<NodeId> servers = new ArrayList<>(List.of(cluster.waitForLeader(0)));
     if (suffix.matches("/(evidence|states|credits)")) {
@@ -171,11 +171,12 @@ class AccessControlIT {
 
   @Test
   void obeysTheOperatorsKeyOnly() throws Exception {
-    for (SigningKey key : List.of(STRANGER, cluster.getTreasuryKey(), cluster.getZoneKey(1))) {
+    for (SigningKey key :
+        List.of(UNAUTHORIZED_KEY, cluster.getTreasuryKey(), cluster.getZoneKey(1))) {
       for (OperatorOrder.Action action :
           List.of(
               new OperatorOrder.RetireKey(0),
-              new OperatorOrder.RegisterKey(1, STRANGER.getPublicKey(), 1, Hash.ZERO),
+              new OperatorOrder.RegisterKey(1, UNAUTHORIZED_KEY.getPublicKey(), 1, Hash.ZERO),
               new OperatorOrder.TopUpBond(1, Hash.ZERO))) {
         HttpResponse<String> response =
             submitClaim(new OperatorOrder(networkId, 1, action).sign(key));

@@ -59,10 +59,10 @@ public final class BlockInbox {
   @Nullable Slot reserveSlot(long height, int byteCount, Source source) {
     long maxBytes = computeMaxBytes();
     boolean contiguous = height == getFirstMissingHeight();
-    boolean hasRoom =
+    boolean hasCapacity =
         height == chain.getLastHeight() + 1
             || (contiguous ? usedBytes < maxBytes : usedBytes + byteCount < maxBytes / GAP_DIVISOR);
-    if (!hasRoom || slots.containsKey(height)) {
+    if (!hasCapacity || slots.containsKey(height)) {
       return null;
     }
     Slot slot = new Slot(height, byteCount, source);
@@ -108,7 +108,7 @@ public final class BlockInbox {
     return next == null ? Long.MAX_VALUE : next - 1;
   }
 
-  public boolean hasRoomForRepair() {
+  public boolean hasRepairCapacity() {
     return usedBytes < computeMaxBytes() / 2 || !slots.containsKey(chain.getLastHeight() + 1);
   }
 

@@ -102,7 +102,7 @@ public final class LastBlockExchange {
       download.cancel();
       download = null;
     }
-    if (download == null && fromHeight <= booksHeight && zoneStore.getInbox().hasRoomForRepair()) {
+    if (download == null && fromHeight <= booksHeight && zoneStore.getInbox().hasRepairCapacity()) {
       downloadHeight = fromHeight;
       download = ledger.fetchZoneBlocks(chain.getZone(), fromHeight, this::receiveBlocks);
     }

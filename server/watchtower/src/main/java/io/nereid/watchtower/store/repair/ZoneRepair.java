@@ -138,7 +138,7 @@ public final class ZoneRepair {
     if (fromHeight > getKnownReleasedHeight() || fromHeight <= offerHistory.getLast()) {
       lastSuppliedNanos = getNanos();
       nextBackfillNanos = lastSuppliedNanos + BACKFILL_DELAY.toNanos();
-    } else if (!backfilling && getNanos() - nextBackfillNanos >= 0 && inbox.hasRoomForRepair()) {
+    } else if (!backfilling && getNanos() - nextBackfillNanos >= 0 && inbox.hasRepairCapacity()) {
       backfilling = true;
       fetcher.fetchBlocks(
           chain.getZone(),
@@ -166,7 +166,7 @@ public final class ZoneRepair {
 
   private void requestMissingBlocks() {
     long fromHeight = inbox.getFirstMissingHeight();
-    if (request == null && fromHeight <= offerHistory.getFirst() && inbox.hasRoomForRepair()) {
+    if (request == null && fromHeight <= offerHistory.getFirst() && inbox.hasRepairCapacity()) {
       sendRequest(fromHeight, inbox.getLastMissingHeight());
     }
   }

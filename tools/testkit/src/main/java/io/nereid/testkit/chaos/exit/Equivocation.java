@@ -80,10 +80,14 @@ final class Equivocation implements Scenario {
     rejectHonestEvidence(run, ledger);
 
     Forger secondForger = new Forger(secondKey, run.getRandom());
-    DebitEvidence rival =
+    DebitEvidence conflicting =
         secondForger.forgeSuccessor(newState, getOwnerKey(run, newState), FORGED_HEIGHT);
     retireKey(
-        run, ledger, new Claim.StateEquivocation(newState.debit(), rival), secondForger, newState);
+        run,
+        ledger,
+        new Claim.StateEquivocation(newState.debit(), conflicting),
+        secondForger,
+        newState);
     run.recordMeasurement("retired_keys", ledger.update().getZone(ZONE).getGeneration());
   }
 
@@ -127,10 +131,10 @@ final class Equivocation implements Scenario {
         claims.add(new Claim.StateEquivocation(debit, other.debit()));
         claims.add(new Claim.HeaderEquivocation(header, other.debit().inclusion().block()));
       }
-      SignedTransfer rival = Forger.signRival(state, getOwnerKey(run, state));
+      SignedTransfer conflicting = Forger.signConflictingTransfer(state, getOwnerKey(run, state));
       claims.add(
           new Claim.StateEquivocation(
-              debit, new DebitEvidence(rival, debit.linkSequence(), debit.inclusion())));
+              debit, new DebitEvidence(conflicting, debit.linkSequence(), debit.inclusion())));
       BlockHeader altered =
           Forger.replaceEntries(header.header(), header.header().height(), Hash.ZERO);
       claims.add(

@@ -27,7 +27,7 @@ record Forger(SigningKey zoneKey, RandomGenerator random) {
    * height}.
    */
   DebitEvidence forgeSuccessor(StateEvidence honest, SigningKey ownerKey, long height) {
-    SignedTransfer transfer = signRival(honest, ownerKey);
+    SignedTransfer transfer = signConflictingTransfer(honest, ownerKey);
     List<Entry> entries = List.of(new Entry.Debit(transfer, honest.opening(), 1));
     Hash root = ProvenBlock.buildTree(entries).getRoot();
     SignedHeader header =
@@ -36,7 +36,7 @@ record Forger(SigningKey zoneKey, RandomGenerator random) {
   }
 
   /** Returns another successor of {@code honest}'s prior state, which any owner can sign. */
-  static SignedTransfer signRival(StateEvidence honest, SigningKey ownerKey) {
+  static SignedTransfer signConflictingTransfer(StateEvidence honest, SigningKey ownerKey) {
     Transfer terms = honest.debit().terms();
     return SignedTransfer.sign(
         Transfer.create(
