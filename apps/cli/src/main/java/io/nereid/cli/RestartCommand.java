@@ -2,12 +2,10 @@ package io.nereid.cli;
 
 import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.Deployment;
-import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.RollingRestart;
+import io.nereid.cluster.operator.WatchtowerDrain;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +43,7 @@ final class RestartCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Deployment deployment = options.getDeployment();
+    WatchtowerDrain.requireFinished(deployment);
     ClientConfig network = deployment.readNetwork();
     Topology topology = network.topology();
     List<String> processes =
@@ -52,39 +51,17 @@ final class RestartCommand implements Callable<Integer> {
             ? List.copyOf(topology.getProcesses().keySet())
             : names.stream().distinct().toList();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
-      RollingRestart restart =
-          new RollingRestart(
-              topology,
-              client::assessNetwork,
-              ProcedureRecord.of(deployment, "restart", RollingRestart.Intent.class));
+      RollingRestart restart = new RollingRestart(topology, client::assessNetwork, deployment);
       if (options.isDryRun) {
         return options.printPlan(output, "restart " + restart.planRestarts(processes));
       }
       List<String> restarted =
           restart.restartProcesses(
-              processes, name -> runShellCommand(topology.getProcess(name).getFirst()), timeout);
+              processes,
+              new RestartShellCommand(shellCommand, deployment, output)::restartProcess,
+              timeout);
       output.printResult(Map.of("restarted", restarted), "Restarted " + restarted + ".");
       return 0;
-    }
-  }
-
-  private void runShellCommand(Topology.Node node) {
-    output.printProgress("Restarting " + node.getProcessName());
-    // Standard output is reserved for the result.
-    ProcessBuilder builder =
-        new ProcessBuilder("sh", "-c", "exec >&2\n" + shellCommand)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().putAll(Map.of("NODE", node.getProcessName(), "NODE_HOST", node.host()));
-    try {
-      int exitCode = builder.start().onExit().join().exitValue();
-      if (exitCode != 0) {
-        throw new CommandException(
-            "--command exited with %d for %s. Repeat the command to continue."
-                .formatted(exitCode, node.getProcessName()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -34,6 +34,7 @@ class DryRunIT {
             directory.resolve("cluster"),
             ClusterOptions.ofZones(1)
                 .withServers(3, List.of())
+                .withWatchtowers(4)
                 .withGateways(2)
                 .withBlockInterval(Duration.ofMillis(200))
                 .withChallengeWindow(3_600));
@@ -56,6 +57,9 @@ class DryRunIT {
     argumentsByCommand.put("declare-lost", List.of("watchtower-0", "--force"));
     argumentsByCommand.put("add-zone", List.of("1", "--on=server-0,server-1,server-2"));
     argumentsByCommand.put("add-watchtower", List.of(host, "--http-port=8"));
+    argumentsByCommand.put(
+        "drain-watchtower", List.of("watchtower-0", "--command", "touch " + rows + ".drained"));
+    argumentsByCommand.put("remove-watchtower", List.of("watchtower-3"));
     argumentsByCommand.put("grant-support", List.of("second", "--output=" + rows + ".second"));
     argumentsByCommand.put("revoke-support", List.of("first"));
     runOperator(0, "grant-support", List.of("first", "--output=" + rows + ".first"));

@@ -119,7 +119,7 @@ final class HostedNode {
                 disk,
                 credentials.certificate(),
                 dataDirectory,
-                description.topology().getZoneCount()));
+                description.topology()));
     String bindAddress =
         Objects.requireNonNullElse(
             settings.bindAddress(), Hosts.isLoopback(self.host()) ? self.host() : "0.0.0.0");

@@ -4,6 +4,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NodeReport;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.logging.LogWriter;
@@ -34,15 +35,15 @@ final class ProcessHealth {
   private final EventLoop loop;
   private final HealthChecks checks;
   private final Path dataDirectory;
-  private final int zoneCount;
+  private final Topology topology;
   private final Descriptors descriptors = Descriptors.ofProcess();
   private final long startTime = System.currentTimeMillis();
   private volatile long openDescriptorCount;
   private volatile long freeBytes = Long.MAX_VALUE;
   private Set<String> loggedChecks = Set.of();
 
-  private ProcessHealth(Environment environment, Path dataDirectory, int zoneCount) {
-    this.zoneCount = zoneCount;
+  private ProcessHealth(Environment environment, Path dataDirectory, Topology topology) {
+    this.topology = topology;
     this.loop = environment.loop();
     this.checks = environment.metrics().getHealthChecks();
     this.dataDirectory = dataDirectory;
@@ -54,8 +55,8 @@ final class ProcessHealth {
       MonitoredDisk disk,
       X509Certificate certificate,
       Path dataDirectory,
-      int zoneCount) {
-    ProcessHealth health = new ProcessHealth(environment, dataDirectory, zoneCount);
+      Topology topology) {
+    ProcessHealth health = new ProcessHealth(environment, dataDirectory, topology);
     Metrics metrics = environment.metrics();
     metrics.registerHealthCheck(HealthCheck.DISK_STALLED, () -> disk.findStall(MAX_STALL));
     metrics.registerHealthCheck(HealthCheck.DISK_FULL, health::findDiskShortage);
@@ -84,7 +85,8 @@ final class ProcessHealth {
         startTime,
         loop.currentTimeMillis(),
         VersionRange.SUPPORTED,
-        zoneCount,
+        topology.getZoneCount(),
+        topology.computeAssignmentDigest(),
         checks.listFailures());
   }
 

@@ -17,7 +17,6 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.tls.CertificateAuthority;
 import io.nereid.runtime.tls.Pem;
-import io.nereid.runtime.tls.TlsCredentials;
 import io.nereid.zone.replica.ReplicaKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -27,12 +26,10 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +41,6 @@ public record Deployment(Path path) {
 
   /** A certificate that was issued; {@code serial} is hexadecimal. */
   public record IssuedCertificate(NodeId node, String serial, String expiresAt, boolean revoked) {}
-
-  private record CertificateRegistry(List<IssuedCertificate> certificates) {}
 
   /** Generates every key and file of a new network. An invalid {@code spec} writes nothing. */
   public static Deployment create(Path path, NetworkSpec spec, Placement.Isolation isolation)
@@ -78,7 +73,7 @@ public record Deployment(Path path) {
     KeyFiles.write(deployment.getOperatorKeyFile(), operatorKey);
     KeyFiles.write(deployment.getTreasuryKeyFile(), treasuryKey);
     SecretFiles.write(
-        deployment.getAuthorityKeyFile(),
+        deployment.getIssuer().getAuthorityKeyFile(),
         Pem.encode(authority.getKey()).getBytes(StandardCharsets.UTF_8));
     topology.getProcesses().keySet().forEach(name -> deployment.createProcess(topology, name));
     KeyFiles.write(
@@ -87,8 +82,10 @@ public record Deployment(Path path) {
       deployment.writeZoneKey(topology, zone, 0, new ReplicaKey(zoneKeys.get(zone), 0));
     }
     deployment.listMissingFiles(network, spec.fallbackWindow()).values().forEach(Runnable::run);
-    deployment.issueCertificates(
-        network, topology.listPeerNames(), DEFAULT_CERTIFICATE_VALIDITY, List.of());
+    deployment
+        .getIssuer()
+        .issueCertificates(
+            network, topology.listPeerNames(), DEFAULT_CERTIFICATE_VALIDITY, List.of());
     JsonFiles.write(deployment.getGenesisFile(), genesis);
     SecretFiles.writePublic(
         path.resolve("ca.crt"), network.caCertificate().getBytes(StandardCharsets.UTF_8));
@@ -113,7 +110,8 @@ public record Deployment(Path path) {
 
   /** Gives {@code nodes} new TLS keys. Their old certificates stay valid, for a rolling restart. */
   public List<IssuedCertificate> renewCertificates(List<NodeId> nodes, Duration validity) {
-    return issueCertificates(readNetwork(), nodes, validity, readRegistry());
+    return getIssuer()
+        .issueCertificates(readNetwork(), nodes, validity, getIssuer().readRegistry());
   }
 
   /** Renews the certificates that are not valid both now and after the renewal margin. */
@@ -142,7 +140,9 @@ public record Deployment(Path path) {
     List<NodeId> nodes =
         network.topology().getProcess(name).stream().map(Topology.Node::name).toList();
     List<IssuedCertificate> issued =
-        issueCertificates(network, nodes, DEFAULT_CERTIFICATE_VALIDITY, markRevoked(nodes));
+        getIssuer()
+            .issueCertificates(
+                network, nodes, DEFAULT_CERTIFICATE_VALIDITY, getIssuer().markRevoked(nodes));
     if (nodes.getFirst().role() == NodeId.Role.WATCHTOWER) {
       writeNextWatchtowerKey(network, nodes.getFirst());
     }
@@ -180,16 +180,47 @@ public record Deployment(Path path) {
               writeNextWatchtowerKey(network, node);
               getNodeDirectory(next, node).writeSupportAgents(readSupportAgents());
             });
-    issueCertificates(network, added, DEFAULT_CERTIFICATE_VALIDITY, readRegistry());
+    getIssuer()
+        .issueCertificates(
+            network, added, DEFAULT_CERTIFICATE_VALIDITY, getIssuer().readRegistry());
     publishChange(network);
   }
 
-  /** Removes a gateway from the topology, and revokes its certificates. */
-  public void removeGateway(NodeId gateway) {
+  /** Changes to {@code next}, which lacks {@code node}, and revokes that node's certificates. */
+  public void removeNode(NodeId node, Topology next) {
+    getIssuer().revokeCertificates(node);
+    publishChange(readNetwork().withTopology(next));
+  }
+
+  /**
+   * Gives {@code watchtower} a key of a later generation than that of {@code predecessor}, whose
+   * slots it can then take. Returns false if it already has one.
+   */
+  public boolean raiseWatchtowerKey(NodeId watchtower, NodeId predecessor) {
+    int generation = getNodeDirectory(predecessor).readWatchtowerCredentials().generation() + 1;
+    if (getNodeDirectory(watchtower).readWatchtowerCredentials().generation() >= generation) {
+      return false;
+    }
+    writeWatchtowerKey(readNetwork(), watchtower, generation);
+    return true;
+  }
+
+  /** Writes {@code next} for {@code node} alone, and unsigned, so that no wallet learns of it. */
+  public void stageTopology(NodeId node, Topology next) {
+    getNodeDirectory(next, node).writeNetwork(readNetwork().withTopology(next));
+  }
+
+  /** Changes to {@code next}, in which {@code watchtower} has further zones. */
+  public void assignZones(NodeId watchtower, Topology next) {
     ClientConfig previous = readNetwork();
-    Topology topology = Placement.removeGateway(previous.topology(), gateway);
-    JsonFiles.write(getRegistryFile(), new CertificateRegistry(markRevoked(List.of(gateway))));
-    publishChange(previous.withTopology(topology));
+    ClientConfig network = previous.withTopology(next);
+    JvmOptions.resizeHeap(
+        getProcessDirectory(watchtower.toString()),
+        NodeId.Role.WATCHTOWER,
+        previous.topology().listAssignedZones(watchtower).size(),
+        next.listAssignedZones(watchtower).size());
+    updateWatchtowerSlots(network, watchtower);
+    publishChange(network);
   }
 
   /** Moves a group replica's directory to its server in {@code next}, with a new certificate. */
@@ -205,8 +236,12 @@ public record Deployment(Path path) {
       }
     }
     ClientConfig network = previous.withTopology(next);
-    issueCertificates(
-        network, List.of(replica), DEFAULT_CERTIFICATE_VALIDITY, markRevoked(List.of(replica)));
+    getIssuer()
+        .issueCertificates(
+            network,
+            List.of(replica),
+            DEFAULT_CERTIFICATE_VALIDITY,
+            getIssuer().markRevoked(List.of(replica)));
     publishChange(network);
     source.deleteFiles();
   }
@@ -215,7 +250,10 @@ public record Deployment(Path path) {
     new ServerDirectory(getProcessDirectory(server))
         .create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
     JvmOptions.resizeHeap(
-        getProcessDirectory(server), countZones(previous, server), countZones(next, server));
+        getProcessDirectory(server),
+        NodeId.Role.ZONE,
+        countZones(previous, server),
+        countZones(next, server));
   }
 
   private static int countZones(Topology topology, String server) {
@@ -238,7 +276,9 @@ public record Deployment(Path path) {
 
   /** Reads the first watchtower's copy, which is written last, so a change can be repeated. */
   public SupportAgents readSupportAgents() {
-    return getNodeDirectory(NodeId.ofWatchtower(0)).readSupportAgents();
+    Topology topology = readNetwork().topology();
+    return getNodeDirectory(topology, topology.listNames(NodeId.Role.WATCHTOWER).getFirst())
+        .readSupportAgents();
   }
 
   public void writeSupportAgents(SupportAgents agents) {
@@ -346,15 +386,19 @@ public record Deployment(Path path) {
 
   /** The new key's registration revokes the earlier one, so the two never count as two. */
   private void writeNextWatchtowerKey(ClientConfig network, NodeId watchtower) {
-    NodeDirectory directory = getNodeDirectory(network.topology(), watchtower);
-    WatchtowerCredentials previous = directory.findWatchtowerCredentials();
+    WatchtowerCredentials previous =
+        getNodeDirectory(network.topology(), watchtower).findWatchtowerCredentials();
+    writeWatchtowerKey(network, watchtower, previous == null ? 1 : previous.generation() + 1);
+  }
+
+  private void writeWatchtowerKey(ClientConfig network, NodeId watchtower, int generation) {
     JsonFiles.writeSecret(
-        directory.getWatchtowerKeyFile(),
+        getNodeDirectory(network.topology(), watchtower).getWatchtowerKeyFile(),
         WatchtowerCredentials.create(
             network.genesis().computeNetworkId(),
             KeyFiles.read(getOperatorKeyFile()),
             network.topology().getSlots(watchtower),
-            previous == null ? 1 : previous.generation() + 1,
+            generation,
             new SecureRandom()));
   }
 
@@ -370,62 +414,8 @@ public record Deployment(Path path) {
                 network.topology().getSlots(watchtower)));
   }
 
-  private Path getAuthorityKeyFile() {
-    return path.resolve("operator/ca.key");
-  }
-
-  private Path getRegistryFile() {
-    return path.resolve("operator/certificates.json");
-  }
-
-  private List<IssuedCertificate> readRegistry() {
-    return JsonFiles.read(getRegistryFile(), CertificateRegistry.class).certificates;
-  }
-
-  /** Returns the registry with every certificate of {@code nodes} revoked. */
-  private List<IssuedCertificate> markRevoked(List<NodeId> nodes) {
-    return readRegistry().stream()
-        .map(
-            old ->
-                nodes.contains(old.node)
-                    ? new IssuedCertificate(old.node, old.serial, old.expiresAt, true)
-                    : old)
-        .toList();
-  }
-
-  private List<IssuedCertificate> issueCertificates(
-      ClientConfig network,
-      List<NodeId> nodes,
-      Duration validity,
-      List<IssuedCertificate> registry) {
-    CertificateAuthority authority =
-        new CertificateAuthority(
-            Pem.parseCertificate(network.caCertificate()),
-            Pem.parsePrivateKey(
-                new String(SecretFiles.read(getAuthorityKeyFile()), StandardCharsets.UTF_8)));
-    Map<NodeId, TlsCredentials> credentials = new LinkedHashMap<>();
-    List<IssuedCertificate> issued = new ArrayList<>();
-    for (NodeId node : nodes) {
-      List<String> hosts = new ArrayList<>(List.of(network.topology().getNode(node).host()));
-      if (node.role() == NodeId.Role.GATEWAY) {
-        hosts.addAll(network.topology().listPublicHosts());
-      }
-      TlsCredentials next = authority.issue(node, hosts, Instant.now(), validity);
-      credentials.put(node, next);
-      issued.add(
-          new IssuedCertificate(
-              node,
-              next.certificate().getSerialNumber().toString(16),
-              next.certificate().getNotAfter().toInstant().toString(),
-              false));
-    }
-    // Recorded first, so that no certificate exists that a later revocation would miss.
-    JsonFiles.write(
-        getRegistryFile(),
-        new CertificateRegistry(Stream.concat(registry.stream(), issued.stream()).toList()));
-    credentials.forEach(
-        (node, next) -> getNodeDirectory(network.topology(), node).writeCredentials(next));
-    return issued;
+  private CertificateIssuer getIssuer() {
+    return new CertificateIssuer(this);
   }
 
   /** Signs the topology as its next revision, which the nodes then pass on to wallets. */
@@ -436,7 +426,7 @@ public record Deployment(Path path) {
   /** Writes the topology and the revocations to every node's directory, then the client file. */
   private void publish(ClientConfig network) {
     List<String> revokedSerials =
-        readRegistry().stream()
+        getIssuer().readRegistry().stream()
             .filter(IssuedCertificate::revoked)
             .map(IssuedCertificate::serial)
             .toList();

@@ -89,13 +89,13 @@ public final class JvmOptions {
   }
 
   /** Sizes a server's heap for {@code zoneCount} zones, unless the operator has edited the file. */
-  static void resizeHeap(Path directory, int previousZoneCount, int zoneCount) {
+  static void resizeHeap(Path directory, NodeId.Role role, int previousZoneCount, int zoneCount) {
     Path file = directory.resolve(FILE_NAME);
     try {
       if (!Files.exists(file)
-          || previousZoneCount == 0
-          || Files.readString(file).equals(formatOptions(NodeId.Role.ZONE, previousZoneCount))) {
-        write(directory, NodeId.Role.ZONE, zoneCount);
+          || (role == NodeId.Role.ZONE && previousZoneCount == 0)
+          || Files.readString(file).equals(formatOptions(role, previousZoneCount))) {
+        write(directory, role, zoneCount);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

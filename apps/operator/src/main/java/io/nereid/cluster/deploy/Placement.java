@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -106,15 +107,37 @@ public final class Placement {
     return replacePeers(topology, nodes, isolation);
   }
 
+  public static void requireNode(Topology topology, NodeId.Role role, NodeId node) {
+    List<NodeId> names = topology.listNames(role);
+    if (!names.contains(node)) {
+      throw new MalformedException(
+          "%s is %s, expected one of %s"
+              .formatted(role.name().toLowerCase(Locale.ROOT), node, names));
+    }
+  }
+
   public static Topology removeGateway(Topology topology, NodeId gateway) {
-    List<NodeId> gateways = topology.listNames(NodeId.Role.GATEWAY);
-    if (!gateways.contains(gateway)) {
-      throw new MalformedException("gateway is " + gateway + ", expected one of " + gateways);
-    } else if (gateways.size() == 1) {
+    requireNode(topology, NodeId.Role.GATEWAY, gateway);
+    if (topology.listNames(NodeId.Role.GATEWAY).size() == 1) {
       throw new MalformedException(gateway + " is the only gateway, so wallets need it");
     }
+    return removeNode(topology, gateway);
+  }
+
+  public static Topology removeWatchtower(Topology topology, NodeId watchtower) {
+    requireNode(topology, NodeId.Role.WATCHTOWER, watchtower);
+    List<Integer> zones = topology.listAssignedZones(watchtower);
+    if (!zones.isEmpty()) {
+      throw new MalformedException(
+          "%s stores the zones %s; move them with 'operator drain-watchtower'"
+              .formatted(watchtower, zones));
+    }
+    return removeNode(topology, watchtower);
+  }
+
+  private static Topology removeNode(Topology topology, NodeId node) {
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
-    nodes.remove(topology.getNode(gateway));
+    nodes.remove(topology.getNode(node));
     return replacePeers(topology, nodes, Isolation.SHARED_HOST);
   }
 

@@ -1,5 +1,6 @@
 package io.nereid.cluster.operator;
 
+import io.nereid.cluster.deploy.Deployment;
 import io.nereid.node.ClusterException;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -32,10 +33,10 @@ public final class RollingRestart {
   private final ProcedureRecord<Intent> record;
 
   public RollingRestart(
-      Topology topology, Supplier<NetworkHealth> assessNetwork, ProcedureRecord<Intent> record) {
+      Topology topology, Supplier<NetworkHealth> assessNetwork, Deployment deployment) {
     this.topology = topology;
     this.assessNetwork = assessNetwork;
-    this.record = record;
+    this.record = ProcedureRecord.of(deployment, "restart", Intent.class);
   }
 
   /** Returns the problems of the nodes that a zone relies on while {@code process} is down. */
@@ -97,27 +98,30 @@ public final class RollingRestart {
       processes.forEach(process -> startTimes.put(process, getStartTime(health, process)));
       record.recordStart(new Intent(startTimes));
     }
-    for (String process : plan) {
-      NetworkHealth before =
-          waitUntilClear(
-              health -> listBlockers(topology, health, process),
-              blockers -> describeRefusal(process, blockers),
-              timeout);
-      long startTime = getStartTime(before, process);
-      restartProcess.accept(process);
-      waitUntilClear(
-          health ->
-              hasRestarted(health, process, startTime)
-                  ? listFailures(health, process)
-                  : List.of("no new process answers"),
-          problems ->
-              new ClusterException(
-                  "%s has not recovered after %d s: %s. Repeat the command to continue."
-                      .formatted(process, timeout.toSeconds(), problems)),
-          timeout);
-    }
+    plan.forEach(process -> restartProcess(process, restartProcess, timeout));
     record.recordCompletion();
     return plan;
+  }
+
+  /** Restarts {@code process} once no zone needs it. Returns the health after its recovery. */
+  NetworkHealth restartProcess(String process, Consumer<String> restartProcess, Duration timeout) {
+    NetworkHealth before =
+        waitUntilClear(
+            health -> listBlockers(topology, health, process),
+            blockers -> describeRefusal(process, blockers),
+            timeout);
+    long startTime = getStartTime(before, process);
+    restartProcess.accept(process);
+    return waitUntilClear(
+        health ->
+            hasRestarted(health, process, startTime)
+                ? listFailures(health, process)
+                : List.of("no new process answers"),
+        problems ->
+            new ClusterException(
+                "%s has not recovered after %d s: %s. Repeat the command to continue."
+                    .formatted(process, timeout.toSeconds(), problems)),
+        timeout);
   }
 
   /** A record of another set of processes belongs to another command. */
@@ -181,7 +185,7 @@ public final class RollingRestart {
             .toList();
   }
 
-  private boolean hasOnlySealedZones(NetworkHealth health, String process) {
+  boolean hasOnlySealedZones(NetworkHealth health, String process) {
     return topology.listHostedNodes(process).stream()
         .allMatch(node -> health.sealedZones().stream().anyMatch(node::isReplicaOf));
   }

@@ -2,6 +2,8 @@ package io.nereid.runtime.config;
 
 import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.net.NodeId;
 import java.net.URI;
@@ -248,6 +250,11 @@ public record Topology(
 
   public List<NodeId> getWatchtowers(int zone) {
     return zoneWatchtowers.get(zone);
+  }
+
+  /** Identifies {@code zoneWatchtowers}, which a node reads only at its start. */
+  public Hash computeAssignmentDigest() {
+    return Domain.hashEncoded(zoneWatchtowers.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   public List<Integer> listAssignedZones(NodeId watchtower) {

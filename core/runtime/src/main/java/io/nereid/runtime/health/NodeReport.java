@@ -1,5 +1,6 @@
 package io.nereid.runtime.health;
 
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.metrics.HealthChecks;
 import io.nereid.runtime.net.VersionRange;
 import java.util.List;
@@ -10,10 +11,12 @@ import java.util.List;
  * @param startTime when the process started, in Unix milliseconds
  * @param time the node's clock, in Unix milliseconds
  * @param zoneCount the zones of the topology with which the process started
+ * @param assignmentDigest identifies each zone's watchtowers in that topology
  */
 public record NodeReport(
     long startTime,
     long time,
     VersionRange peerVersions,
     int zoneCount,
+    Hash assignmentDigest,
     List<HealthChecks.Failure> failures) {}

@@ -34,10 +34,16 @@ final class ArchiveHistory implements ChannelHistory {
   private static final int RETRY_AFTER_MILLIS = 200;
 
   private final Map<Integer, PublicReader> readers = new TreeMap<>();
+  private final int zoneCount;
   private final FinalityResolver resolver;
   private final boolean allowsStale;
 
-  ArchiveHistory(Collection<PublicReader> readers, FinalityResolver resolver, boolean allowsStale) {
+  ArchiveHistory(
+      Collection<PublicReader> readers,
+      int zoneCount,
+      FinalityResolver resolver,
+      boolean allowsStale) {
+    this.zoneCount = zoneCount;
     readers.forEach(reader -> this.readers.put(reader.getArchive().getZone(), reader));
     this.resolver = resolver;
     this.allowsStale = allowsStale;
@@ -45,7 +51,7 @@ final class ArchiveHistory implements ChannelHistory {
 
   @Override
   public ChannelHistory allowStaleReads() {
-    return new ArchiveHistory(readers.values(), resolver, true);
+    return new ArchiveHistory(readers.values(), zoneCount, resolver, true);
   }
 
   @Override
@@ -96,9 +102,11 @@ final class ArchiveHistory implements ChannelHistory {
   PublicReader getReader(int zone) {
     PublicReader reader = readers.get(zone);
     if (reader == null) {
-      throw new ApiException(
-          ErrorCode.WRONG_ZONE,
-          "zone is " + zone + ", but this watchtower stores zones " + readers.keySet());
+      String message = "zone is " + zone + ", but this watchtower stores zones " + readers.keySet();
+      // The zone may have moved since the client's topology, so it must try the other watchtowers.
+      throw zone >= 0 && zone < zoneCount
+          ? new ApiException(createUnavailableError(message))
+          : new ApiException(ErrorCode.WRONG_ZONE, message);
     }
     return reader;
   }

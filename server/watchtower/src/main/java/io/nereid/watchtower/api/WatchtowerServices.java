@@ -37,7 +37,10 @@ public final class WatchtowerServices {
     new StatusRoutes(env, ledger, archives, duties).addRoutes();
     ArchiveHistory history =
         new ArchiveHistory(
-            store.listReaders(), new FinalityResolver(store.getWatchtowers()), false);
+            store.listReaders(),
+            topology.getZoneCount(),
+            new FinalityResolver(store.getWatchtowers()),
+            false);
     new ChannelReads(env, genesis.computeNetworkId(), history);
     env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));
     env.router()

@@ -74,6 +74,10 @@ public final class Scenarios {
             "Moves a server's replicas, a watchtower and a gateway. No payment fails.",
             Procedures.createMoves()),
         new Definition(
+            "drain-watchtower",
+            "Moves a watchtower's zones to the others, and removes it. No payment fails.",
+            Procedures.createWatchtowerDrain()),
+        new Definition(
             "add-zone",
             "Adds a zone, which clients then find and use. No payment fails.",
             Procedures.createZoneAddition()),

@@ -38,6 +38,7 @@ class ChaosIT {
         "kill-gateway",
         "rolling-restart",
         "move-replica",
+        "drain-watchtower",
         "add-zone",
         "partition",
         "old-disk",

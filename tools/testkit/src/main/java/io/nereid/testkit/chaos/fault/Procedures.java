@@ -8,8 +8,9 @@ import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.cluster.deploy.Placement;
 import io.nereid.cluster.operator.NodeReplacement;
-import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.cluster.operator.RollingRestart;
+import io.nereid.cluster.operator.WatchtowerDrain;
+import io.nereid.cluster.operator.WatchtowerMove;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.cluster.operator.ZonePlanner;
 import io.nereid.cluster.operator.ZoneRegistration;
@@ -27,9 +28,29 @@ import io.nereid.testkit.chaos.Scenario;
 import io.nereid.testkit.chaos.Waits;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The operator's planned procedures, during which no payment may fail. */
 public final class Procedures {
+  private record Procedure(int minWatchtowerCount, Consumer<ChaosRun> steps) implements Scenario {
+    @Override
+    public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
+      return ServerFaults.addProcesses(options, 3, 2)
+          .withWatchtowers(Math.max(minWatchtowerCount, options.watchtowerCount()));
+    }
+
+    @Override
+    public void run(ChaosRun run) {
+      run.waitUntilHealthy();
+      steps.accept(run);
+    }
+
+    @Override
+    public void checkResult(ChaosRun run) {
+      run.requireNoMisses();
+    }
+  }
+
   private Procedures() {}
 
   public static void restartProcesses(ChaosRun run) {
@@ -37,80 +58,81 @@ public final class Procedures {
     Topology topology = getTopology(run);
     try (StatusClient client =
         new StatusClient(cluster.getClientConfig(), Waits.RECOVERY_TIMEOUT)) {
-      new RollingRestart(
-              topology,
-              client::assessNetwork,
-              ProcedureRecord.of(cluster.getDeployment(), "restart", RollingRestart.Intent.class))
+      new RollingRestart(topology, client::assessNetwork, cluster.getDeployment())
           .restartProcesses(
               List.copyOf(topology.getProcesses().keySet()),
-              name -> {
-                NodeId node = topology.getProcess(name).getFirst().name();
-                try (var _ = run.beginFault("restart", name)) {
-                  cluster.stop(node);
-                  cluster.start(node);
-                }
-              },
+              name -> restartProcess(run, name),
               Waits.RECOVERY_TIMEOUT);
     }
   }
 
+  private static void restartProcess(ChaosRun run, String name) {
+    NodeId node = getTopology(run).getProcess(name).getFirst().name();
+    try (var _ = run.beginFault("restart", name)) {
+      run.getCluster().stop(node);
+      run.getCluster().start(node);
+    }
+  }
+
+  /**
+   * Shrinks a pool of four watchtowers, in which each move's nodes also share other zones. Clients
+   * keep the first topology.
+   */
+  public static Scenario createWatchtowerDrain() {
+    return new Procedure(
+        4,
+        run -> {
+          NodeId source = NodeId.ofWatchtower(0);
+          LocalCluster cluster = run.getCluster();
+          try (StatusClient client =
+              new StatusClient(cluster.getClientConfig(), Waits.RECOVERY_TIMEOUT)) {
+            WatchtowerDrain drain =
+                new WatchtowerDrain(
+                    cluster.getDeployment(),
+                    client::assessNetwork,
+                    name -> restartProcess(run, name),
+                    Waits.RECOVERY_TIMEOUT);
+            WatchtowerMove.planMoves(getTopology(run), source, List.of(), List.of())
+                .forEach(drain::executeMove);
+          }
+          cluster.reloadTopology();
+          removeNode(run, source, Placement.removeWatchtower(getTopology(run), source));
+        });
+  }
+
   /** Drains a server to a new one, then moves a watchtower and a gateway. All get empty disks. */
   public static Scenario createMoves() {
-    return new Scenario() {
-      @Override
-      public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
-        return ServerFaults.addProcesses(options, 3, 2);
-      }
-
-      @Override
-      public void run(ChaosRun run) {
-        run.waitUntilHealthy();
-        String newServer = "server-" + getTopology(run).listServers().size();
-        getTopology(run)
-            .getProcess("server-0")
-            .forEach(node -> moveReplica(run, node.name(), newServer));
-        moveWatchtower(run, NodeId.ofWatchtower(0));
-        replaceGateway(run, NodeId.ofGateway(0));
-      }
-
-      @Override
-      public void checkResult(ChaosRun run) {
-        run.requireNoMisses();
-      }
-    };
+    return new Procedure(
+        Topology.WATCHTOWERS_PER_ZONE,
+        run -> {
+          String newServer = "server-" + getTopology(run).listServers().size();
+          getTopology(run)
+              .getProcess("server-0")
+              .forEach(node -> moveReplica(run, node.name(), newServer));
+          moveWatchtower(run, NodeId.ofWatchtower(0));
+          replaceGateway(run, NodeId.ofGateway(0));
+        });
   }
 
   /** Adds a watchtower, and a zone that uses it. Clients with the first topology then pay there. */
   public static Scenario createZoneAddition() {
-    return new Scenario() {
-      @Override
-      public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
-        return ServerFaults.addProcesses(options, 3, 2);
-      }
-
-      @Override
-      public void run(ChaosRun run) {
-        run.waitUntilHealthy();
-        addNode(run, Placement.addWatchtower(getTopology(run), allocateMachine(run)));
-        int zone = getTopology(run).getZoneCount();
-        LocalCluster cluster = run.getCluster();
-        cluster
-            .getDeployment()
-            .addNodes(
-                ZonePlanner.planZone(
-                    getTopology(run), List.of(), List.of(), FreePorts.findRange(6)));
-        cluster.reloadTopology();
-        restartProcesses(run);
-        registerZone(run, zone);
-        exchangePayments(run, zone);
-        run.waitUntilHealthy();
-      }
-
-      @Override
-      public void checkResult(ChaosRun run) {
-        run.requireNoMisses();
-      }
-    };
+    return new Procedure(
+        Topology.WATCHTOWERS_PER_ZONE,
+        run -> {
+          addNode(run, Placement.addWatchtower(getTopology(run), allocateMachine(run)));
+          int zone = getTopology(run).getZoneCount();
+          LocalCluster cluster = run.getCluster();
+          cluster
+              .getDeployment()
+              .addNodes(
+                  ZonePlanner.planZone(
+                      getTopology(run), List.of(), List.of(), FreePorts.findRange(6)));
+          cluster.reloadTopology();
+          restartProcesses(run);
+          registerZone(run, zone);
+          exchangePayments(run, zone);
+          run.waitUntilHealthy();
+        });
   }
 
   private static void registerZone(ChaosRun run, int zone) {
@@ -203,11 +225,15 @@ public final class Procedures {
   }
 
   private static void replaceGateway(ChaosRun run, NodeId gateway) {
-    LocalCluster cluster = run.getCluster();
     addNode(run, Placement.addGateway(getTopology(run), allocateMachine(run)));
-    try (var _ = run.beginFault("remove-gateway", gateway)) {
-      cluster.stop(gateway);
-      cluster.getDeployment().removeGateway(gateway);
+    removeNode(run, gateway, Placement.removeGateway(getTopology(run), gateway));
+  }
+
+  private static void removeNode(ChaosRun run, NodeId node, Topology next) {
+    LocalCluster cluster = run.getCluster();
+    try (var _ = run.beginFault("remove", node)) {
+      cluster.stop(node);
+      cluster.getDeployment().removeNode(node, next);
       cluster.reloadTopology();
     }
     run.waitUntilHealthy();
