@@ -19,7 +19,11 @@
       <includes>
         <include>README.md</include>
         <include>LICENSE*</include>
+        <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>test-vectors/*.json</include>
         <include>deploy/**</include>
       </includes>
     </fileSet>
