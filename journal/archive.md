@@ -57,6 +57,23 @@ some transfers then took over 30 s. The second held the load back during the res
 `archive-outage` first used index flushes of 256 records. It and `MaintenanceIT` broke the 30 s bound at a lowered priority and a load average of 200 to 300,
 where a node took a minute to start. Both pass at normal priority. That the starvation was the only cause was not shown by a control run.
 
+## Small blocks
+
+The 535 bytes were flattered by an overloaded machine, which makes large blocks. With 4 zones the packs took 439 bytes a payment at 34 payments a block, and
+569 at 7.9 although the encoding had improved. With 48 zones and 2.6 a block they took 724, and the indexes 82. **The target of 500 is missed, by 61% with 48 zones.**
+
+| Change | Packs, on the recorded blocks of 34 payments | Verdict |
+| --- | --- | --- |
+| None | 439 bytes; 1.2 ms to decode a chunk | |
+| Compute a peer header's root from its proof; store a repeated header or Merkle node once | 435 bytes; 1.2 ms | Adopted, for small blocks |
+| That, with chunks of 512 KiB; of 1 MiB | 421; 405 bytes, and 3.4; 4.5 ms | Rejected. Pages get slower, and the gain needs shoppers who repeat within a chunk |
+
+Only references to the peer zone's blocks could approach the target. Besides the objections above, a scan of one zone would then decode all 48, and a new watchtower's
+catch-up and an index rebuild are such scans. They were not built.
+
+A page checked its 100 ms before each batch of 16 reads, so it could start one at 99 ms. It now starts only a batch that it expects to finish. With 4 zones a merchant's p99 was 312 ms
+before and 182 ms after, but the machine was quieter too, so the change's own gain is not known. The run with 48 zones preceded it.
+
 ## Not measured
 
 The CPU cost of archiving, which includes an index lookup for each channel of a segment; a remote bucket; and years of index runs.

@@ -115,9 +115,7 @@ public record WatchtowerDrain(
     return health.nodes().stream()
         .filter(status -> hosted.contains(status.name()))
         .allMatch(
-            status ->
-                status.report() != null
-                    && status.report().assignmentDigest().equals(digest));
+            status -> status.report() != null && status.report().assignmentDigest().equals(digest));
   }
 
   private NetworkHealth assessWithout(NodeId node) {
