@@ -206,6 +206,24 @@ class GatewayTest {
     assertThat(stream.hasEnded).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000, 10_000})
+  void deliversALostCreditThatNoOtherFollows(int outageMillis) {
+    startCluster(1);
+    CreditStream stream = openStream(1);
+    Host gateway = simulation.getHost(GATEWAY);
+    Host leader = simulation.getHost(cluster.waitForLeader(1));
+    simulation.getNetwork().setConditions(leader, gateway, NetworkConditions.RELIABLE.withLoss(1));
+    shopper.submit(shopper.sign(merchant, 25));
+    simulation.runFor(Duration.ofMillis(outageMillis));
+    assertThat(stream.listAmounts()).isEmpty();
+
+    simulation.getNetwork().setConditions(leader, gateway, NetworkConditions.RELIABLE);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(stream.listAmounts()).containsExactly(25L);
+  }
+
   @Test
   void sharesRequestsForTheLedgersHeadAndServesItWithoutTheLedger() {
     startCluster(1);

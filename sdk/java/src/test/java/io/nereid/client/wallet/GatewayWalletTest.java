@@ -96,6 +96,18 @@ class GatewayWalletTest {
   }
 
   @Test
+  void getsTheLastCreditAlthoughItsGatewayWentSilent() {
+    ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
+    for (Host gateway : gateways) {
+      assertThat(credits.poll(Duration.ofSeconds(10))).isEmpty();
+      gateway.pause();
+      alice.pay(shop, 1, gateway.toString());
+      assertThat(credits.poll(Duration.ofSeconds(60))).hasSize(1);
+      gateway.resume();
+    }
+  }
+
+  @Test
   void noticesLostZoneAlthoughTheGatewayServesItsEvidence() {
     alice.pay(shop, 30, "order");
     ChannelViewer.Subscription<CreditRecord> credits =
