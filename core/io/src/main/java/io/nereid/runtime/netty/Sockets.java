@@ -34,15 +34,13 @@ final class Sockets {
   static Channel listen(
       NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> onAccept) {
     Acceptor.Target target = new Acceptor.Target(loop, onAccept, () -> false);
-    return listen(loop, address, NetUtil.SOMAXCONN, () -> target);
+    return listen(loop, address, new Acceptor(loop, () -> target, new AcceptPacer(loop.nanoTime()), () -> 0));
   }
 
-  /** Accepts on {@code loop}, and passes each connection to the target from {@code selector}. */
   static Channel listen(
       NettyEventLoop loop,
       InetSocketAddress address,
-      int backlog,
-      Supplier<Acceptor.Target> selector) {
+Acceptor acceptor) {
     ChannelFuture binding =
         new Bootstrap()
             .group(loop.getExecutor())
@@ -52,9 +50,8 @@ final class Sockets {
                         ? new EpollServerSocketChannel()
                         : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, backlog)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptLimit())
-            .handler(new Acceptor(selector))
+            .handler(acceptor)
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
