@@ -69,10 +69,6 @@ final class Backends {
             });
   }
 
-  Tunnel getTunnel() {
-    return tunnel;
-  }
-
   Zone getZone(int zone) {
     if (zone < 0 || zone >= zones.size()) {
       throw new ApiException(

@@ -1,5 +1,4 @@
 package io.nereid.gateway;
-import java.util.stream.Stream;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
@@ -94,14 +93,6 @@ public final class GatewayNode {
           admit(exchange);
           api.dispatch(exchange);
         });
-  }
-
-  /** Returns a monitor of the round trips to the ledger and the first zone's watchtowers. */
-  public PathMonitor createPathMonitor(Topology topology) {
-    return new PathMonitor(
-        env.loop(),
-        backends.getTunnel(),
-        Stream.concat(Stream.of(NodeId.LEDGER), topology.getWatchtowers(0).stream()).toList());
   }
 
   private void admit(HttpExchange exchange) {

@@ -1,7 +1,4 @@
 package io.nereid.node;
-import io.nereid.gateway.PathMonitor;
-import java.time.Duration;
-import io.nereid.runtime.netty.AcceptPacer;
 
 import io.nereid.gateway.GatewayNode;
 import io.nereid.node.config.NodeDirectory;
@@ -48,10 +45,12 @@ final class GatewayListeners implements HttpListeners {
   private static final int MAX_CONNECTIONS = 100_000;
   private static final double MAX_STREAM_SHARE = 0.9;
   private static final int RELOADS_PER_KEY_ROTATION = 600;
-  private static final Duration IDLE_PROBE_PERIOD = Duration.ofSeconds(1);
 
-  /** The API listener's share of the connections that may wait for their handshake. */
-  private static final double API_WAITING_SHARE = 0.7;
+  /** A saturated gateway works through this many handshakes well within a wallet's timeout. */
+  private static final int API_BACKLOG = 1_024;
+
+  /** Merchants reconnect all at once. The kernel may have a lower limit. */
+  private static final int STREAM_BACKLOG = 16_384;
 
   private final NodeDirectory config;
   private final ClientConfig network;
@@ -60,8 +59,6 @@ final class GatewayListeners implements HttpListeners {
   private final List<NettyHttpServer> apiServers = new ArrayList<>();
   private final List<NettyHttpServer> streamServers = new ArrayList<>();
   private final Consumer<Throwable> failureHandler;
-  private final AcceptPacer apiPacer = new AcceptPacer(System.nanoTime());
-  private final AcceptPacer streamPacer = new AcceptPacer(System.nanoTime());
   private List<FileTime> certificateVersion = List.of();
   private long reloadCount;
   private volatile boolean isWarm;
@@ -110,27 +107,16 @@ final class GatewayListeners implements HttpListeners {
           .add(new NettyHttpServer(loop, router, limits, tls, connectionCount));
     }
     coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
-    coreLoop.execute(() -> monitorPath(coreLoop, node.createPathMonitor(network.topology())));
-  }
-
-  private void monitorPath(NettyEventLoop coreLoop, PathMonitor monitor) {
-    boolean isCongested = monitor.probeCongestion();
-    boolean isApiBusy = apiPacer.reportPath(isCongested, coreLoop.nanoTime());
-    boolean areStreamsBusy = streamPacer.reportPath(isCongested, coreLoop.nanoTime());
-    coreLoop.schedule(
-        isApiBusy || areStreamsBusy ? AcceptPacer.REPORT_PERIOD : IDLE_PROBE_PERIOD,
-        () -> monitorPath(coreLoop, monitor));
   }
 
   @Override
   public void listen(String bindAddress) {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
     NettyHttpServer.listen(
-        new InetSocketAddress(bindAddress, streamPort), 1 - API_WAITING_SHARE, streamPacer, streamServers);
+        new InetSocketAddress(bindAddress, streamPort), STREAM_BACKLOG, streamServers);
     NettyHttpServer.listen(
         new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
-        API_WAITING_SHARE,
-        apiPacer,
+        API_BACKLOG,
         apiServers);
     if (tls == null) {
       isWarm = true;
@@ -187,10 +173,6 @@ final class GatewayListeners implements HttpListeners {
   private void registerMetrics(Metrics metrics) {
     NettyHttpServer.registerMetrics(
         metrics, Stream.concat(apiServers.stream(), streamServers.stream()).toList());
-    metrics.registerGauge(
-        "nereid_gateway_accept_limit",
-        "New API connections a second that a congested network path allows, or 0 without a limit.",
-        apiPacer::getMaxRate);
     metrics.registerGauge(
         "nereid_gateway_certificate_expiry_time_seconds",
         "Unix time at which the certificate that wallets see expires.",

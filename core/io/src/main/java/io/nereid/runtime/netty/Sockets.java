@@ -34,13 +34,15 @@ final class Sockets {
   static Channel listen(
       NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> onAccept) {
     Acceptor.Target target = new Acceptor.Target(loop, onAccept, () -> false);
-    return listen(loop, address, new Acceptor(loop, () -> target, new AcceptPacer(loop.nanoTime()), () -> 0));
+    return listen(loop, address, NetUtil.SOMAXCONN, () -> target);
   }
 
+  /** Accepts on {@code loop}, and passes each connection to the target from {@code selector}. */
   static Channel listen(
       NettyEventLoop loop,
       InetSocketAddress address,
-Acceptor acceptor) {
+      int backlog,
+      Supplier<Acceptor.Target> selector) {
     ChannelFuture binding =
         new Bootstrap()
             .group(loop.getExecutor())
@@ -50,8 +52,9 @@ Acceptor acceptor) {
                         ? new EpollServerSocketChannel()
                         : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, backlog)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptLimit())
-            .handler(acceptor)
+            .handler(new Acceptor(selector))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

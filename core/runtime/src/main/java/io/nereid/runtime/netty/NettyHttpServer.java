@@ -1,5 +1,4 @@
 package io.nereid.runtime.netty;
-import java.util.function.IntSupplier;
 
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.Metrics;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class NettyHttpServer {
   private static final int SMALL_BODY_BYTES = 4 << 10;
-  private static final int MIN_WAITING_CONNECTIONS = 16;
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(500);
 
   /** A connection that has been idle for less is probably between two requests of one visit. */
@@ -83,10 +81,10 @@ public final class NettyHttpServer {
 
   /**
    * Shares one port among {@code servers}, each on its own loop. While all are behind with their
-   * input, or above the rate of {@code pacer}, new connections wait before their handshake. They may take {@code waitingShare} of the unused connection limit.
+   * input, up to {@code backlog} new connections wait in the kernel, before their handshake.
    */
   public static InetSocketAddress listen(
-      InetSocketAddress address, double waitingShare, AcceptPacer pacer, List<NettyHttpServer> servers) {
+      InetSocketAddress address, int backlog, List<NettyHttpServer> servers) {
     NettyHttpServer first = servers.getFirst();
     LoopBalancer<Acceptor.Target> balancer =
         new LoopBalancer<>(
@@ -99,11 +97,8 @@ public final class NettyHttpServer {
             target -> target.isBacklogged().getAsBoolean(),
             first.loop::nanoTime,
             () -> servers.stream().mapToLong(server -> server.loop.getCpuNanos()).sum());
-    IntSupplier maxWaitingCount =
-        () -> Math.max(MIN_WAITING_CONNECTIONS, (int) (waitingShare * (first.limits.maxConnections() - first.connectionCount.get())));
-    Acceptor acceptor = new Acceptor(first.loop, balancer::selectLoop, pacer, maxWaitingCount);
     return (InetSocketAddress)
-        Sockets.listen(first.loop, first.checkAddress(address), acceptor)
+        Sockets.listen(first.loop, first.checkAddress(address), backlog, balancer::selectLoop)
             .localAddress();
   }
 

@@ -43,7 +43,7 @@ class SocketsTest {
               },
               () -> isBacklogged);
       SocketAddress address =
-          Sockets.listen(loop, NettyFixture.ANY_PORT, new Acceptor(loop, () -> target, new AcceptPacer(loop.nanoTime()), () -> CLIENT_COUNT)).localAddress();
+          Sockets.listen(loop, NettyFixture.ANY_PORT, CLIENT_COUNT, () -> target).localAddress();
 
       // The loop accepts nothing while it runs this task.
       loop.runAndWait(

@@ -1,6 +1,4 @@
 package io.nereid.client.rpc;
-import java.util.random.RandomGenerator;
-import java.util.Optional;
 
 import io.nereid.runtime.config.Topology;
 import java.time.Duration;
@@ -15,9 +13,6 @@ import java.util.stream.Stream;
 final class GatewaySelector extends ServerSelector {
   /** A gateway holds requests during an election, so a failure means an outage or an overload. */
   private static final Backoff BACKOFF = new Backoff(50, 2_000);
-
-  /** Equal timeouts would bring an overload's clients back together (journal/gateways.md). */
-  private static final int MAX_SILENCE_DELAY_MILLIS = 10_000;
 
   private final TopologyFollower topology;
   private boolean isRefused;
@@ -53,18 +48,7 @@ final class GatewaySelector extends ServerSelector {
   /** An exit must reach the fallback nodes soon, past any number of failed gateways. */
   @Override
   Backoff getBackoff() {
-    return hasFallback() ? Backoff.DEFAULT : BACKOFF;
-  }
-
-  @Override
-  Optional<Duration> drawSilenceDelay(RandomGenerator random) {
-    return hasFallback()
-        ? Optional.empty()
-        : Optional.of(Duration.ofMillis(random.nextInt(MAX_SILENCE_DELAY_MILLIS)));
-  }
-
-  private boolean hasFallback() {
-    return getUrls().size() > topology.getGateways().size();
+    return getUrls().size() > topology.getGateways().size() ? Backoff.DEFAULT : BACKOFF;
   }
 
   /** A slow answer is the node's or the link's, so only a failure selects another server. */

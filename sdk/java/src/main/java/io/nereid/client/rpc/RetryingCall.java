@@ -51,7 +51,7 @@ final class RetryingCall<T> {
   private Cancellable deadlineTimer = () -> {};
 
   private int failureCount;
-  private int silentFailureCount;
+
   private String lastFailure = "no response";
   private @Nullable String lastServerError;
 
@@ -240,9 +240,6 @@ final class RetryingCall<T> {
       if (!result.isDone()) {
         servers.reportFailure(url);
         scheduleRetry(url, failure, 0);
-        if (isSilentFor(MIN_REPORTED_SILENCE) && ++silentFailureCount > 1) {
-          servers.drawSilenceDelay(loop.getRandom()).ifPresent(delay -> setTimer(delay, RetryingCall.this::sendAttempt));
-        }
       }
     }
   }

@@ -1,6 +1,4 @@
 package io.nereid.client.rpc;
-import java.util.random.RandomGenerator;
-import java.util.Optional;
 
 import io.nereid.protocol.api.ApiError;
 import java.time.Duration;
@@ -60,11 +58,6 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   /** Returns the delays between the attempts of a call. */
   Backoff getBackoff() {
     return Backoff.DEFAULT;
-  }
-
-  /** Returns the delay that replaces the backoff after repeated silence, if there is one. */
-  Optional<Duration> drawSilenceDelay(RandomGenerator random) {
-    return Optional.empty();
   }
 
   /** Selects {@code url}. A URL outside the group is ignored: a hint cannot add a server. */
