@@ -52,6 +52,9 @@ A payment of the whole bond leaves nothing to share, so the last sixteenth is re
 other payments until the next netting would keep that, and make them wait up to ten seconds. The first version compared only the applied outflow with the
 reserve, which a pipeline of small payments within one batch would have passed. It now counts the sender's proposed amounts.
 
+That made a payment of the whole bond impossible, although the first release accepted it. One such payment in 10 minutes now borrows the reserve, and the others wait for
+the netting, which took at most two ledger blocks in simulation. Without that interval, one user could make everyone wait in every block.
+
 ## Audits
 
 Separate limits for waiting and cached audits would still let one user block all other waiting ones. Requests that arrive within 100 ms now share one read and one

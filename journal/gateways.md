@@ -15,7 +15,7 @@ A visit is one full handshake, one payment, 2.2 reads and one credit on a stream
 | 8 cores, one process for payers and four for 50,000 streams | 2.5 to 2.7 cores | At 3,750 visits a second offered, in a run that the generators overloaded |
 
 The profile is flat. BoringSSL takes 33%, system calls 23%, and Jackson 9%. Warm, Jackson decodes a submission in 10 µs and encodes a
-receipt in 9 µs, so a transcoder between the binary form and JSON was not written. io_uring, and BoringSSL without `SslHandler`, were not tried.
+receipt in 9 µs, so a transcoder between the binary form and JSON [came only later](#fewer-packets-and-less-code-for-each).
 
 Wake-ups and context switches were about 10%, and each request was its own packet to a leader. Above 2,000 requests a second the core loop
 therefore polls every 2 ms. **Its gain is not measured**: in both runs of the comparison one generator missed its start.
@@ -138,3 +138,51 @@ After these changes, 16 gateway machines of 4 cores and 18 generators ran 12.4 m
   The zone servers took one core each and decided a payment in 29 to 36 ms. Letting connections wait in the kernel did not prevent this collapse.
 - **20,000 a second** reached about 18,500. Three generators spent 6.5 to 10 ms of CPU a visit, against 2.2 for the fastest, and 7.5% of the payments were misses.
   Whether their hosts or their gateways were slow is not known. One final payment was never verified by its merchant.
+
+That payment was not reproduced. The SDK checks each credit's sequence and hash, so only a stream's last credit can be missing, and tests now lose that one on
+either link. The benchmark waited 30 s for it, although a merchant replaces a silent connection after 45 s. It now waits a minute.
+
+## Fewer packets, and less code for each
+
+The figures from here on are from 7 cores of a busy 32-core VM, which also ran the zones and the generator.
+
+A capture showed two avoidable costs. After one response that took over 40 ms, the server's kernel acknowledged every later request in a packet of its own, so a visit
+to an overloaded gateway took 20 packets. A close took three. The server now resumes delayed acknowledgements after each response, and the Java SDK closes with one reset.
+A visit without such a delay has 12.4 packets, of which one is a pure acknowledgement. A credit still has two.
+
+Three builds shared each of two runs, at 500 visits a second each.
+
+| Build | Gateway's µs a visit |
+| --- | --- |
+| Before | 1,055; 1,099 |
+| Fewer packets, and BoringSSL without `SslHandler`; not timed apart | 973; 1,025 |
+| Also JSON straight from the binary form | 943; 960 |
+
+One saturated core then served about 1,700 visits a second at 580 µs. At 1,300 a second, BoringSSL was 28% of the profile, the kernel 25%, Netty's channels, buffers and HTTP codec
+20%, and JSON 5%. io_uring and a single loop for clients and peers were not tried, and nginx was not measured again. At that rate on 8 zones, serving the gateway's requests took 5% of a
+zone server and history 6% of a watchtower, apart from signatures and sockets. Most of the rest was the fixed cost of a round, so the reads were left alone.
+
+## A saturated network path
+
+An `htb` class limited all of a gateway's packets to 20,000 a second, with a queue of 500. That carries about 1,000 visits a second, and 3,000 were offered.
+
+The collapse had a cause in the SDK: after 3 s of waiting, every wallet read the ledger's head to see whether its zone was sealed. That took a second connection and, at 48 zones,
+47 KB. It now asks only after a refusal, or after a minute. The test had two zones, so its head was small.
+
+| Build, one run each | Final a second | Balance read's p99 |
+| --- | --- | --- |
+| Before this section and the last | 352 | Not recorded |
+| **With their changes** | 718 | 26 s |
+| Also paced, in the commit "Try pacing a gateway's new connections by its path's delay" | 534 | 2 s |
+
+The goodput of about 70% **misses the target of 80%**. The pacer probed the ledger and three watchtowers, and lowered the rate of new connections while all four were 10 ms late.
+
+- With the others waiting in the kernel, on a path of 8,000 packets a second, nothing became final. Their retransmitted SYNs filled the path, and the accepted ones had timed out.
+- They then waited in user space, newest first, and the SDK delayed its retries at random. Retransmissions fell from 12,000 a second to a few hundred, but each
+  waiting connection still cost five packets and the limit oscillated. On a saturated core it also served fewer visits, about 1,400 against 1,700. It was reverted.
+
+## Other payers during a mass reconnection
+
+One of three gateways, with 3,000 streams, was killed at 600 visits a second. Its sockets closed after 71 to 88 ms, and all payers' p99 over 10 s was 163 and 193 ms.
+In the 2 s of the reconnection the shared cores were saturated: the benchmark's merchants took 3.3 s of CPU, the gateways' stream loops 1.2 s, and the zones' loops waited
+3.0 s for a core while running for 1.3 s. Less inlining in the merchants' process left the p99 at 190 ms, and was not kept. Separate machines were not measured.
