@@ -65,14 +65,14 @@ The 535 bytes were flattered by an overloaded machine, which makes large blocks.
 | Change | Packs, on the recorded blocks of 34 payments | Verdict |
 | --- | --- | --- |
 | None | 439 bytes; 1.2 ms to decode a chunk | |
-| Compute a peer header's root from its proof; store a repeated header or Merkle node once | 435 bytes; 1.2 ms | Adopted, for small blocks |
+| Compute a peer header's root from its proof; store a repeated header or Merkle node once | 435 bytes; 1.2 ms | Adopted. On recorded blocks of 48 zones, 746 bytes became 706, and 0.8 ms became 1.05 |
 | That, with chunks of 512 KiB; of 1 MiB | 421; 405 bytes, and 3.4; 4.5 ms | Rejected. Pages get slower, and the gain needs shoppers who repeat within a chunk |
 
 Only references to the peer zone's blocks could approach the target. Besides the objections above, a scan of one zone would then decode all 48, and a new watchtower's
 catch-up and an index rebuild are such scans. They were not built.
 
 A page checked its 100 ms before each batch of 16 reads, so it could start one at 99 ms. It now starts only a batch that it expects to finish. With 4 zones a merchant's p99 was 312 ms
-before and 182 ms after, but the machine was quieter too, so the change's own gain is not known. The run with 48 zones preceded it.
+before and 182 ms after, but the machine was quieter too, so the change's own gain is not known. With 48 zones it was 220 ms before and 322 ms after.
 
 ## Not measured
 
