@@ -28,11 +28,7 @@ final class DestinationWindow {
   private long finalCount;
   private long priorFinalCount;
   private long baseLatencyNanos = INTERVAL.toNanos();
-  private long minLatencyNanos = Long.MAX_VALUE;
-
-  /** The lowest latency of the last interval if that was not slow, or 0. */
-  private long acceptedLatencyNanos;
-
+  private boolean hasFastPayment;
   private int slowIntervalCount;
   private int congestedIntervalsLeft;
 
@@ -42,12 +38,10 @@ final class DestinationWindow {
 
   /** One slow interval can be the end of a failover, so congestion needs two. */
   void startInterval() {
-    boolean hasFastPayment = minLatencyNanos <= 4 * getTargetLatencyNanos();
-    acceptedLatencyNanos = hasFastPayment ? minLatencyNanos : 0;
     slowIntervalCount = finalCount > 0 && !hasFastPayment ? slowIntervalCount + 1 : 0;
     congestedIntervalsLeft =
         slowIntervalCount >= 2 ? RECOVERY_INTERVAL_COUNT : Math.max(0, congestedIntervalsLeft - 1);
-    minLatencyNanos = Long.MAX_VALUE;
+    hasFastPayment = false;
     priorFinalCount = finalCount;
     finalCount = 0;
   }
@@ -55,7 +49,7 @@ final class DestinationWindow {
   void recordFinal(long latencyNanos) {
     finalCount++;
     baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
-    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    hasFastPayment |= latencyNanos <= 4 * getTargetLatencyNanos();
   }
 
   /** Congestion lasts while the limits bind, since they are what keeps the latency low. */
@@ -69,12 +63,8 @@ final class DestinationWindow {
 
   /** Returns how many payments to hot recipients may be in flight. */
   long getHotLimit() {
-    // Other payments alone can keep a busy zone above the target. A shorter window would then
-    // shrink to its headroom, and keep itself in force.
-    long targetNanos = getTargetLatencyNanos();
-    long windowNanos = Math.clamp(2 * acceptedLatencyNanos, targetNanos, 4 * targetNanos);
     return isCongested()
-        ? headroom + getFinalCount() * windowNanos / INTERVAL.toNanos()
+        ? headroom + getFinalCount() * getTargetLatencyNanos() / INTERVAL.toNanos()
         : Long.MAX_VALUE;
   }
 

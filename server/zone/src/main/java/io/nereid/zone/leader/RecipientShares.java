@@ -129,6 +129,7 @@ final class RecipientShares {
     final Deque<Payment> waiting = new ArrayDeque<>();
     int openCount;
     int hotInFlightCount;
+    int otherInFlightCount;
     boolean isDrainScheduled;
 
     Destination(@Nullable Link link, int zoneCount) {
@@ -141,9 +142,13 @@ final class RecipientShares {
           >= Math.max(MIN_HOT_COUNT, openCount / HOT_FRACTION_DIVISOR);
     }
 
-    /** No limit applies to a link that is down, whose payments get a signed refusal. */
+    /**
+     * Hot recipients may always have as many payments in flight as all others, which at most
+     * doubles the others' wait. Otherwise a zone that the others keep busy would throttle them
+     * indefinitely. No limit applies to a link that is down, whose payments get a signed refusal.
+     */
     boolean isWindowFull() {
-      return hotInFlightCount >= window.getHotLimit() && (link == null || !link.isDown());
+      return hotInFlightCount - otherInFlightCount >= window.getHotLimit() && (link == null || !link.isDown());
     }
 
     boolean isLinkFull() {
@@ -205,6 +210,7 @@ final class RecipientShares {
     final Request request;
     final @Nullable Destination destination;
     boolean isHotInFlight;
+    boolean isOtherInFlight;
 
     Payment(Submission submission, Reply<Outcome> reply) {
       this.reply = reply;
@@ -220,6 +226,10 @@ final class RecipientShares {
       if (destination != null && destination.isHot(request.terms().recipient())) {
         isHotInFlight = true;
         destination.hotInFlightCount++;
+      } else if (destination != null) {
+        isOtherInFlight = true;
+        destination.otherInFlightCount++;
+        destination.scheduleDrain();
       }
       onReady.accept(request);
     }
@@ -250,6 +260,8 @@ final class RecipientShares {
         if (isHotInFlight) {
           destination.hotInFlightCount--;
           destination.scheduleDrain();
+        } else if (isOtherInFlight) {
+          destination.otherInFlightCount--;
         }
       }
     }
