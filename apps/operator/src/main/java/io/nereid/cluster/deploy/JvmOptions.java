@@ -181,12 +181,13 @@ public final class JvmOptions {
                 "-XX:MaxHeapFreeRatio=100"));
     if (youngMib == MAX_YOUNG_MIB) {
       // With seconds between collections, what survives two is permanent. Little else is promoted,
-      // so marking need only start in a nearly full heap. It would otherwise never stop.
+      // so marking need only start in a nearly full old generation. It would otherwise never stop.
+      // The option counts the whole heap, which G1 expands until the threshold is reachable.
       options.addAll(
           List.of(
               "-XX:MaxTenuringThreshold=1",
               "-XX:-G1UseAdaptiveIHOP",
-              "-XX:InitiatingHeapOccupancyPercent=85"));
+              "-XX:InitiatingHeapOccupancyPercent=" + 90 * oldMib / (youngMib + oldMib)));
     }
     return options;
   }
