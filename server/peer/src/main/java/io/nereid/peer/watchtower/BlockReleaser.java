@@ -63,6 +63,7 @@ public final class BlockReleaser {
     /** The end of its chain when it confirmed that round. */
     long storedHeight;
 
+    long missingHeight;
     int stalledTicks;
     int retransmitTicks = MIN_RETRANSMIT_TICKS;
     long nextRecoveryTick;
@@ -217,17 +218,13 @@ public final class BlockReleaser {
       target.confirmedRound = 0;
       target.retransmitTicks = MIN_RETRANSMIT_TICKS;
     }
+    target.missingHeight = acknowledgement.missingHeight();
     BlockId synced = acknowledgement.synced();
     PendingBlock block = unreleased.get(synced.height());
     if (synced.height() > target.syncedHeight
         && (synced.height() <= releasedHeight || (block != null && block.id.equals(synced)))) {
       target.syncedHeight = synced.height();
-      // Keeps most of the backoff, or a slow watchtower would receive every block twice.
-      target.retransmitTicks =
-          Math.clamp(
-              Math.max(2 * target.stalledTicks, target.retransmitTicks - 1),
-              MIN_RETRANSMIT_TICKS,
-              MAX_RETRANSMIT_TICKS);
+      target.retransmitTicks = MIN_RETRANSMIT_TICKS;
       target.stalledTicks = 0;
     }
     long round = acknowledgement.nonce() - nonceBase;
@@ -321,12 +318,20 @@ public final class BlockReleaser {
     for (Target target : targets) {
       if (Math.max(target.syncedHeight, releasedHeight) >= appendedHeight) {
         target.stalledTicks = 0;
-      } else if (++target.stalledTicks >= target.retransmitTicks) {
-        target.stalledTicks = 0;
-        target.retransmitTicks = Math.min(2 * target.retransmitTicks, MAX_RETRANSMIT_TICKS);
-        target.sentHeight = 0;
-        sendBlocks(target);
+      } else {
+        retransmitIfDue(target);
       }
+    }
+  }
+
+  /** Only a reported loss is repaired early: duplicates would keep a slow watchtower slow. */
+  private void retransmitIfDue(Target target) {
+    boolean isLossReported = target.missingHeight > 0 && target.missingHeight <= target.sentHeight;
+    if (++target.stalledTicks >= (isLossReported ? target.retransmitTicks : MAX_RETRANSMIT_TICKS)) {
+      target.stalledTicks = 0;
+      target.retransmitTicks = Math.min(2 * target.retransmitTicks, MAX_RETRANSMIT_TICKS);
+      target.sentHeight = isLossReported ? target.missingHeight - 1 : 0;
+      sendBlocks(target);
     }
   }
 

@@ -46,6 +46,8 @@ public final class ReleaseTopics {
    * @param synced the end of a chain that the sender has synced
    * @param storedHeight the height of its whole synced chain, which another leader may have
    *     extended
+   * @param missingHeight the first block that the leader has sent or announced and that the sender
+   *     has not even queued, or 0
    * @param incarnations for each of the zone's watchtowers, the random id of the process that the
    *     sender takes to be running there, or 0 if it knows none
    * @param nonce that of the {@link Probe} that this answers, or 0
@@ -58,6 +60,7 @@ public final class ReleaseTopics {
       boolean needsRecoveryPoint,
       BlockId synced,
       long storedHeight,
+      long missingHeight,
       List<Long> incarnations,
       long nonce) {}
 

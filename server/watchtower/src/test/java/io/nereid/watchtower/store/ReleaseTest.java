@@ -102,6 +102,33 @@ class ReleaseTest {
   }
 
   @Test
+  void slowWatchtowersReceiveEachBlockOnce() {
+    List<SentMessage> messages = new ArrayList<>();
+    network.addMessageObserver(messages::add);
+    watchtowers.forEach(host -> host.getDrive().setLatency(Duration.ofMillis(250)));
+
+    leader.releaseBlocks(1);
+
+    assertThat(messages).filteredOn(ReleaseTest::isBlock).hasSize(watchtowers.size());
+  }
+
+  @Test
+  void retransmitsALostBlockOnceAWatchtowerReportsIt() {
+    long expectedHeight = leader.releasedHeight + 1;
+    network.dropMessages(ReleaseTest::isBlock);
+    leader.appendBlocks(1);
+    simulation.runFor(Duration.ofMillis(10));
+    network.heal();
+    assertThat(leader.releasedHeight).isLessThan(expectedHeight);
+
+    simulation.runUntil(() -> leader.releasedHeight == expectedHeight, Duration.ofMillis(200));
+  }
+
+  private static boolean isBlock(SentMessage message) {
+    return message.topicId() == ReleaseTopics.BLOCKS.id();
+  }
+
+  @Test
   void releasedBlockSurvivesPowerLossOfAllWatchtowers() {
     watchtowers.forEach(host -> host.getDrive().setLatency(Duration.ofMillis(30)));
     leader.releaseBlocks(1);

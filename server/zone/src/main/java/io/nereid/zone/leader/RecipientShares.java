@@ -148,7 +148,8 @@ final class RecipientShares {
      * indefinitely. No limit applies to a link that is down, whose payments get a signed refusal.
      */
     boolean isWindowFull() {
-      return hotInFlightCount - otherInFlightCount >= window.getHotLimit() && (link == null || !link.isDown());
+      return hotInFlightCount - otherInFlightCount >= window.getHotLimit()
+          && (link == null || !link.isDown());
     }
 
     boolean isLinkFull() {

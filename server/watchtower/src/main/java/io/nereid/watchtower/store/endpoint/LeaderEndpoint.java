@@ -99,6 +99,7 @@ public final class LeaderEndpoint {
         context.topology().getWatchtowers(chain.getZone()).stream()
             .map(context.incarnations()::getIncarnation)
             .toList();
+    long missingHeight = zoneStore.getInbox().getFirstMissingHeight();
     context
         .getNetwork()
         .send(
@@ -112,6 +113,7 @@ public final class LeaderEndpoint {
                 tracker.needsRecoveryPoint(),
                 synced,
                 chain.getSyncedHeight(),
+                missingHeight <= sentHeights[replica.index()] ? missingHeight : 0,
                 incarnations,
                 nonce));
   }
