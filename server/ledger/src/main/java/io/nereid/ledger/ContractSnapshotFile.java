@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file that holds the contract's newest snapshot: its header, the pages of its tables, and one
- * checksum of all of them. It is streamed, because the tables take gigabytes. Calls block.
+ * The file that holds the contract's newest snapshot: its header, the pages of its tables, and a
+ * checksum before anything is decoded. It is streamed, because the tables take gigabytes. Calls block.
  */
 final class ContractSnapshotFile {
   static final String NAME = "contract-snapshot";
@@ -170,7 +170,9 @@ final class ContractSnapshotFile {
       while (pages.size() < Math.ceilDiv(blobCount, BlobList.PAGE_BLOBS)) {
         int length = read(Integer.BYTES).getInt();
         verifyChecksum(); // A damaged length could exhaust the heap.
-        BLOB_PAGES_CODEC.decode(read(length).array()).pages.forEach(it -> pages.add(it.array()));
+        byte[] encoded = read(length).array();
+        verifyChecksum(); // A damaged version would look like a newer release's.
+        BLOB_PAGES_CODEC.decode(encoded).pages.forEach(it -> pages.add(it.array()));
       }
       return new BlobList.Snapshot(blobCount, pages);
     }
@@ -208,6 +210,7 @@ final class ContractSnapshotFile {
                 writeInt(encoded.length);
                 writeChecksum();
                 write(ByteBuffer.wrap(encoded));
+                writeChecksum();
               });
     }
 

@@ -1,4 +1,13 @@
 package io.nereid.ledger;
+import io.nereid.ledger.table.BlobList;
+import io.nereid.ledger.table.TableSet;
+import io.nereid.ledger.contract.Contract;
+import io.nereid.runtime.disk.LocalDisk;
+import io.nereid.protocol.core.Genesis;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 
 import static io.nereid.ledger.LedgerFixture.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,6 +76,30 @@ class LedgerFilesTest {
       applyFault(fault, SNAPSHOT, findLogPath(), old);
       cluster.ledger.start();
       assertEveryDepositIsKept();
+    }
+  }
+
+  @Test
+  void discardsASnapshotWithAnyByteFlipped(@TempDir Path directory) throws IOException {
+    Genesis genesis = cluster.genesis;
+    ContractSnapshotFile file = new ContractSnapshotFile(new LocalDisk(directory), genesis);
+    cluster.waitForBlocks(1);
+    file.write(
+        new ContractSnapshotFile.Snapshot(
+            cluster.get("/v1/ledger/head", LedgerHead.class),
+            List.of(),
+            new Contract(genesis).takeSnapshot(),
+            new TableSet.Snapshot(
+                List.of(), List.of(new BlobList.Snapshot(1, List.of(new byte[] {0}))))));
+    assertThat(file.read()).isNotNull();
+
+    Path path = directory.resolve(ContractSnapshotFile.NAME);
+    byte[] intact = Files.readAllBytes(path);
+    for (int offset = 0; offset < intact.length; offset++) {
+      byte[] damaged = intact.clone();
+      damaged[offset] ^= 4;
+      Files.write(path, damaged);
+      assertThat(file.read()).as("offset %d", offset).isNull();
     }
   }
 
