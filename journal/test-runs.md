@@ -53,3 +53,8 @@ the history checker found no violation.
 A model that had not written the code recorded its own client's requests and answers in two runs of 215 s and 119 s. They killed, paused and restored servers, gateways,
 watchtowers and the ledger, and added a zone. All 11,396 receipts verified, balances and streams matched them, and eight exits were paid exactly. It made no partition.
 It found one stall: a follower that is stopped just after its leader died tells only that leader of its clean shutdown, and then waits for it.
+
+A second model-labelled check ran its own client for 5.5 minutes against commit 12071406, with six zones in three groups, two gateways and TLS, through 22 faults:
+kills, pauses and restarts of every role, two erased disks and two kills of all processes, but no partition or power loss.
+It found no violation of P1 to P5: all 52,725 payments and withdrawals verified and matched the histories and streams, 21,375 reads were current, 312 audits balanced,
+and every transfer was decided within 15.2 s. With every zone server then killed, all 48 exits were paid exactly, 10 of them from stale evidence.

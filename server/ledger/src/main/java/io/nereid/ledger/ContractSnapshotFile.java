@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The file that holds the contract's newest snapshot: its header, the pages of its tables, and a
- * checksum before anything is decoded. It is streamed, because the tables take gigabytes. Calls block.
+ * checksum before anything is decoded. It is streamed, because the tables take gigabytes. Calls
+ * block.
  */
 final class ContractSnapshotFile {
   static final String NAME = "contract-snapshot";
