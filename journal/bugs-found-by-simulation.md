@@ -348,3 +348,8 @@ accept blocks stops waiting for those. Taking the lowest announced height was re
 **91088811: orphans outlived their predecessor.** The zone had signed another transfer at sequence 14. When the pipeline became orphans, the store skipped 14 and 15 as decided, but kept 16 to 18, which were built on them.
 They stayed unknown until their expiry, 30 s later. A wallet normally signs such a payment again at once, which hid this; this one was exiting. The store now adds the whole chain and then applies the stored
 states. The TypeScript SDK keeps transfers in flight in the same tree as orphans, and by reading does not have the bug. `UnresolvedPaymentTest` has the case.
+
+## Three more sweeps
+
+The 100,000 seeds from 92000000 passed. After the ledger's tables were packed, one of those from 93000000 failed. **In 93016533, a flipped byte stopped the ledger**: it hit the version of a
+snapshot's page, which was read before the checksum, and looked like a later release's. `LedgerFilesTest` now flips every byte of a snapshot. With that fix, the 100,005 seeds from 94000000 passed.

@@ -186,3 +186,14 @@ The goodput of about 70% **misses the target of 80%**. The pacer probed the ledg
 One of three gateways, with 3,000 streams, was killed at 600 visits a second. Its sockets closed after 71 to 88 ms, and all payers' p99 over 10 s was 163 and 193 ms.
 In the 2 s of the reconnection the shared cores were saturated: the benchmark's merchants took 3.3 s of CPU, the gateways' stream loops 1.2 s, and the zones' loops waited
 3.0 s for a core while running for 1.3 s. Less inlining in the merchants' process left the p99 at 190 ms, and was not kept. Separate machines were not measured.
+
+## Thirty thousand visits a second
+
+With fewer packets, cheaper TLS and no read of the ledger's head from a slow gateway, the load that had collapsed to 8,000 a second was sustained once
+([figures](../docs/performance.md#wallets)). The hosts were new, and there were 26 generators instead of 18 and 32 gateways instead of 48, so the code's own share of that is not known.
+A typical second had a p99 of 180 to 340 ms. The last three had 1 to 2 s, for an unknown reason.
+
+A second run on the same network was overloaded from its warm-up on. Two watchtowers lost 0.8 and 1.3 cores to other tenants, and each of the three wrote about 90 MB/s; they are the
+likely bottleneck, but were not profiled. Zone servers, watchtowers and the ledger took 16.3 cores. Nine of the 26 reports and the gateways' CPU times were lost by releasing their machines too early,
+so neither the merchants' side nor the balances were checked. Of 1,373,949 payments in the other reports, 133,733 met the generator's limit and 41,925 expired. One gateway machine's processes were killed
+20 s before the end. About a sixteenth of the streams reconnected, as expected, but the overload hides what that cost.

@@ -155,3 +155,23 @@ The earlier rule would have stopped after 40 s with 4,921, so its "three times c
 compiler finished. At 47,367 offered, goodput was 11,967 without backpressure and 12,183 with it. **That fails the check**: it is 76 and 77% of the best phase, and 87 and 88% of
 the mean of the last four. Those four vary by a third among themselves, so this machine cannot tell noise from a real loss. The limit was left as it is. The run was
 stopped at a time limit before its last recovery check.
+
+## Retransmissions kept the watchtowers slow
+
+On twelve 4-core machines, a surge from 30,000 to 300,000 payments a second first cut the goodput. Releases took 100 to 330 ms while commits took 10 to 40, so the watchtowers were the limit.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| After 150 ms without an acknowledgement, all 48 leaders resent their unreleased blocks | Watchtowers paused for up to 180 ms, and received frames were 31% of one's allocation. The duplicates were not counted | An acknowledgement names the first missing block. Without that report, a leader waits 1 s |
+| Marking at 85% of the heap could not start, since the young generation took 24% | A heap grew from 1,570 to 2,576 MiB before its first cycle, with 325 MiB live. The long pauses ended with that growth | The threshold is 90% of the old generation |
+
+Both changed together. Each row is one run, and the second also has the [hot recipients' equal share](fairness.md#an-equal-share).
+
+| Build | Worst 2 s in the surge's first 12, after the first | Expired or timed out | Watchtowers' pauses in the surge's first 10 s |
+| --- | --- | --- | --- |
+| Before | 69,000 a second | 5,115 | Not sampled |
+| Before | 30,000 | 19,769 | Up to 23 to 28% of the time |
+| After | 105,000 | 0 | 2 to 3% |
+
+The first run also slowed down again 14 s after its surge, to 17,000 a second, which is unexplained. In the other two, one watchtower fell behind and stayed saturated for 20 s or more after the surge,
+so the quorum had no spare. Of three later runs at [420,000 a second](../docs/performance.md#cold-start-and-overload), one had 70% of the best goodput and needed 20 s to recover. Its machines were not profiled.
