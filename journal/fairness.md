@@ -73,3 +73,15 @@ up to four times the target, unless that interval was slow.
 
 That recovers only part of the regression from the first release, and the rest is not explained. One run of `hot-zone` on a busy machine had 14,476 final a second, and neighbors
 at a p50 of 30 ms and a p99 of 342 ms. The longest visit from the zone took 1,321 ms, more than in the earlier runs.
+
+## An equal share
+
+The wider window was replaced by a rule: hot recipients may always have as many payments in flight as all others. A top merchant with a third of its zone's payments should then never wait.
+The guess was that this would end the regression. **It did not, and no gain over the wider window is shown.** It stays because it needs no latency estimate. `hot-zone` was not timed again.
+
+| The same command, alternating | Final a second | p99, ms | CPU, µs |
+| --- | --- | --- | --- |
+| 03deea7 | 99,541; 99,609; 99,505 | 481; 96; 108 | 117; 98; 101 |
+| 8686e5ba | 88,659; 99,324; 73,967 | 2,331; 124; 6,640 | 128; 117; 136 |
+
+The result is bimodal, which suggests that a backlog from the cold start sustains itself. The submitter's halved window and the link's limit are the next candidates.

@@ -99,3 +99,14 @@ One run of `chaos --scenario kill-server --zones 8` on the shared machine, with 
 Half of the seeds draw a group size of 2 or 3. A group's zones lose their replicas together, and each is then rebuilt or sealed by itself. The first 1,250
 seeds found no fault in groups, and one deadlock that needs none: watchtowers that were all restored waited for the block of the ledger's books, a power loss had taken it from the
 leader's journal, and the next leader waited for them before it signed. It now resends the blocks that the ledger's hash proves.
+
+## Beside the prototype on the same machines
+
+The prototype has only the messages, syncs and signatures, with direct receipts and cursors. It ran just before the product, on twelve 4-core machines at 30,000 payments a second.
+
+| | p50, ms | p99, ms | CPU, µs | Written, KB | Cores that the worst machine lost to other tenants |
+| --- | --- | --- | --- | --- | --- |
+| Prototype, three warm runs of 10 s | 36; 42; 28 | 83; 96; 121 | 249; 249; 251 | 4.6; 4.6; 4.7 | 1.9 to 2.4 |
+| Product, one run of 240 s with 12.4 million channels | 46 | 164 | 409 | 15.8 | 1.2 |
+
+So these hosts did not allow 50 ms even for the prototype. The product takes 1.6 times its CPU, and writes 3.4 times its bytes.
