@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+from urllib.request import Request, urlopen
 
 # Low thresholds, so that a few payments leave snapshots, several segments and index files.
 NODE_SETTINGS = {
@@ -21,6 +22,7 @@ NODE_SETTINGS = {
     "watchtower": {"store": {"flush_records": 16, "segment_bytes": 32768, "local_segments": 2}},
 }
 WALLET_ZONES = {"alice": 0, "bob": 0, "shop": 1, "vault": 1}
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PAYOUT_COUNT = 40
 PENDING_EXIT_CODE = 3
 
@@ -51,16 +53,23 @@ def format_wallet(name: str) -> str:
 
 
 @contextmanager
-def run_cluster() -> Iterator[list[dict[str, Any]]]:
-    interval_millis = 50 if scenario == "sealed-zone" else 200
-    options = f"dev --data-dir cluster --block-interval {interval_millis}ms --challenge-window {20_000 // interval_millis}"
-    with subprocess.Popen([*launcher, *options.split()], stdout=subprocess.PIPE, text=True, process_group=0) as process:
+def run_server(command_line: str, ready_text: str) -> Iterator[None]:
+    with subprocess.Popen([*launcher, *command_line.split()], stdout=subprocess.PIPE, text=True, process_group=0) as process:
         try:
-            next(line for line in process.stdout or [] if line.startswith("Ready"))
-            yield json.loads(Path("cluster/cluster.json").read_text())["nodes"]
+            next(line for line in process.stdout or [] if ready_text in line)
+            yield
         finally:
             os.killpg(process.pid, signal.SIGTERM)
             process.communicate()
+
+
+@contextmanager
+def run_cluster() -> Iterator[list[dict[str, Any]]]:
+    interval_millis = 50 if scenario in ("sealed-zone", "delivery") else 200
+    options = f"dev --data-dir cluster --block-interval {interval_millis}ms --challenge-window {20_000 // interval_millis}"
+    options += " --zones 4 --servers 3" if scenario == "groups" else ""
+    with run_server(options, "Ready"):
+        yield json.loads(Path("cluster/cluster.json").read_text())["nodes"]
 
 
 def write_history() -> dict[str, str]:
@@ -115,26 +124,86 @@ def read_wallet(name: str) -> dict[str, Any]:
     return {"balance": run_command(f"wallet balance {format_wallet(name)}")["balance"], "history": history}
 
 
+def wait_for_ledger_snapshot() -> None:
+    """The ledger writes its first snapshot after 2,000 blocks."""
+    while not any(Path("cluster/data/ledger").rglob("*snapshot*")):
+        time.sleep(1)
+
+
+def start_exit(name: str) -> None:
+    run_command(f"wallet exit --yes {format_wallet(name)}")
+    while run_command(f"wallet exit-status {format_wallet(name)}")["phase"] != "challenge_window":
+        time.sleep(0.2)
+
+
+def write_merchant_history(name: str, database_url: str | None, recipient: str) -> dict[str, Any]:
+    """Runs a merchant server, and returns its API key, its requests, and its answers to reads."""
+    options = format_wallet(name) + (f" --database jdbc:{database_url}" if database_url else "")
+    run_command(f"wallet create {format_wallet(name)} --zone 0 --cluster @cluster/cluster.json")
+    key = run_command(f"merchant create-key {options} web --scopes invoice,refund,payout,read --daily-limit 500")["secret"]
+    requests: list[dict[str, Any]] = []
+
+    def call_api(path: str, body: Any = None) -> Any:
+        headers = {"Authorization": f"Bearer {key}", "Idempotency-Key": "first"}
+        request = Request(f"http://127.0.0.1:7390/v1/{path}", body and json.dumps(body).encode(), headers)
+        if body:
+            requests.append({"path": path, "body": body})
+        with urlopen(request) as response:
+            return json.load(response)
+
+    def wait_for_event(event_type: str) -> None:
+        while all(event["type"] != event_type for event in call_api("events")["events"]):
+            time.sleep(0.2)
+
+    with run_server(f"merchant serve {options.replace('@', '')}", "http://127.0.0.1:7390"):
+        invoice = call_api("invoices", {"reference": "tea", "amount": 500})
+        run_command(f"wallet pay {format_wallet('alice')} {invoice['uri']} 5")
+        wait_for_event("invoice_paid")
+        refund = call_api("refunds", {"payment_sequence": 1, "amount": 100})
+        payout = call_api("payouts", {"rows": [{"recipient": recipient, "amount": 50, "reference": "wages"}]})
+        wait_for_event("payout_completed")
+        paths = ["events", "payments/1", f"refunds/{refund['id']}", f"payouts/{payout['id']}/rows", "balance"]
+        return {"key": key, "requests": requests, "answers": {path: call_api(path) for path in paths}}
+
+
+def write_merchant_databases() -> dict[str, Any]:
+    run_command(f"wallet create {format_wallet('staff')} --zone 2 --cluster @cluster/cluster.json")
+    recipient = run_command(f"wallet address {format_wallet('staff')}")["address"]
+    url = os.environ["POSTGRES_URL"]
+    merchants = {"sqlite": write_merchant_history("sqlite", None, recipient)}
+    merchants["postgresql"] = write_merchant_history("postgresql", url, recipient)
+    subprocess.run(["pg_dump", "--inserts", "--no-owner", "--no-privileges", "-f", "postgresql.sql", url], check=True)
+    return merchants
+
+
 def run_scenario(nodes: list[dict[str, Any]]) -> dict[str, Any]:
     addresses = write_history()
     expected: dict[str, Any] = {"addresses": addresses, "repeatable_commands": repeatable_commands}
+    if scenario == "groups":
+        run_command("operator rotate-key --cluster @cluster --zone 0")
+        run_command(f"wallet revoke {format_wallet('shop')} {addresses['bob']}")
+        expected["merchants"] = write_merchant_databases()
+        subprocess.run([*launcher[:-1], "node", SCRIPT_DIRECTORY / "generate-store.mjs", launcher[-1], addresses["shop"]], check=True)
+        run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/rotated.json")
     expected["wallets"] = {name: read_wallet(name) for name in WALLET_ZONES}
-    if scenario == "exit-in-window":
-        run_command(f"wallet exit --yes {format_wallet('bob')}")
-        while run_command(f"wallet exit-status {format_wallet('bob')}")["phase"] != "challenge_window":
-            time.sleep(0.2)
-        run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/exiting.json")
-    else:
+    if scenario in ("pending-transfer", "sealed-zone", "delivery"):
         expected["stranded_payment"] = pay_into_stopped_zone(nodes, addresses["shop"])
     if scenario == "sealed-zone":
         balance = expected["wallets"]["alice"]["balance"]
         while run_command(f"wallet balance {format_wallet('alice')}")["balance"] != balance:
             time.sleep(2)
-        # The ledger writes its first snapshot after 2,000 blocks.
-        while not any(Path("cluster/data/ledger").rglob("*snapshot*")):
-            time.sleep(1)
+        wait_for_ledger_snapshot()
         expected["wallets"]["alice"] = read_wallet("alice")
         run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/reclaimed.json")
+    if scenario == "delivery":
+        run_command(f"{expected['stranded_payment']} --timeout 5m")
+        run_command(f"wallet exit --yes {format_wallet('vault')}")
+        run_command(f"wallet exit-status {format_wallet('vault')} --wait 5m")
+        wait_for_ledger_snapshot()
+        expected["wallets"]["alice"] = read_wallet("alice")
+    if scenario in ("exit-in-window", "delivery"):
+        start_exit("bob")
+        run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/exiting.json")
     return expected
 
 
@@ -146,15 +215,15 @@ def write_archive(archive_file: Path) -> None:
 
 
 def main() -> None:
-    archive_file = Path(__file__).resolve().with_name(f"{scenario}.zip")
+    archive_file = SCRIPT_DIRECTORY / f"{scenario}.zip"
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
         for name in ("receipts", "audits", "exports"):
             Path(name).mkdir()
-        with run_cluster() as nodes:
-            for node in nodes:
-                settings_file = Path("cluster/nodes", node["name"], "node.json")
-                settings = json.loads(settings_file.read_text()) | NODE_SETTINGS.get(node["role"], {})
+        with run_cluster():
+            for settings_file in Path("cluster/nodes").rglob("node.json"):
+                role = settings_file.parent.name.split("-")[0]
+                settings = json.loads(settings_file.read_text()) | NODE_SETTINGS.get(role, {})
                 settings_file.write_text(json.dumps(settings))
         with run_cluster() as nodes:
             expected = run_scenario(nodes)

@@ -2,15 +2,18 @@ package io.nereid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.codec.Json;
+import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The current build opens everything that the first release stored. */
+/** The current build opens everything that a release stored. */
 @Timeout(300)
 class ReleasedDataIT {
   private static final String GENESIS = " --genesis @cluster/genesis.json";
@@ -86,6 +89,71 @@ class ReleasedDataIT {
       assertHistoryIsIntact(network, "vault", "--watchtowers");
       assertNetworkIsHealthy(network);
     }
+  }
+
+  @Test
+  void deliveryAndPaidExitSurviveAndTheOtherExitsArePaid() throws IOException {
+    try (ReleasedNetwork network = ReleasedNetwork.start("delivery", directory)) {
+      assertProofsVerify(network);
+      JsonNode payment = network.runCommand(network.expected().get("stranded_payment").asString());
+      assertThat(payment.get("status").asString()).isEqualTo("final");
+      assertThat(payment.get("duplicate").asBoolean()).isTrue();
+
+      network.runWalletCommand("shop", "exit --yes");
+      assertExitIsPaid(network, "shop", 400 + STRANDED_AMOUNT);
+      assertExitIsPaid(network, "bob", 0);
+      assertExitIsPaid(network, "vault", 0);
+      assertWalletIsIntact(network, "alice", 0);
+      assertHistoryIsIntact(network, "bob", "");
+      assertHistoryIsIntact(network, "shop", "--watchtowers");
+      assertHistoryIsIntact(network, "vault", "--watchtowers");
+      assertNetworkIsHealthy(network);
+    }
+  }
+
+  @Test
+  void groupsAndMerchantDatabasesOpenAndRepeatedRequestsMoveNoMoney() throws IOException {
+    try (TemporaryPostgres postgres = new TemporaryPostgres("");
+        ReleasedNetwork network = ReleasedNetwork.start("groups", directory)) {
+      assertProofsVerify(network);
+      String databaseUrl = postgres.createDatabase("shop");
+      ReleasedMerchant.loadDump(directory.resolve("postgresql.sql"), databaseUrl);
+      try (ReleasedMerchant first = new ReleasedMerchant(network, "sqlite", null);
+          ReleasedMerchant second = new ReleasedMerchant(network, "postgresql", databaseUrl)) {
+        first.assertIntact();
+        second.assertIntact();
+        for (JsonNode command : network.expected().get("repeatable_commands")) {
+          network.runCommand(command.asString());
+        }
+        for (String wallet : List.of("alice", "bob", "shop", "vault")) {
+          assertWalletIsIntact(network, wallet, 0);
+        }
+        assertNextInvoiceIsPaid(network, first);
+        assertNextInvoiceIsPaid(network, second);
+      }
+      assertThat(readBalance(network, "staff", "")).isEqualTo(100);
+      assertNetworkIsHealthy(network);
+    }
+  }
+
+  private static void assertNextInvoiceIsPaid(ReleasedNetwork network, ReleasedMerchant merchant) {
+    JsonNode terms = Json.MAPPER.valueToTree(Map.of("reference", "next", "amount", 100));
+    String uri = merchant.callApi("invoices", terms).get("uri").asString();
+    network.runWalletCommand("alice", "pay " + uri + " 1");
+    assertThat(
+            MerchantFixture.waitUntil(
+                () -> merchant.callApi("events?after=3", null).get("events"),
+                events -> !events.isEmpty()))
+        .map(event -> event.get("type").asString())
+        .containsExactly("invoice_paid");
+  }
+
+  /** {@code otherAmount} is what the ledger account gets beyond the released balance. */
+  private static void assertExitIsPaid(ReleasedNetwork network, String wallet, long otherAmount) {
+    network.runWalletCommand(wallet, "exit-status --wait 3m");
+    assertThat(readBalance(network, wallet, "--ledger-account"))
+        .as("ledger account of %s", wallet)
+        .isEqualTo(getReleasedBalance(network, wallet) + otherAmount);
   }
 
   private static void assertProofsVerify(ReleasedNetwork network) throws IOException {

@@ -77,7 +77,7 @@ record ReleasedNetwork(Path directory, JsonNode expected, LocalCluster cluster)
   private static void moveToFreePorts(Path directory) throws IOException {
     Topology topology = ClientConfig.load(directory.resolve("cluster")).topology();
     int firstPort = topology.getNode(NodeId.LEDGER).peerPort() - 1;
-    int offset = FreePorts.findRange(2 * topology.nodes().size()) - firstPort;
+    int offset = FreePorts.findRange(3 * topology.nodes().size()) - firstPort;
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(it -> it.endsWith(ClientConfig.FILE_NAME)).toList()) {
         Files.writeString(
