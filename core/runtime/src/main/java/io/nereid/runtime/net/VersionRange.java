@@ -8,7 +8,7 @@ public record VersionRange(int min, int max) {
    * A release that changes a message raises {@code max}, and keeps the previous release's version
    * (docs/upgrading.md). Version 1 is the first release, whose greeting has no version.
    */
-  public static final VersionRange SUPPORTED = new VersionRange(2, 2);
+  public static final VersionRange SUPPORTED = new VersionRange(2, 3);
 
   /** Returns the highest version in both ranges. */
   public OptionalInt negotiate(VersionRange other) {
