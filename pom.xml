@@ -43,8 +43,10 @@
     <!-- Corretto's jars for two architectures hold the same paths, so a build can have only one. -->
     <corretto.classifier>linux-x86_64</corretto.classifier>
     <lint.option>-Xlint:all,-processing,-classfile</lint.option>
-    <!-- One test JVM per 8 cores, and at least one. A test may start a dozen more JVMs. -->
+    <!-- One JVM of unit tests per 8 cores, and at least one. -->
     <forkCount>0.125C</forkCount>
+    <!-- The tests on real processes that run at once. Each has one cluster of a dozen JVMs. -->
+    <test.clusterCount>1</test.clusterCount>
     <!-- Ends a test JVM that hangs. On 2 cores, one JVM runs all the chaos scenarios in turn. -->
     <test.timeoutSeconds>5400</test.timeoutSeconds>
   </properties>
@@ -327,7 +329,7 @@
           <configuration>
             <argLine>-ea -Xmx3g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-            <forkCount>${forkCount}</forkCount>
+            <forkCount>${test.clusterCount}</forkCount>
             <forkedProcessTimeoutInSeconds>${test.timeoutSeconds}</forkedProcessTimeoutInSeconds>
             <useManifestOnlyJar>false</useManifestOnlyJar>
           </configuration>

@@ -39,16 +39,19 @@
 
   <build>
     <plugins>
-      <!-- A test class that is marked as concurrent runs one cluster per 16 cores. -->
+      <!-- A few classes hold many long scenarios, so threads of one JVM take the place of forks. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <forkCount>1</forkCount>
           <properties>
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.0625
-              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.clusterCount}
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${test.clusterCount}
             </configurationParameters>
           </properties>
         </configuration>

@@ -14,13 +14,10 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The short scenarios, without the timing bounds that need a fast machine. */
-@Execution(ExecutionMode.CONCURRENT)
 class ChaosIT {
   private static final int ZONE_COUNT = 2;
   private static final String DETECTORS = "(NoEquivocation|LinearizableReads|ReadYourWrites)";

@@ -13,9 +13,6 @@ import io.nereid.testkit.load.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -24,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Small versions of the scenarios, without the timing bounds that need a fast machine. */
 class ExitScenariosIT {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final int CORES_PER_CLUSTER = 10;
 
   /** A window must outlast the stalls of a dozen JVMs that share few cores. */
   private static final Duration BLOCK_INTERVAL = Duration.ofMillis(CORE_COUNT < 8 ? 400 : 200);
@@ -54,20 +50,11 @@ class ExitScenariosIT {
 
   @TempDir Path directory;
 
-  /** Most of a scenario is a wait for ledger blocks, so a large machine runs several at once. */
   @TestFactory
   Stream<DynamicTest> keepsEveryPromise() {
-    ExecutorService pool =
-        Executors.newFixedThreadPool(Math.ceilDiv(CORE_COUNT, CORES_PER_CLUSTER));
     return CASES.stream()
         .map(
-            test -> {
-              Future<ChaosReport> report = pool.submit(() -> runScenario(test));
-              return DynamicTest.dynamicTest(test.name, () -> checkReport(test, report.get()));
-            })
-        .toList()
-        .stream()
-        .onClose(pool::close);
+            test -> DynamicTest.dynamicTest(test.name, () -> checkReport(test, runScenario(test))));
   }
 
   private static void checkReport(Case test, ChaosReport report) {
