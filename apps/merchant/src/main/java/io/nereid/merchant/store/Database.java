@@ -2,6 +2,7 @@ package io.nereid.merchant.store;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
+import io.nereid.merchant.RequestException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -75,15 +76,37 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** Commits {@code work}. If it throws, the pool rolls it back. */
+  /** Commits {@code work}, or rolls it back if it throws. */
   public <T> T callInTransaction(Function<Sql, T> work) {
-    try (Connection connection = pool.getConnection()) {
-      connection.setAutoCommit(false);
-      T result = work.apply(new Sql(connection));
-      commitObserver.run();
-      connection.commit();
-      commitObserver.run();
-      return result;
+    try {
+      Connection connection = pool.getConnection();
+      boolean isReusable = false;
+      try {
+        connection.setAutoCommit(false);
+        T result;
+        try {
+          result = work.apply(new Sql(connection));
+        } catch (RequestException refusal) {
+          connection.rollback();
+          connection.setAutoCommit(true);
+          isReusable = true;
+          throw refusal;
+        }
+        commitObserver.run();
+        connection.commit();
+        connection.setAutoCommit(true);
+        isReusable = true;
+        commitObserver.run();
+        return result;
+      } finally {
+        if (isReusable) {
+          connection.close();
+        } else {
+          // After a failure the driver may assume a transaction that SQLite has ended, and each
+          // later statement would commit by itself. Closing the session rolls back.
+          pool.evictConnection(connection);
+        }
+      }
     } catch (SQLException e) {
       throw new StoreException(e);
     }
