@@ -127,7 +127,7 @@ paths:
   /v1/events:
     get:
       operationId: listEvents
-      description: Page through the events, in order.
+      description: Page through the events, in order. Sequences rise, with gaps.
       security: [{ apiKey: [read] }]
       parameters:
         - $ref: '#/components/parameters/after'
@@ -210,7 +210,7 @@ paths:
       operationId: checkHealth
       description: For a load balancer. It needs no API key.
       responses:
-        '200': { description: The database answers. }
+        '200': { description: 'The database and the zone answer, and a leader records the credits.' }
         default: { $ref: '#/components/responses/Error' }
 webhooks:
   event:
@@ -277,7 +277,7 @@ components:
       type: object
       required: [type, sequence, time, id, reference, amount, decimal_amount, status]
       properties:
-        type: { enum: [payment_received, refund_received, deposit, reclaim] }
+        type: { enum: [payment_received, refund_received, deposit, reclaim, ledger_credit] }
         sequence: { $ref: '#/components/schemas/Integer' }
         time: { type: string, format: date-time }
         id: { type: string }

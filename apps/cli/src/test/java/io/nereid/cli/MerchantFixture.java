@@ -32,6 +32,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -50,10 +51,12 @@ final class MerchantFixture implements AutoCloseable {
   final WebhookSecret secret = WebhookSecret.generate(new SecureRandom());
   final String adminKey;
 
-  /** The endpoint answers 500 to a request with such an event. */
+  /** The endpoint answers {@link #rejectionStatus} to a request with such an event. */
   volatile Predicate<JsonNode> isRejected = _ -> false;
 
+  volatile int rejectionStatus = 500;
   volatile String url;
+  int webhookConcurrency = 4;
   Duration eventRetention = Duration.ofDays(1);
 
   private final LocalCluster cluster;
@@ -91,7 +94,7 @@ final class MerchantFixture implements AutoCloseable {
           if (isAccepted) {
             webhooks.addAll(events);
           }
-          exchange.sendResponseHeaders(isAccepted ? 204 : 500, -1);
+          exchange.sendResponseHeaders(isAccepted ? 204 : rejectionStatus, -1);
           exchange.close();
         });
     endpoint.start();
@@ -122,7 +125,7 @@ final class MerchantFixture implements AutoCloseable {
         new MerchantConfig(
             files,
             signer,
-            new WebhookEndpoint(getWebhookUrl(), secret, 4, 8),
+            new WebhookEndpoint(getWebhookUrl(), secret, webhookConcurrency, 8),
             Set.of(autoRefunds),
             eventRetention);
     MerchantServer server =
@@ -134,8 +137,12 @@ final class MerchantFixture implements AutoCloseable {
   }
 
   Wallet createPayer(String name) {
+    return createPayer(name, 0);
+  }
+
+  Wallet createPayer(String name, int zone) {
     WalletDirectory files =
-        WalletDirectory.create(directory.resolve(name), cluster.getClientConfig(), 0, null);
+        WalletDirectory.create(directory.resolve(name), cluster.getClientConfig(), zone, null);
     Wallet payer = closeLater(Wallet.open(files.path(), () -> null));
     payer.setTimeout(TIMEOUT);
     payer.deposit(cluster.getTreasuryKey(), 100_000, "funding");
@@ -145,6 +152,18 @@ final class MerchantFixture implements AutoCloseable {
   void pay(Wallet payer, long amount, String reference) {
     assertThat(payer.pay(signer.address(), amount, reference).status())
         .isEqualTo(PaymentResult.Status.FINAL);
+  }
+
+  JsonNode createInvoice(String reference, long amount) {
+    return post("/v1/invoices", null, Map.of("reference", reference, "amount", amount));
+  }
+
+  int getHealthStatus() {
+    return http.sendAsync(
+            HttpRequest.newBuilder(URI.create(url + "/healthz")).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .join()
+        .statusCode();
   }
 
   JsonNode get(String path) {

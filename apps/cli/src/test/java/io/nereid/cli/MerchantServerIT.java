@@ -231,7 +231,8 @@ class MerchantServerIT {
                   List.of(
                       OutgoingPayment.ofPayoutRow(
                           "queued", 0, new Payment(alice.getAddress(), 1, "queued"))),
-                  "support");
+                  "support",
+                  Instant.now());
         });
     shop.waitForWebhooks("payout_completed", 1);
     assertThat(joinFields(shop.get("/v1/payouts/queued/rows"), "/rows/0/status", "/rows/0/reason"))
@@ -269,7 +270,7 @@ class MerchantServerIT {
   @Test
   void retentionDeletesOnlyDeliveredEvents() {
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
-    shop.isRejected = event -> event.get("sequence").asLong() == 2 && answer.join();
+    shop.isRejected = event -> event.at("/payment/sequence").asLong() == 2 && answer.join();
     shop.eventRetention = Duration.ZERO;
     shop.startServer(shop.wallet, shop.database);
     shop.pay(alice, 1, "delivered");
@@ -277,7 +278,8 @@ class MerchantServerIT {
     shop.pay(alice, 1, "undelivered");
 
     try {
-      waitUntil(() -> joinFields(shop.get("/v1/events"), "/events/0/sequence"), "2"::equals);
+      waitUntil(
+          () -> joinFields(shop.get("/v1/events"), "/events/0/payment/sequence"), "2"::equals);
     } finally {
       answer.complete(false);
     }
@@ -367,7 +369,7 @@ class MerchantServerIT {
         waitUntil(
             () -> shop.get("/v1/dead-letters").get("dead_letters"), found -> !found.isEmpty());
     assertThat(letters.values())
-        .map(letter -> joinFields(letter, "/event/sequence", "/failure"))
+        .map(letter -> joinFields(letter, "/event/payment/sequence", "/failure"))
         .containsExactly("3 the endpoint answered 500");
 
     server.close();
@@ -375,9 +377,10 @@ class MerchantServerIT {
     shop.startServer(shop.wallet, shop.database);
     shop.post("/v1/dead-letters/replay", null, null);
     shop.assertAllDelivered(20);
+    String lastSequence = joinFields(shop.get("/v1/events"), "/events/19/sequence");
     waitUntil(
         () -> joinFields(shop.get("/v1/status"), "/webhook_cursor", "/dead_letter_count"),
-        "20 0"::equals);
+        (lastSequence + " 0")::equals);
   }
 
   /** Each worker loses its term just before and just after some of its first commits. */
@@ -516,7 +519,8 @@ class MerchantServerIT {
                           OutgoingPayment.ofPayoutRow(
                               "p", i, new Payment(alice.getAddress(), 1, "row" + i)))
                   .toList(),
-              "support");
+              "support",
+              Instant.now());
           return payments.startAttempts(
               OutgoingPayment.Kind.PAYOUT, System.currentTimeMillis(), 1, 2);
         });
@@ -550,7 +554,7 @@ class MerchantServerIT {
               () ->
                   former.runFenced(
                       sql -> {
-                        new Events(sql).saveCreditCursor(7);
+                        new Events(sql).saveCreditCursor(0, 7);
                         takeOver.run();
                       }))
           .isInstanceOf(StoreException.class);
@@ -558,7 +562,7 @@ class MerchantServerIT {
       takeOver.run();
     }
 
-    assertThatThrownBy(() -> former.runFenced(sql -> new Events(sql).saveCreditCursor(7)))
+    assertThatThrownBy(() -> former.runFenced(sql -> new Events(sql).saveCreditCursor(0, 7)))
         .isInstanceOf(Lease.LostException.class);
     assertThatThrownBy(() -> former.callFencedOnInvoices(_ -> true))
         .isInstanceOf(Lease.LostException.class);
@@ -645,7 +649,7 @@ class MerchantServerIT {
   }
 
   private JsonNode createInvoice(String reference, long amount) {
-    return shop.post("/v1/invoices", null, Map.of("reference", reference, "amount", amount));
+    return shop.createInvoice(reference, amount);
   }
 
   private Map<String, ?> createPayout(String prefix, int rowCount) {
@@ -656,14 +660,14 @@ class MerchantServerIT {
             .toList());
   }
 
-  private static String joinFields(JsonNode json, String... pointers) {
+  static String joinFields(JsonNode json, String... pointers) {
     return Stream.of(pointers)
         .map(json::at)
         .map(field -> field.isMissingNode() ? "-" : field.asString())
         .collect(Collectors.joining(" "));
   }
 
-  private static void assertError(JsonNode response, String code, String messagePart) {
+  static void assertError(JsonNode response, String code, String messagePart) {
     assertThat(joinFields(response, "/code", "/message"))
         .as("%s", response)
         .startsWith(code + " ")

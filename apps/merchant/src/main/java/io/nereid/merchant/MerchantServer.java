@@ -4,6 +4,7 @@ import io.nereid.client.ChannelViewer;
 import io.nereid.client.Connection;
 import io.nereid.client.Signer;
 import io.nereid.client.Wallet;
+import io.nereid.client.WalletDirectory;
 import io.nereid.merchant.api.ApiRouter;
 import io.nereid.merchant.api.ChannelRoutes;
 import io.nereid.merchant.api.EventRoutes;
@@ -11,7 +12,10 @@ import io.nereid.merchant.api.InvoiceRoutes;
 import io.nereid.merchant.api.PayoutRoutes;
 import io.nereid.merchant.api.RefundRoutes;
 import io.nereid.merchant.leader.LeaderElection;
+import io.nereid.merchant.leader.Monitors;
+import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.RestoreGuard;
 import io.nereid.merchant.store.Schema;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.netty.HttpLimits;
@@ -33,7 +37,9 @@ public final class MerchantServer implements AutoCloseable {
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final NettyEventLoop loop;
+  private final WalletDirectory.Lock walletLock;
   private final Connection connection;
+  private final Monitors monitors;
   private final LeaderElection election;
   private final String url;
 
@@ -50,16 +56,22 @@ public final class MerchantServer implements AutoCloseable {
     Schema.migrate(database, signer.networkId(), signer.address());
     // A standby must learn now, not at a takeover, that its wallet is in use or damaged.
     Wallet.open(config.wallet(), signer).close();
+    RestoreGuard guard = new RestoreGuard(database, config.wallet().path());
+    guard.checkDatabase();
+    this.walletLock = config.wallet().lockStore();
     this.connection = config.wallet().connect();
+    this.monitors = new Monitors(config, database, guard);
+    ZoneMonitor zone = monitors.getZone();
     this.loop = NettyEventLoop.start("merchant-api", 1, failure::complete);
-    this.election = new LeaderElection(config, database, failure::complete);
+    this.election =
+        new LeaderElection(config, database, zone, guard, walletLock.disk(), failure::complete);
     try {
       ChannelViewer viewer = new ChannelViewer(connection, signer.toCredentials(), ZONE_TIMEOUT);
       Router router = new Router();
-      ApiRouter api = new ApiRouter(loop, router, database);
-      new InvoiceRoutes(database, signer).addRoutes(api);
-      new RefundRoutes(database, viewer).addRoutes(api);
-      new PayoutRoutes(database, signer.address(), connection).addRoutes(api);
+      ApiRouter api = new ApiRouter(loop, router, database, monitors.getHealth());
+      new InvoiceRoutes(database, signer, zone).addRoutes(api);
+      new RefundRoutes(database, viewer, zone).addRoutes(api);
+      new PayoutRoutes(database, signer.address(), connection, zone).addRoutes(api);
       new EventRoutes(database).addRoutes(api);
       new ChannelRoutes(database, viewer, election::isLeader).addRoutes(api);
       int port =
@@ -100,6 +112,8 @@ public final class MerchantServer implements AutoCloseable {
   public void close() {
     loop.close();
     election.close();
+    monitors.close();
     connection.close();
+    walletLock.close();
   }
 }

@@ -118,6 +118,11 @@ public record WalletDirectory(Path path) {
     return new IssuedInvoices(path.resolve("invoices"));
   }
 
+  /** Locks the store that {@link Wallet} opens, or throws LockedException. */
+  public Lock lockStore() {
+    return lock(Wallet.STORE_NAME);
+  }
+
   /** Locks the subdirectory {@code name}, creating it if absent, or throws LockedException. */
   public Lock lock(String name) {
     Path store = path.resolve(name);

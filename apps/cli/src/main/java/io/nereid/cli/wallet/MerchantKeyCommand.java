@@ -7,6 +7,7 @@ import io.nereid.client.store.KeyFile;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.RestoreGuard;
 import io.nereid.merchant.store.Schema;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +41,7 @@ abstract class MerchantKeyCommand implements Callable<Integer> {
     try (Database database = databaseOption.open(options.getDirectory())) {
       Schema.migrate(database, keyFile.networkId(), keyFile.address());
       Result result = database.call(sql -> apply(new ApiKeys(sql), amounts));
+      new RestoreGuard(database, options.getDirectory().path()).mergeRevocations();
       output.printResult(result.json, result.text);
     }
     return 0;

@@ -3,6 +3,7 @@ package io.nereid.merchant.api;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Futures;
 import io.nereid.merchant.RequestException;
+import io.nereid.merchant.leader.HealthMonitor;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
@@ -42,7 +43,7 @@ public final class ApiRouter {
   private int openRequestCount;
   private long openBodyBytes;
 
-  public ApiRouter(EventLoop loop, Router router, Database database) {
+  public ApiRouter(EventLoop loop, Router router, Database database, HealthMonitor health) {
     this.loop = loop;
     this.router = router;
     this.keyLookups =
@@ -56,6 +57,7 @@ public final class ApiRouter {
                 exchange,
                 () -> {
                   keyLookups.call("");
+                  health.requireHealthy();
                   return Map.of();
                 }));
   }
@@ -129,6 +131,8 @@ public final class ApiRouter {
         case MalformedException _ -> createError(RequestException.Code.MALFORMED, message);
         case ApiException _, ZoneSealedException _ ->
             createError(RequestException.Code.UNAVAILABLE, message);
+        case StoreException failure when failure.isUnencodableText() ->
+            createError(RequestException.Code.MALFORMED, message);
         case StoreException _ -> {
           LOG.warn("A request failed: {}", message);
           yield createError(

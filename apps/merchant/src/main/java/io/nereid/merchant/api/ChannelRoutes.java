@@ -3,6 +3,7 @@ package io.nereid.merchant.api;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.nereid.client.ChannelViewer;
 import io.nereid.client.HistoryEntry;
+import io.nereid.client.ZoneSealedException;
 import io.nereid.client.merchant.DailySummary;
 import io.nereid.client.rpc.Chain;
 import io.nereid.merchant.RequestException;
@@ -19,6 +20,7 @@ import io.nereid.protocol.evidence.Receipt;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,17 @@ public record ChannelRoutes(Database database, ChannelViewer viewer, BooleanSupp
   }
 
   static CreditRecord readPayment(ChannelViewer viewer, long sequence) {
-    return viewer.readPage(Chain.CREDITS, sequence, 1).records().stream()
+    List<CreditRecord> credits;
+    try {
+      credits = viewer.readPage(Chain.CREDITS, sequence, 1).records();
+    } catch (ZoneSealedException e) {
+      credits = viewer.withWatchtowers().readPage(Chain.CREDITS, sequence, 1).records();
+      // A watchtower may lag, so its silence about a credit proves nothing.
+      if (credits.isEmpty()) {
+        throw e;
+      }
+    }
+    return credits.stream()
         .filter(credit -> credit.source() == CreditRecord.Source.PAYMENT)
         .findFirst()
         .orElseThrow(() -> RequestException.ofMissing("payment", sequence));

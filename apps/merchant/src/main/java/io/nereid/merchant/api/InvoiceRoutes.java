@@ -4,14 +4,15 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.nereid.client.References;
 import io.nereid.client.Signer;
 import io.nereid.merchant.RequestException;
+import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Invoices;
 import io.nereid.merchant.store.StoredInvoice;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,21 +33,25 @@ public final class InvoiceRoutes {
 
   private final Database database;
   private final Signer signer;
+  private final ZoneMonitor zone;
   private final Batcher<Invoice.Terms, Map<String, StoredInvoice>> insertions;
 
-  public InvoiceRoutes(Database database, Signer signer) {
+  public InvoiceRoutes(Database database, Signer signer, ZoneMonitor zone) {
+    this.zone = zone;
     this.database = database;
     this.signer = signer;
     this.insertions =
         new Batcher<>(
-            batch ->
-                database.callInTransaction(
-                    sql -> {
-                      Invoices invoices = new Invoices(sql);
-                      invoices.insertInvoices(batch);
-                      return invoices.findInvoices(
-                          batch.stream().map(Invoice.Terms::reference).toList());
-                    }));
+            batch -> {
+              long priorCreditSequence = zone.getCreditSequence();
+              return database.callInTransaction(
+                  sql -> {
+                    Invoices invoices = new Invoices(sql);
+                    invoices.insertInvoices(batch, priorCreditSequence);
+                    return invoices.findInvoices(
+                        batch.stream().map(Invoice.Terms::reference).toList());
+                  });
+            });
   }
 
   public void addRoutes(ApiRouter router) {
@@ -68,9 +73,15 @@ public final class InvoiceRoutes {
             signer.address(),
             body.amount,
             ApiRequest.requirePrintable("reference", References.requireValid(body.reference)),
-            Instant.now().plusSeconds(lifetime).toEpochMilli(),
+            zone.getNetworkTime().plusSeconds(lifetime).toEpochMilli(),
             ApiRequest.requirePrintable(
                 "description", Objects.requireNonNullElse(body.description, "")));
+    // The failure of one insertion would fail its whole batch.
+    if (!database.canStore(terms.reference() + terms.description())) {
+      throw new MalformedException(
+          "reference is '%s' and description is '%s', expected only characters of the database's encoding"
+              .formatted(terms.reference(), terms.description()));
+    }
     StoredInvoice stored = Objects.requireNonNull(insertions.call(terms).get(terms.reference()));
     if (stored.amount() != terms.amount() || !stored.description().equals(terms.description())) {
       throw new RequestException(
@@ -85,7 +96,11 @@ public final class InvoiceRoutes {
     String reference =
         References.requireValid(request.http().query().getOrDefault("reference", ""));
     StoredInvoice stored =
-        database.call(sql -> new Invoices(sql).findInvoices(List.of(reference))).get(reference);
+        database.canStore(reference)
+            ? database
+                .call(sql -> new Invoices(sql).findInvoices(List.of(reference)))
+                .get(reference)
+            : null;
     if (stored == null) {
       throw RequestException.ofMissing("invoice", reference);
     }

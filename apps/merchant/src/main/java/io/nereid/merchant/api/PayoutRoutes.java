@@ -4,6 +4,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.References;
 import io.nereid.client.wallet.Payment;
 import io.nereid.merchant.RequestException;
+import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
@@ -28,7 +29,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Queues and reads bulk payouts. A request queues all of its rows or none. */
-public record PayoutRoutes(Database database, Address address, Connection connection) {
+public record PayoutRoutes(
+    Database database, Address address, Connection connection, ZoneMonitor zone) {
   public static final int MAX_ROW_COUNT = 2_000;
 
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
@@ -70,15 +72,16 @@ public record PayoutRoutes(Database database, Address address, Connection connec
             .reduce(Int128.ZERO, Int128::add)
             .toLongSaturated();
     Hash requestHash = Domain.hashEncoded(Json.encode(body));
+    Instant now = zone.getNetworkTime();
     return database.callInTransaction(
         sql -> {
           if (new Payouts(sql).insertPayout(id, requestHash, rows.size())) {
-            if (new OutgoingPayments(sql).insertPayments(rows, request.key().name())
+            if (new OutgoingPayments(sql).insertPayments(rows, request.key().name(), now)
                 < rows.size()) {
               throw describeDuplicate(rows, Set.copyOf(listRows(sql, id)));
             }
             // Last, since it locks the key against its refunds.
-            new ApiKeys(sql).chargeKey(request.key(), total, Instant.now());
+            new ApiKeys(sql).chargeKey(request.key(), total, now);
           }
           return new Payouts(sql).getPayout(id);
         });

@@ -2,6 +2,7 @@ package io.nereid.merchant.api;
 
 import io.nereid.client.ChannelViewer;
 import io.nereid.merchant.RequestException;
+import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Queues and reads refunds. A request waits a short time for its refund to finish. */
-public record RefundRoutes(Database database, ChannelViewer viewer) {
+public record RefundRoutes(Database database, ChannelViewer viewer, ZoneMonitor zone) {
   private static final long DEFAULT_WAIT_MILLIS = 5_000;
   private static final long MAX_WAIT_MILLIS = 30_000;
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(5);
@@ -49,11 +50,12 @@ public record RefundRoutes(Database database, ChannelViewer viewer) {
     long paidAmount = credit.credit().state().amount();
     long amount = Ranges.require("amount", body.amount, 1, paidAmount);
     OutgoingPayment refund = OutgoingPayment.ofRefund(id, credit, amount);
+    Instant now = zone.getNetworkTime();
     return database.callInTransaction(
         sql -> {
-          if (new OutgoingPayments(sql).insertPayments(List.of(refund), request.key().name())
+          if (new OutgoingPayments(sql).insertPayments(List.of(refund), request.key().name(), now)
               == 1) {
-            new ApiKeys(sql).chargeKey(request.key(), amount, Instant.now());
+            new ApiKeys(sql).chargeKey(request.key(), amount, now);
             return refund;
           }
           OutgoingPayment earlier = getRefund(sql, id);
@@ -68,13 +70,14 @@ public record RefundRoutes(Database database, ChannelViewer viewer) {
   }
 
   private OutgoingPayment requeueRefund(ApiRequest request) {
+    Instant now = zone.getNetworkTime();
     return database.callInTransaction(
         sql -> {
           boolean isRequeued =
               new OutgoingPayments(sql).requeueRefund(request.getPathId(), request.key().name());
           OutgoingPayment refund = getRefund(sql, request.getPathId());
           if (isRequeued) {
-            new ApiKeys(sql).chargeKey(request.key(), refund.amount(), Instant.now());
+            new ApiKeys(sql).chargeKey(request.key(), refund.amount(), now);
           }
           return refund;
         });

@@ -4,6 +4,7 @@ import io.nereid.client.ChannelViewer;
 import io.nereid.client.Connection;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.store.ReceivedCredits;
 import io.nereid.merchant.MerchantConfig;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,22 +27,33 @@ import org.slf4j.LoggerFactory;
 final class CreditFeed {
   private static final Logger LOG = LoggerFactory.getLogger(CreditFeed.class);
   private static final Duration ZONE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration SEALED_ZONE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration SEALED_ZONE_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_QUEUED_CREDITS = 16_000;
 
+  private final Connection connection;
   private final ChannelViewer viewer;
   private final ChannelViewer.Subscription<CreditRecord> subscription;
   private final ReceivedCredits evidence;
   private final BlockingQueue<CreditRecord> unsaved = new ArrayBlockingQueue<>(MAX_QUEUED_CREDITS);
   private final BlockingQueue<CreditRecord> saved = new ArrayBlockingQueue<>(MAX_QUEUED_CREDITS);
 
+  /** Owned by the thread of {@link #readCredits}. */
+  private long nextSequence;
+
+  private @Nullable ChannelViewer watchtowers;
+
   CreditFeed(MerchantConfig config, Workers workers, long cursor) {
-    Connection connection = workers.openConnection(config.wallet());
+    this.nextSequence = cursor + 1;
+    this.connection = workers.openConnection(config.wallet());
     this.viewer = new ChannelViewer(connection, config.signer().toCredentials(), ZONE_TIMEOUT);
-    this.subscription = viewer.subscribe(Chain.CREDITS, cursor + 1);
+    this.subscription = viewer.subscribe(Chain.CREDITS, nextSequence);
     this.evidence = config.wallet().getReceivedCredits(config.signer().address(), connection);
     workers.startWorker("credit-reader", this::readCredits);
     workers.startWorker("evidence-writer", this::saveEvidence);
+  }
+
+  Connection getConnection() {
+    return connection;
   }
 
   ChannelViewer getViewer() {
@@ -57,16 +70,30 @@ final class CreditFeed {
 
   private void readCredits() throws InterruptedException {
     try {
-      putAll(unsaved, subscription.poll(ZONE_TIMEOUT));
+      List<CreditRecord> credits =
+          watchtowers == null ? subscription.poll(ZONE_TIMEOUT) : pollWatchtowers(watchtowers);
+      nextSequence += credits.size();
+      putAll(unsaved, credits);
     } catch (ApiException e) {
       if (!Futures.hasCode(e, ErrorCode.UNAVAILABLE)) {
         throw e;
       }
       LOG.warn("The credit stream is interrupted: {}", e.getMessage());
     } catch (ZoneSealedException e) {
-      LOG.error("No more credits can arrive: {}", e.getMessage());
+      LOG.error("The last credits come from the watchtowers: {}", e.getMessage());
+      subscription.close();
+      watchtowers = viewer.withWatchtowers();
+    }
+  }
+
+  /** It never stops, since a watchtower may lag, or return with later blocks. */
+  private List<CreditRecord> pollWatchtowers(ChannelViewer source) throws InterruptedException {
+    List<CreditRecord> credits =
+        source.readPage(Chain.CREDITS, nextSequence, ChannelReader.MAX_PAGE_SIZE).records();
+    if (credits.isEmpty()) {
       Thread.sleep(SEALED_ZONE_INTERVAL);
     }
+    return credits;
   }
 
   private void saveEvidence() throws InterruptedException {

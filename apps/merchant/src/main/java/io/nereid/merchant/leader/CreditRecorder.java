@@ -12,7 +12,11 @@ import java.util.List;
 
 /** Writes each credit's event. The event, an automatic refund and the cursor commit together. */
 record CreditRecorder(
-    MerchantConfig config, Lease lease, InvoiceMatcher matcher, Signal eventSignal) {
+    MerchantConfig config,
+    Lease lease,
+    InvoiceMatcher matcher,
+    ZoneMonitor zone,
+    Signal eventSignal) {
   void recordCredits() throws InterruptedException {
     List<InvoiceMatcher.Match> matches = matcher.takeMatches();
     List<OutgoingPayment> refunds = new ArrayList<>();
@@ -31,9 +35,12 @@ record CreditRecorder(
     }
     lease.runFenced(
         sql -> {
-          new OutgoingPayments(sql).insertPayments(refunds, null);
+          new OutgoingPayments(sql).insertPayments(refunds, null, zone.getNetworkTime());
           new Events(sql).appendEvents(events);
-          new Events(sql).saveCreditCursor(matches.getLast().payment().sequence());
+          new Events(sql)
+              .saveCreditCursor(
+                  matches.getFirst().payment().sequence() - 1,
+                  matches.getLast().payment().sequence());
         });
     eventSignal.notifyWaiter();
   }

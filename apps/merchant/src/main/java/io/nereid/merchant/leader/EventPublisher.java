@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,11 +122,11 @@ final class EventPublisher {
       LOG.warn("Webhook {} is a dead letter: {}", result.event.id(), result.failure.get());
       Duration delay =
           DEAD_LETTER_BACKOFF.computeDelay(result.retryCount + 1, 0, ThreadLocalRandom.current());
-      // The failure may quote the endpoint's bytes, and PostgreSQL rejects a NUL.
+      // The failure may quote the endpoint's bytes, which the database may not be able to store.
       letters.saveLetter(
           new DeadLetters.DeadLetter(
               result.event,
-              result.failure.get().replace('\0', ' '),
+              result.failure.get().replaceAll("\\P{Print}", " "),
               result.retryCount,
               System.currentTimeMillis() + delay.toMillis()));
     } else if (result.retryCount > 0) {
@@ -148,10 +149,13 @@ final class EventPublisher {
   }
 
   private void sendEvent(Events.Stored event, int retryCount) {
-    sender.sendEvent(
-        event.id(),
-        event.json().getBytes(StandardCharsets.UTF_8),
-        retryCount == 0 ? MAX_REJECTIONS : 1,
-        failure -> results.add(new Result(event, retryCount, failure)));
+    byte[] json = event.json().getBytes(StandardCharsets.UTF_8);
+    Consumer<Optional<String>> callback =
+        failure -> results.add(new Result(event, retryCount, failure));
+    if (retryCount == 0) {
+      sender.sendEvent(event.id(), json, MAX_REJECTIONS, callback);
+    } else {
+      sender.sendEventOnce(event.id(), json, callback);
+    }
   }
 }

@@ -45,7 +45,15 @@ final class InvoiceMatcher {
 
   void matchCredits() throws InterruptedException {
     List<CreditRecord> credits = feed.takeCredits(MAX_CREDITS_PER_COMMIT);
-    batches.put(lease.callFencedOnInvoices(sql -> applyCredits(new Invoices(sql), credits)));
+    // The payer chooses the reference. No invoice has one that the database cannot store.
+    List<CreditRecord> candidates =
+        credits.stream().filter(credit -> lease.database().canStore(getReference(credit))).toList();
+    Map<String, StoredInvoice> invoices =
+        lease.callFencedOnInvoices(sql -> applyCredits(new Invoices(sql), candidates));
+    batches.put(
+        credits.stream()
+            .map(credit -> createMatch(credit, invoices.get(getReference(credit))))
+            .toList());
   }
 
   /** Returns the next matches, which are committed. For one thread. */
@@ -59,7 +67,9 @@ final class InvoiceMatcher {
     return matches;
   }
 
-  private List<Match> applyCredits(Invoices invoices, List<CreditRecord> credits) {
+  /** Returns the invoices that {@code credits} name, by reference. */
+  private static Map<String, StoredInvoice> applyCredits(
+      Invoices invoices, List<CreditRecord> credits) {
     Map<String, StoredInvoice> byReference =
         invoices.payInvoices(
             credits.stream()
@@ -72,9 +82,7 @@ final class InvoiceMatcher {
                 .map(InvoiceMatcher::getReference)
                 .filter(reference -> !byReference.containsKey(reference))
                 .toList()));
-    return credits.stream()
-        .map(credit -> createMatch(credit, byReference.get(getReference(credit))))
-        .toList();
+    return byReference;
   }
 
   private Match createMatch(CreditRecord credit, @Nullable StoredInvoice stored) {
@@ -103,7 +111,7 @@ final class InvoiceMatcher {
         || Chain.CREDITS.getTime(credit) > invoice.parseExpiry().toEpochMilli()) {
       return Event.Type.PAYMENT_LATE;
     }
-    // An invoice that the credit could have paid was created after the credit's update.
+    // An invoice that the credit could have paid was created after the credit.
     return credit.credit().state().amount() == invoice.amount()
         ? Event.Type.PAYMENT_UNMATCHED
         : Event.Type.PAYMENT_WRONG_AMOUNT;

@@ -4,6 +4,8 @@ import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.RestoreGuard;
+import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -13,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the lease when it is free or its holder is gone or silent, and runs a {@link Term} while it
- * has it.
+ * Takes the lease when it is free or its holder is gone, silent or cut off from the zone, and runs
+ * a {@link Term} while it has it.
  */
 public final class LeaderElection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
@@ -28,13 +30,24 @@ public final class LeaderElection implements AutoCloseable {
 
   private final MerchantConfig config;
   private final Database database;
+  private final ZoneMonitor zone;
+  private final RestoreGuard guard;
+  private final Disk walletStore;
   private final Thread thread;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean isLeader;
   private volatile boolean isClosed;
 
   public LeaderElection(
-      MerchantConfig config, Database database, Consumer<Throwable> failureHandler) {
+      MerchantConfig config,
+      Database database,
+      ZoneMonitor zone,
+      RestoreGuard guard,
+      Disk walletStore,
+      Consumer<Throwable> failureHandler) {
+    this.zone = zone;
+    this.guard = guard;
+    this.walletStore = walletStore;
     this.config = config;
     this.database = database;
     this.thread =
@@ -96,7 +109,7 @@ public final class LeaderElection implements AutoCloseable {
       }
       Optional<Lease> lease =
           System.nanoTime() - changeNanos > LEASE_TIMEOUT.toNanos()
-              ? Lease.tryAcquire(database, state)
+              ? tryAcquire(state)
               : tryAcquireAbandoned(state);
       if (lease.isPresent()) {
         return lease.get();
@@ -106,14 +119,23 @@ public final class LeaderElection implements AutoCloseable {
   }
 
   private Optional<Lease> tryAcquireAbandoned(Lease.State state) {
-    return state.isFree() || database.isDisconnected(state.holder())
-        ? Lease.tryAcquire(database, state)
+    return state.isFree()
+            || (state.isIsolated() && zone.hasSteadyContact())
+            || database.isDisconnected(state.holder())
+        ? tryAcquire(state)
         : Optional.empty();
+  }
+
+  private Optional<Lease> tryAcquire(Lease.State observed) {
+    guard.checkDatabase();
+    return Lease.tryAcquire(database, observed);
   }
 
   private void runTerm(Lease lease) throws InterruptedException {
     try (Workers workers = new Workers()) {
-      new Term(config, lease).startWorkers(workers);
+      // Saves the new epoch, before the term does anything that a restore could lose.
+      guard.checkDatabase();
+      new Term(config, lease, zone, walletStore).startWorkers(workers);
       isLeader = true;
       LOG.info("This server is the leader of epoch {}", lease.epoch());
       workers.throwFailure(ChronoUnit.FOREVER.getDuration());

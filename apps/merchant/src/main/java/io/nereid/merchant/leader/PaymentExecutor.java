@@ -1,12 +1,12 @@
 package io.nereid.merchant.leader;
 
 import io.nereid.client.Connection;
-import io.nereid.client.Wallet;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
@@ -15,7 +15,9 @@ import io.nereid.client.wallet.ReferenceConflictException;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.DebitEvidence;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
@@ -33,13 +35,21 @@ final class PaymentExecutor {
   private final Connection connection;
   private final AsyncWallet wallet;
   private final ZoneMonitor zone;
+  private final SealedPayments sealedPayments;
+  private final LinkBreaker links;
   private final CompletableFuture<?> indexing;
 
-  PaymentExecutor(Wallet opened, Connection connection, ZoneMonitor zone) {
-    AsyncWallet core = opened.await(CompletableFuture::completedFuture);
+  PaymentExecutor(
+      AsyncWallet core, ReadCredentials owner, Connection connection, ZoneMonitor zone) {
     this.connection = connection;
     this.wallet = core;
     this.zone = zone;
+    this.sealedPayments =
+        new SealedPayments(
+            core, connection.call(() -> core.getNetwork().createWatchtowerReader(owner)), zone);
+    // In a later task, since the wallet is still reporting the refusal.
+    this.links =
+        new LinkBreaker(key -> core.getNetwork().getLoop().execute(() -> core.abortPayment(key)));
     this.indexing = connection.submit(() -> core.synchronize(TIMEOUT));
   }
 
@@ -56,14 +66,22 @@ final class PaymentExecutor {
     boolean isCertain =
         attempt.uncertainUntil() == 0 || attempt.uncertainUntil() < zone.getMinBlockTime();
     // A cancelled attempt signs nothing, but it finds what an earlier one has paid.
-    long maxExpiry = attempt.isCancelled() ? 0 : attempt.maxExpiry();
+    long maxExpiry = attempt.cancelReason() != null ? 0 : attempt.maxExpiry();
     OutgoingPayment payment = attempt.payment();
+    Payment.Key key = new Payment.Key(payment.recipient(), payment.reference());
     return connection.submit(
-        () ->
-            sendPayment(payment, maxExpiry)
-                .thenApply(result -> applyResult(attempt, result, isCertain))
-                .exceptionally(
-                    failure -> applyFailure(payment, Futures.unwrap(failure), isCertain)));
+        () -> {
+          if (zone.isSealed()) {
+            return sealedPayments.resolvePayment(payment);
+          }
+          if (!links.tryStartPayment(key)) {
+            return CompletableFuture.completedFuture(deferPayment(payment, "link_down"));
+          }
+          return sendPayment(payment, maxExpiry)
+              .whenComplete((result, _) -> links.finishPayment(key, result))
+              .thenApply(result -> applyResult(attempt, result, isCertain))
+              .exceptionally(failure -> applyFailure(payment, Futures.unwrap(failure), isCertain));
+        });
   }
 
   private CompletableFuture<PaymentResult> sendPayment(OutgoingPayment payment, long maxExpiry) {
@@ -90,17 +108,16 @@ final class PaymentExecutor {
   private static OutgoingPayment applyResult(
       OutgoingPayments.Attempt attempt, PaymentResult result, boolean isCertain) {
     OutgoingPayment payment = attempt.payment();
-    String transferId = result.debit() == null ? null : result.debit().transfer().id().toString();
+
     return switch (result.status()) {
-      case FINAL -> payment.withOutcome(OutgoingPayment.Status.FINAL, null, transferId);
-      case PENDING -> payment.withOutcome(OutgoingPayment.Status.PENDING, null, transferId);
-      case RECLAIMED -> payment.withOutcome(OutgoingPayment.Status.FAILED, "reclaimed", transferId);
+      case FINAL, PENDING, RECLAIMED ->
+          applyDebit(payment, result.status(), Objects.requireNonNull(result.debit()));
       case UNKNOWN, NOT_SENT -> deferPayment(payment, "zone_unavailable");
       case ABANDONED -> {
         AbandonReason reason = Objects.requireNonNull(result.reason());
         String name = reason.name().toLowerCase(Locale.ROOT);
-        if (attempt.isCancelled()) {
-          yield failPayment(payment, "api_key_revoked", isCertain);
+        if (attempt.cancelReason() != null) {
+          yield failPayment(payment, attempt.cancelReason(), isCertain);
         }
         yield switch (reason) {
           case LINK_DOWN, LINK_FULL, NET_DEBIT_CAP, EXPIRED, CONFLICT ->
@@ -111,13 +128,26 @@ final class PaymentExecutor {
     };
   }
 
+  /** Returns {@code payment}, which the zone has signed as {@code debit}. */
+  static OutgoingPayment applyDebit(
+      OutgoingPayment payment, PaymentResult.Status status, DebitEvidence debit) {
+    String transferId = debit.transfer().id().toString();
+    return switch (status) {
+      case FINAL -> payment.withOutcome(OutgoingPayment.Status.FINAL, null, transferId);
+      case RECLAIMED -> payment.withOutcome(OutgoingPayment.Status.FAILED, "reclaimed", transferId);
+      default -> payment.withOutcome(OutgoingPayment.Status.PENDING, null, transferId);
+    };
+  }
+
   /** Only a conflict proves that the payment was not made. */
   private static OutgoingPayment applyFailure(
       OutgoingPayment payment, Throwable failure, boolean isCertain) {
     return switch (failure) {
       case ReferenceConflictException _ -> failPayment(payment, "reference_conflict", isCertain);
-      case ZoneSealedException _ -> deferPayment(payment, "zone_sealed");
-      case ApiException _, VerificationException _ -> deferPayment(payment, "zone_unavailable");
+      case ZoneSealedException _ -> deferPayment(payment, SealedPayments.REASON);
+      // This server may not have learned of a recipient's new zone yet.
+      case ApiException _, VerificationException _, MalformedException _ ->
+          deferPayment(payment, "zone_unavailable");
       default -> throw new CompletionException(failure);
     };
   }

@@ -66,7 +66,7 @@ final class PaymentScheduler {
     outcomes.drainTo(completed, MAX_ROWS_PER_COMMIT);
     List<OutgoingPayment> attempted = completed.stream().map(CompletableFuture::join).toList();
     inFlightCount -= attempted.size();
-    long now = System.currentTimeMillis();
+    long now = zone.getNetworkTime().toEpochMilli();
     int capacity = getCapacity();
     if (attempted.isEmpty()
         && (capacity == 0
@@ -124,7 +124,10 @@ final class PaymentScheduler {
         (id, rows) -> {
           Payout payout = new Payouts(sql).addFinishedRows(id, rows);
           if (payout.completed()) {
-            events.add(Event.ofPayout(payout));
+            events.add(
+                Event.ofPayout(
+                    payout,
+                    new OutgoingPayments(sql).listPayments(OutgoingPayment.Kind.PAYOUT, id)));
           }
         });
     new Events(sql).appendEvents(events);

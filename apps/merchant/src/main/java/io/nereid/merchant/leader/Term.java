@@ -1,21 +1,24 @@
 package io.nereid.merchant.leader;
 
 import io.nereid.client.Connection;
-import io.nereid.client.Wallet;
+import io.nereid.client.Signer;
 import io.nereid.client.merchant.WebhookEndpoint;
+import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Locale;
 
 /**
  * The leader's work in one epoch. Any failure ends the term, and the next one starts from the
  * database alone, so a failed commit, a crash and a takeover have one recovery path.
  */
-record Term(MerchantConfig config, Lease lease) {
+record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletStore) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
   private static final Duration PRUNING_INTERVAL = Duration.ofSeconds(1);
   private static final int PRUNING_BATCH_SIZE = 1_000;
@@ -25,18 +28,27 @@ record Term(MerchantConfig config, Lease lease) {
         "heartbeat",
         () -> {
           Thread.sleep(HEARTBEAT_INTERVAL);
-          lease.runFenced(_ -> {});
+          lease.renew(zone.isIsolated());
         });
-    Events.Cursors cursors = lease.callFenced(sql -> new Events(sql).readCursors());
+    Instant now = zone.getNetworkTime();
+    Events.Cursors cursors =
+        lease.callFenced(
+            sql -> {
+              new Events(sql).skipUsedSequences(now);
+              return new Events(sql).readCursors();
+            });
     Signal eventSignal = new Signal();
 
     CreditFeed feed = new CreditFeed(config, workers, cursors.creditCursor());
     InvoiceMatcher matcher = new InvoiceMatcher(lease, feed);
     workers.startWorker("invoice-matcher", matcher::matchCredits);
     workers.startWorker(
-        "credit-recorder", new CreditRecorder(config, lease, matcher, eventSignal)::recordCredits);
-    ZoneMonitor zone = new ZoneMonitor(feed.getViewer());
-    workers.startWorker("zone-monitor", zone::sampleView);
+        "credit-recorder",
+        new CreditRecorder(config, lease, matcher, zone, eventSignal)::recordCredits);
+    workers.startWorker(
+        "ledger-credit-recorder",
+        new LedgerCreditRecorder(config, lease, feed.getConnection(), zone, eventSignal)
+            ::recordCredits);
     workers.startWorker("expiry", new InvoiceExpiry(lease, zone, eventSignal)::expireInvoices);
     workers.startWorker("pruning", this::pruneEvents);
 
@@ -55,9 +67,20 @@ record Term(MerchantConfig config, Lease lease) {
 
     // It closes first, so that a former leader stops paying at once.
     Connection connection = workers.openConnection(config.wallet());
-    Wallet wallet = Wallet.open(config.wallet(), config.signer(), _ -> connection);
-    workers.runOnClose(wallet::close);
-    PaymentExecutor executor = new PaymentExecutor(wallet, connection, zone);
+    Signer signer = config.signer();
+    AsyncWallet wallet =
+        connection.call(
+            () ->
+                new AsyncWallet(
+                    connection.getNetwork(), walletStore, signer.address().zone(), signer.key()));
+    workers.runOnClose(
+        () -> {
+          try (wallet) {
+            connection.close();
+          }
+        });
+    PaymentExecutor executor =
+        new PaymentExecutor(wallet, signer.toCredentials(), connection, zone);
     lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts());
     for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
       workers.startWorker(

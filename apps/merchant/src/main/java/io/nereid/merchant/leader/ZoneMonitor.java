@@ -1,40 +1,132 @@
 package io.nereid.merchant.leader;
 
 import io.nereid.client.ChannelViewer;
+import io.nereid.client.Connection;
 import io.nereid.client.ZoneSealedException;
-import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Samples the channel's view, for the zone's clock. Thread-safe. */
-final class ZoneMonitor {
-  private static final Duration INTERVAL = Duration.ofMillis(500);
+/**
+ * Samples the channel's view and the network's clock, for as long as the server runs. Thread-safe.
+ */
+public final class ZoneMonitor {
+  private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
+
+  /** After an outage of the zone, a leader has this long to notice its end. */
+  private static final Duration MIN_CONTACT = Duration.ofSeconds(3);
 
   private record Sample(ChannelView view, long nanoTime) {}
 
-  private final ChannelViewer viewer;
-  private volatile @Nullable Sample sample;
-  private volatile boolean isStarted;
+  private record ClockSample(Instant time, long nanoTime) {}
 
-  ZoneMonitor(ChannelViewer viewer) {
+  private final Connection connection;
+  private final ChannelViewer viewer;
+  private final CompletableFuture<Void> firstViewRead = new CompletableFuture<>();
+  private final CompletableFuture<Void> firstClockRead = new CompletableFuture<>();
+  private volatile ClockSample clock = new ClockSample(Instant.now(), System.nanoTime());
+  private volatile @Nullable Sample sample;
+  private volatile @Nullable LedgerHead frozenHead;
+  private volatile long creditSequence;
+  private volatile long answerNanos = System.nanoTime();
+  private volatile long failureNanos = answerNanos;
+  private volatile boolean isSealed;
+
+  ZoneMonitor(Connection connection, ChannelViewer viewer) {
+    this.connection = connection;
     this.viewer = viewer;
   }
 
-  void sampleView() throws InterruptedException {
+  void sampleView() {
     try {
-      sample = new Sample(viewer.getView(), System.nanoTime());
-    } catch (ApiException | ZoneSealedException _) {
-      // The credit feed reports it.
+      creditSequence = Math.max(creditSequence, readCreditSequence());
+      answerNanos = System.nanoTime();
+    } catch (RuntimeException e) {
+      failureNanos = System.nanoTime();
+      throw e;
+    } finally {
+      firstViewRead.complete(null);
     }
-    isStarted = true;
-    Thread.sleep(INTERVAL);
+  }
+
+  private long readCreditSequence() {
+    try {
+      ChannelView view = viewer.getView();
+      sample = new Sample(view, System.nanoTime());
+      return view.creditSequence();
+    } catch (ZoneSealedException _) {
+      isSealed = true;
+      CreditRecord latest = viewer.withWatchtowers().getEvidence().credit();
+      return latest == null ? 0 : latest.getCreditSequence();
+    }
+  }
+
+  void sampleClock() {
+    try {
+      clock = new ClockSample(connection.readTime(), System.nanoTime());
+    } finally {
+      firstClockRead.complete(null);
+    }
+  }
+
+  void sampleLedger() {
+    if (isSealed && frozenHead == null) {
+      LedgerHead head =
+          connection.await(() -> connection.getNetwork().getLedger().getHead(LEDGER_TIMEOUT));
+      int zone = viewer.getAddress().zone();
+      frozenHead = head.hasZone(zone) && head.getDisputes(zone).isFrozen() ? head : null;
+    }
+  }
+
+  /** Ends the waits for first reads, which a closing server may never make. */
+  void releaseWaiters() {
+    firstViewRead.complete(null);
+    firstClockRead.complete(null);
   }
 
   /** Returns true once the first read has succeeded or failed. */
   boolean isStarted() {
-    return isStarted;
+    return firstViewRead.isDone();
+  }
+
+  boolean isSealed() {
+    return isSealed;
+  }
+
+  /** Returns a ledger head in which the books of the sealed zone can no longer rise. */
+  @Nullable LedgerHead findFrozenHead() {
+    return frozenHead;
+  }
+
+  /** Returns true if the zone, or after its seal a watchtower, has not answered for a while. */
+  boolean isIsolated() {
+    return System.nanoTime() - answerNanos > MAX_SILENCE.toNanos();
+  }
+
+  boolean hasSteadyContact() {
+    return !isIsolated() && answerNanos - failureNanos > MIN_CONTACT.toNanos();
+  }
+
+  /** Returns the latest credit that is known to exist, or 0. It waits for the first read. */
+  public long getCreditSequence() {
+    firstViewRead.join();
+    return creditSequence;
+  }
+
+  /**
+   * Returns the network's time, or this machine's until a node answers. It waits for the first
+   * read.
+   */
+  public Instant getNetworkTime() {
+    firstClockRead.join();
+    ClockSample latest = clock;
+    return latest.time.plusNanos(System.nanoTime() - latest.nanoTime);
   }
 
   @Nullable ChannelView findLatestView() {

@@ -50,6 +50,12 @@ public record ApiKeys(Sql sql) {
     }
   }
 
+  /** Revokes the keys with {@code secretHashes}, and returns the hashes of all revoked keys. */
+  List<String> mergeRevocations(List<String> secretHashes) {
+    findValidKeys(secretHashes).values().forEach(key -> revokeKey(key.name()));
+    return sql.query("SELECT secret_hash FROM api_keys WHERE revoked", row -> row.getString(1));
+  }
+
   public List<ApiKey> listKeys() {
     return sql.query("SELECT * FROM api_keys ORDER BY name", ApiKeys::readKey);
   }

@@ -19,6 +19,7 @@ public final class Database implements AutoCloseable {
   private final String clientName = "nereid-" + UUID.randomUUID();
   private final HikariDataSource pool;
   private final boolean isPostgres;
+  private final boolean storesAllUnicode;
   private final Runnable commitObserver;
 
   public Database(String url) {
@@ -47,7 +48,9 @@ public final class Database implements AutoCloseable {
       config.setConnectionInitSql(
           "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off; SET plan_cache_mode = force_custom_plan; SET application_name = '"
               + clientName
-              + "'");
+              // A paused or disconnected server must not keep its row locks, and no abandoned
+              // statement may keep waiting.
+              + "'; SET idle_in_transaction_session_timeout = '4s'; SET lock_timeout = '20s'");
     } else {
       // SQLite has one writer, and a second one would poll for the lock.
       config.setMaximumPoolSize(1);
@@ -61,6 +64,14 @@ public final class Database implements AutoCloseable {
     } catch (RuntimeException e) {
       throw new StoreException(e);
     }
+    // SQL_ASCII stores the client's bytes unconverted.
+    this.storesAllUnicode =
+        !isPostgres
+            || call(
+                    sql ->
+                        sql.queryLong(
+                            "SELECT COUNT(*) WHERE current_setting('server_encoding') IN ('UTF8', 'SQL_ASCII')"))
+                == 1;
   }
 
   public static String toSqliteUrl(Path file) {
@@ -112,6 +123,27 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns false if {@code text} has a NUL, which PostgreSQL rejects, or a character that the
+   * database's encoding lacks. Call it outside a transaction.
+   */
+  public boolean canStore(String text) {
+    if (text.indexOf(0) >= 0) {
+      return false;
+    }
+    if (storesAllUnicode || text.chars().allMatch(character -> character < 0x80)) {
+      return true;
+    }
+    try {
+      return call(sql -> sql.queryLong("SELECT length(?)", text)) > 0;
+    } catch (StoreException e) {
+      if (e.isUnencodableText()) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   String getClientName() {
     return clientName;
   }
@@ -146,6 +178,24 @@ public final class Database implements AutoCloseable {
           SELECT pg_terminate_backend(pid) FROM pg_locks
           WHERE relation IN ('leader'::regclass, 'invoice_fence'::regclass) AND mode = 'RowExclusiveLock'
             AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+          """,
+                  _ -> true));
+    }
+  }
+
+  /**
+   * Ends the transactions of servers that stopped in the middle of a message, which PostgreSQL does
+   * not count as idle.
+   */
+  public void abortStalledTransactions() {
+    if (isPostgres) {
+      call(
+          sql ->
+              sql.query(
+                  """
+          SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+          WHERE application_name LIKE 'nereid-%' AND datname = current_database() AND usename = current_user
+            AND xact_start IS NOT NULL AND wait_event_type = 'Client' AND state_change < now() - interval '4 s'
           """,
                   _ -> true));
     }

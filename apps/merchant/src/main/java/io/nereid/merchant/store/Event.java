@@ -1,15 +1,17 @@
 package io.nereid.merchant.store;
 
 import io.nereid.client.HistoryEntry;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a webhook reports.
  *
- * @param id the same in every delivery, so that the receiver can drop duplicates
+ * @param id the same in every delivery, so that the receiver can drop duplicates. It names the
+ *     credit or the outcome, since a restore of the database can give a request a second outcome
  */
 public record Event(
     String id,
@@ -40,19 +42,56 @@ public record Event(
     return new Event("evt_" + payment.id(), type, invoice, payment, refund, null);
   }
 
+  /** {@code payment} is a credit that only the ledger records. */
+  public static Event ofLedgerCredit(HistoryEntry payment) {
+    return new Event("evt_ledger_" + payment.id(), Type.DEPOSIT, null, payment, null, null);
+  }
+
   public static Event ofExpiry(StoredInvoice invoice) {
-    Hash hash = Domain.hashEncoded(invoice.reference().getBytes(StandardCharsets.UTF_8));
-    return new Event("evt_expiry_" + hash, Type.INVOICE_EXPIRED, invoice, null, null, null);
+    return new Event(
+        "evt_expiry_" + Domain.hashEncoded(Json.encode(invoice)),
+        Type.INVOICE_EXPIRED,
+        invoice,
+        null,
+        null,
+        null);
   }
 
   public static Event ofRefund(OutgoingPayment refund) {
     Type type =
         refund.status() == OutgoingPayment.Status.FINAL ? Type.REFUND_FINAL : Type.REFUND_FAILED;
+    // A refund is final once, but each retry may fail.
+    String suffix = type == Type.REFUND_FINAL ? "" : "_" + refund.attemptCount();
     return new Event(
-        "evt_refund_" + refund.id() + "_" + refund.attemptCount(), type, null, null, refund, null);
+        "evt_refund_" + refund.id() + "_" + hashOutcomes(List.of(refund)) + suffix,
+        type,
+        null,
+        null,
+        refund,
+        null);
   }
 
-  public static Event ofPayout(Payout payout) {
-    return new Event("evt_payout_" + payout.id(), Type.PAYOUT_COMPLETED, null, null, null, payout);
+  public static Event ofPayout(Payout payout, List<OutgoingPayment> rows) {
+    return new Event(
+        "evt_payout_" + payout.id() + "_" + hashOutcomes(rows),
+        Type.PAYOUT_COMPLETED,
+        null,
+        null,
+        null,
+        payout);
+  }
+
+  private static Hash hashOutcomes(List<OutgoingPayment> payments) {
+    return Domain.hashEncoded(
+        Json.encode(
+            payments.stream()
+                .map(
+                    payment ->
+                        List.of(
+                            payment.recipient(),
+                            payment.reference(),
+                            payment.amount(),
+                            payment.status()))
+                .toList()));
   }
 }

@@ -4,12 +4,22 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.nereid.protocol.codec.Json;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.ObjectWriter;
 
-/** The event log, whose sequences have no gaps. Only the leader writes it. */
+/** The event log, whose sequences rise, with a gap before each term. Only the leader writes it. */
 public record Events(Sql sql) {
   private static final int MIN_PARALLEL_EVENTS = 500;
+
+  /** Far above any rate of events. Sequences stay below 2^53, which JavaScript's numbers hold. */
+  private static final long SEQUENCES_PER_MILLISECOND = 1_000;
+
+  /** A payer's reference may have any character, and every database encoding has ASCII. */
+  private static final ObjectWriter ASCII_WRITER =
+      Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
   /** An event with its JSON. */
   public record Stored(long sequence, String id, String json) {}
@@ -19,6 +29,15 @@ public record Events(Sql sql) {
 
   record Body(long sequence, @JsonUnwrapped Event event) {}
 
+  /**
+   * Puts all later sequences above those that any leader can have used before {@code now}. The log
+   * cannot tell which those are, since a restore may have removed them.
+   */
+  public void skipUsedSequences(Instant now) {
+    sql.update(
+        "UPDATE leader SET sequence_floor = ?", now.toEpochMilli() * SEQUENCES_PER_MILLISECOND);
+  }
+
   /** Call it in the transaction that makes the changes that {@code events} report. */
   public void appendEvents(List<Event> events) {
     if (events.isEmpty()) {
@@ -26,7 +45,8 @@ public record Events(Sql sql) {
     }
     long first =
         sql.queryLong(
-                "UPDATE leader SET last_event = last_event + ? RETURNING last_event", events.size())
+                "UPDATE leader SET last_event = ? + CASE WHEN last_event < sequence_floor THEN sequence_floor ELSE last_event END RETURNING last_event",
+                events.size())
             - events.size()
             + 1;
     // Every other transaction of the leader waits for this one.
@@ -57,8 +77,25 @@ public record Events(Sql sql) {
         .getFirst();
   }
 
-  public void saveCreditCursor(long sequence) {
-    sql.update("UPDATE leader SET credit_cursor = ?", sequence);
+  /**
+   * Moves the cursor from {@code expected} to {@code sequence}, or throws: it passes no other
+   * credit.
+   */
+  public void saveCreditCursor(long expected, long sequence) {
+    if (sql.update(
+            "UPDATE leader SET credit_cursor = ? WHERE credit_cursor = ?", sequence, expected)
+        == 0) {
+      throw new IllegalStateException(
+          "credit_cursor is " + readCursors().creditCursor + ", expected " + expected);
+    }
+  }
+
+  public long readLedgerCursor() {
+    return sql.queryLong("SELECT ledger_cursor FROM leader");
+  }
+
+  public void saveLedgerCursor(long height) {
+    sql.update("UPDATE leader SET ledger_cursor = ?", height);
   }
 
   public void saveWebhookCursor(long sequence) {
@@ -80,7 +117,7 @@ public record Events(Sql sql) {
 
   private static Stored encodeEvent(long sequence, Event event) {
     return new Stored(
-        sequence, event.id(), Json.MAPPER.writeValueAsString(new Body(sequence, event)));
+        sequence, event.id(), ASCII_WRITER.writeValueAsString(new Body(sequence, event)));
   }
 
   static Stored readEvent(ResultSet row) throws SQLException {

@@ -6,62 +6,74 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 
 /** The table of invoices, by canonical reference. Only the leader changes a status. */
 public record Invoices(Sql sql) {
   /** A credit with the canonical {@code reference}, and the time of its block. */
   public record Credit(String reference, long amount, long timeMillis, long sequence) {}
 
-  /** Inserts those of {@code invoices} whose reference is new. */
-  public void insertInvoices(List<Invoice.Terms> invoices) {
+  /**
+   * Inserts those of {@code invoices} whose reference is new. No credit up to {@code
+   * priorCreditSequence} pays them: if a restore has lost an earlier invoice with that reference,
+   * it may have been refunded.
+   */
+  public void insertInvoices(List<Invoice.Terms> invoices, long priorCreditSequence) {
     // One order of insertion keeps two servers from deadlocking.
     sql.updateRows(
-        "INSERT INTO invoices (reference, amount, description, expires_at) VALUES :rows ON CONFLICT DO NOTHING",
+        "INSERT INTO invoices (reference, amount, description, expires_at, prior_credit_sequence) VALUES :rows ON CONFLICT DO NOTHING",
         invoices.stream().sorted(Comparator.comparing(Invoice.Terms::reference)).toList(),
         terms ->
             new Object[] {
-              terms.reference(), terms.amount(), terms.description(), terms.expiresAt()
+              terms.reference(),
+              terms.amount(),
+              terms.description(),
+              terms.expiresAt(),
+              priorCreditSequence
             });
   }
 
   /** Returns a mutable map of the invoices that have one of {@code references}. */
   public Map<String, StoredInvoice> findInvoices(List<String> references) {
-    List<String> storable = references.stream().filter(Invoices::isStorable).toList();
+
     Map<String, StoredInvoice> invoices = new HashMap<>();
     sql.queryByKeys(
-            "SELECT * FROM invoices WHERE reference IN (:keys)", Invoices::readInvoice, storable)
+            "SELECT * FROM invoices WHERE reference IN (:keys)", Invoices::readInvoice, references)
         .forEach(invoice -> invoices.put(invoice.reference(), invoice));
     return invoices;
   }
 
   /**
-   * Pays each open invoice with the first of {@code credits} that is timely and has its amount.
-   * Returns a mutable map of those invoices.
+   * Pays each open invoice with the first of {@code credits} that follows it, is timely and has its
+   * amount. Returns a mutable map of those invoices.
    */
   public Map<String, StoredInvoice> payInvoices(List<Credit> credits) {
     Map<String, StoredInvoice> paid = new HashMap<>();
+    // A later credit is no more timely, so only the first that follows the invoice can pay it.
+    Map<Map.Entry<String, Long>, Long> previousSequences = new HashMap<>();
     // With a plain test for 'OPEN', old statistics would make the planner scan the open invoices.
-    // An invoice has one amount, and a later credit is no more timely, so at most one row matches
-    // it.
-    Set<Map.Entry<String, Long>> seen = new HashSet<>();
     sql.queryRows(
             """
         UPDATE invoices SET status = 'PAID', payment_sequence = credit.column4 FROM (VALUES :rows) AS credit
         WHERE reference = credit.column1 AND expires_at >= credit.column3 AND amount = CASE status WHEN 'OPEN' THEN credit.column2 END
+          AND prior_credit_sequence BETWEEN credit.column5 AND credit.column4 - 1
         RETURNING reference, amount, description, expires_at, status, payment_sequence
         """,
-            credits.stream()
-                .filter(
-                    credit ->
-                        isStorable(credit.reference)
-                            && seen.add(Map.entry(credit.reference, credit.amount)))
-                .toList(),
-            credit ->
-                new Object[] {credit.reference, credit.amount, credit.timeMillis, credit.sequence},
+            credits,
+            credit -> {
+              Long previous =
+                  previousSequences.put(
+                      Map.entry(credit.reference, credit.amount), credit.sequence);
+              return new Object[] {
+                credit.reference,
+                credit.amount,
+                credit.timeMillis,
+                credit.sequence,
+                Objects.requireNonNullElse(previous, 0L)
+              };
+            },
             Invoices::readInvoice)
         .forEach(invoice -> paid.put(invoice.reference(), invoice));
     return paid;
@@ -83,11 +95,6 @@ public record Invoices(Sql sql) {
         Invoices::readInvoice,
         timeMillis,
         limit);
-  }
-
-  /** A payer's reference may hold a NUL, which PostgreSQL rejects and no invoice has. */
-  private static boolean isStorable(String reference) {
-    return reference.indexOf(0) < 0;
   }
 
   private static StoredInvoice readInvoice(ResultSet row) throws SQLException {

@@ -3,6 +3,7 @@ package io.nereid.merchant.store;
 import io.nereid.protocol.core.Address;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -17,16 +18,18 @@ public record OutgoingPayments(Sql sql) {
    *
    * @param maxExpiry the zone time after which no transfer of this attempt may be valid
    * @param uncertainUntil the zone time until which a transfer of an earlier leader may pay it
-   * @param isCancelled its API key is revoked
+   * @param cancelReason why it must not be paid any more, or null
    */
   public record Attempt(
-      OutgoingPayment payment, long maxExpiry, long uncertainUntil, boolean isCancelled) {}
+      OutgoingPayment payment,
+      long maxExpiry,
+      long uncertainUntil,
+      @Nullable String cancelReason) {}
 
   /**
    * Queues those of {@code payments} whose id and reference are unused, and returns their number.
    */
-  public int insertPayments(List<OutgoingPayment> payments, @Nullable String apiKey) {
-    long now = System.currentTimeMillis();
+  public int insertPayments(List<OutgoingPayment> payments, @Nullable String apiKey, Instant now) {
     return sql.updateRows(
         """
         INSERT INTO outgoing_payments
@@ -44,7 +47,7 @@ public record OutgoingPayments(Sql sql) {
               payment.reference(),
               payment.paymentSequence(),
               apiKey,
-              now
+              now.toEpochMilli()
             });
   }
 
@@ -64,7 +67,7 @@ public record OutgoingPayments(Sql sql) {
   public boolean requeueRefund(String id, String apiKey) {
     return sql.update(
             """
-        UPDATE outgoing_payments SET status = 'QUEUED', reason = NULL, api_key = ?, due_at = 0
+        UPDATE outgoing_payments SET status = 'QUEUED', reason = NULL, cancel_reason = NULL, api_key = ?, due_at = 0
         WHERE request_id = ? AND kind = 'REFUND' AND status = 'FAILED'
         """,
             apiKey,
@@ -103,12 +106,23 @@ public record OutgoingPayments(Sql sql) {
                 readPayment(row),
                 maxExpiry,
                 row.getLong("uncertain_until"),
-                row.getBoolean("revoked")),
+                row.getBoolean("revoked") ? "api_key_revoked" : row.getString("cancel_reason")),
         IN_FLIGHT,
         maxExpiry,
         kind.name(),
         timeMillis,
         limit);
+  }
+
+  /**
+   * Has each unfinished payment fail with {@code reason}, unless the chain has it by the zone time
+   * {@code uncertainUntil}. Returns their number.
+   */
+  int cancelPayments(String reason, long uncertainUntil) {
+    return sql.update(
+        "UPDATE outgoing_payments SET cancel_reason = ?, uncertain_until = ? WHERE due_at IS NOT NULL",
+        reason,
+        uncertainUntil);
   }
 
   public boolean hasDuePayment(OutgoingPayment.Kind kind, long timeMillis) {

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** Creates or upgrades the tables, and ties the database to one channel. */
 public final class Schema {
   /** Version N is the result of the scripts {@code schema-1.sql} to {@code schema-N.sql}. */
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private record Identity(long version, String channel) {}
 

@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -122,19 +123,21 @@ public final class WebhookForwarder {
   }
 
   private void sendCredit(
-      CreditRecord credit, int rejectionLimit, Runnable onAccepted, Consumer<String> onRejected) {
+      CreditRecord credit, boolean isDeadLetter, Runnable onAccepted, Consumer<String> onRejected) {
     WebhookEvent event = WebhookEvent.fromCredit(credit, amounts, isLate.test(credit));
-    sender.sendEvent(
-        event.id(),
-        Json.encode(event),
-        rejectionLimit,
+    Consumer<Optional<String>> callback =
         failure ->
             failure.ifPresentOrElse(
                 onRejected,
                 () -> {
                   onAccepted.run();
                   listener.onDelivered(event);
-                }));
+                });
+    if (isDeadLetter) {
+      sender.sendEventOnce(event.id(), Json.encode(event), callback);
+    } else {
+      sender.sendEvent(event.id(), Json.encode(event), maxRejections, callback);
+    }
   }
 
   private final class Run {
@@ -183,7 +186,7 @@ public final class WebhookForwarder {
         inFlightSequences.add(sequence);
         sendCredit(
             credit,
-            maxRejections,
+            false,
             () -> advanceCursor(sequence),
             failure -> saveDeadLetter(sequence, failure));
       }
@@ -286,7 +289,7 @@ public final class WebhookForwarder {
           credits ->
               sendCredit(
                   credits.get(0),
-                  1,
+                  true,
                   () -> loop.runBlocking(() -> directory.delete(name), next),
                   onFailure),
           failure -> onFailure.accept(Futures.describeFailure(failure)));

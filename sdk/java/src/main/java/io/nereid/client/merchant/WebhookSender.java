@@ -31,7 +31,11 @@ public final class WebhookSender {
   private static final Backoff BACKOFF = new Backoff(100, 30_000);
 
   private record Event(
-      String id, Bytes json, int maxRejections, Consumer<Optional<String>> callback) {}
+      String id,
+      Bytes json,
+      int maxRejections,
+      boolean isRetried,
+      Consumer<Optional<String>> callback) {}
 
   private final EventLoop loop;
   private final HttpClient http;
@@ -58,7 +62,19 @@ public final class WebhookSender {
    */
   public void sendEvent(
       String id, byte[] json, int maxRejections, Consumer<Optional<String>> callback) {
-    queue.add(new Event(id, new Bytes(json), maxRejections, callback));
+    queueEvent(new Event(id, new Bytes(json), maxRejections, true, callback));
+  }
+
+  /**
+   * Like {@link #sendEvent}, but any failure of the event goes to {@code callback}, for a caller
+   * that schedules its retries.
+   */
+  public void sendEventOnce(String id, byte[] json, Consumer<Optional<String>> callback) {
+    queueEvent(new Event(id, new Bytes(json), 1, false, callback));
+  }
+
+  private void queueEvent(Event event) {
+    queue.add(event);
     if (queue.size() == 1) {
       // In a later task, so that the events of this one share a batch.
       loop.execute(this::startDeliveries);
@@ -145,11 +161,12 @@ public final class WebhookSender {
 
     private void handleFailure(String failure, boolean isRejection) {
       Event first = events.get(0);
-      if (isRejection && events.size() > 1) {
+      boolean isLastAttempt = events.stream().anyMatch(event -> !event.isRetried);
+      if ((isRejection || isLastAttempt) && events.size() > 1) {
         splitBatches.addFirst(events.subList(events.size() / 2, events.size()));
         splitBatches.addFirst(events.subList(0, events.size() / 2));
         finishDelivery();
-      } else if (isRejection && ++rejectionCount == first.maxRejections) {
+      } else if (isLastAttempt || (isRejection && ++rejectionCount == first.maxRejections)) {
         first.callback.accept(Optional.of(failure));
         finishDelivery();
       } else {

@@ -308,7 +308,7 @@ public final class MerchantBenchmark {
         options.historyCount);
     insertSeries(
         database,
-        "INSERT INTO events SELECT i, created_at, id, body FROM generate_series(?, ?) i, events WHERE sequence = 2",
+        "INSERT INTO events SELECT i, created_at, id, body FROM generate_series(?, ?) i, events WHERE sequence = (SELECT MIN(sequence) + 1 FROM events WHERE sequence > 0)",
         backlogEnd - options.historyCount,
         0);
     long expiry = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();

@@ -1,0 +1,444 @@
+package io.nereid.cli;
+
+import static io.nereid.cli.MerchantFixture.waitUntil;
+import static io.nereid.cli.MerchantServerIT.assertError;
+import static io.nereid.cli.MerchantServerIT.joinFields;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.nereid.client.Wallet;
+import io.nereid.client.WalletDirectory;
+import io.nereid.client.wallet.Payment;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.merchant.MerchantConfig;
+import io.nereid.merchant.MerchantServer;
+import io.nereid.merchant.store.ApiKey;
+import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.OutgoingPayment;
+import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.merchant.store.Payouts;
+import io.nereid.merchant.store.StoreException;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.merchant.TemporaryPostgres;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** The merchant server when its database is restored or stalls, or its machine is cut off. */
+class MerchantFaultsIT {
+  private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+  private static final String UNUSED_HOST = "127.0.0.2";
+  private static LocalCluster cluster;
+  private static TemporaryPostgres postgres;
+
+  @TempDir Path directory;
+  private String databaseUrl;
+  private MerchantFixture shop;
+  private Wallet alice;
+
+  @BeforeAll
+  static void startServers(@TempDir Path clusterDirectory) throws IOException {
+    postgres = new TemporaryPostgres("");
+    cluster =
+        LocalCluster.start(
+            clusterDirectory, ClusterOptions.ofZones(1).withBlockInterval(Duration.ofMillis(100)));
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    cluster.close();
+    postgres.close();
+  }
+
+  @AfterEach
+  void closeShop() {
+    shop.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreUnderARunningServerLosesNoCredit(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    waitUntil(server::isLeader, isLeader -> isLeader);
+    shop.createInvoice("first", 100);
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    shop.pay(alice, 100, "first");
+    shop.waitForWebhooks("invoice_paid", 1);
+
+    backup.restore();
+    shop.pay(shop.createPayer("bob"), 100, "first");
+
+    assertThat(waitForCredit(2))
+        .map(event -> joinFields(event, "/type", "/payment/sequence"))
+        .containsExactly("invoice_paid 1", "payment_duplicate 2");
+    shop.waitForWebhooks("payment_duplicate", 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderThatWasPausedAcrossARestoreCannotCommit(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    Lease paused = Lease.tryAcquire(shop.database, Lease.readState(shop.database)).orElseThrow();
+    backup.restore();
+    Database other = shop.closeLater(new Database(databaseUrl));
+    Lease current = Lease.tryAcquire(other, Lease.readState(other)).orElseThrow();
+
+    assertThatThrownBy(() -> paused.runFenced(_ -> {})).isInstanceOf(Lease.LostException.class);
+    assertThatThrownBy(() -> paused.callFencedOnInvoices(_ -> true))
+        .isInstanceOf(Lease.LostException.class);
+    paused.release();
+    current.runFenced(_ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreGivesNoSequenceAndNoIdASecondMeaning(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
+    shop.pay(alice, 10, "order");
+    try (Wallet owner = Wallet.open(shop.wallet, shop.signer)) {
+      owner.pay(alice.getAddress(), 10, "rent");
+    }
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    requestRefundAndPayout();
+    List<JsonNode> failures =
+        List.of(
+            shop.waitForWebhooks("refund_failed", 1).getFirst(),
+            shop.waitForWebhooks("payout_completed", 1).getFirst());
+    shop.assertAllDelivered(3);
+    String cursor = shop.get("/v1/status").get("last_event").asString();
+    server.close();
+
+    backup.restore();
+    shop.pay(alice, 100, "more");
+    shop.startServer(shop.wallet, shop.database);
+    requestRefundAndPayout();
+
+    List<JsonNode> events = waitUntil(() -> listEventsAfter("0"), found -> found.size() == 4);
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(89);
+    assertThat(events)
+        .map(event -> event.get("id"))
+        .doesNotContainAnyElementsOf(failures.stream().map(event -> event.get("id")).toList());
+    assertThat(listEventsAfter(cursor)).isEqualTo(events);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refundedPaymentCannotPayAnInvoiceThatIsCreatedAgain(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    MerchantServer server =
+        shop.startServer(shop.wallet, shop.database, MerchantConfig.AutoRefund.LATE);
+    shop.post(
+        "/v1/invoices", null, Map.of("reference", "order", "amount", 100, "expires_in_seconds", 1));
+    shop.waitForWebhooks("invoice_expired", 1);
+    shop.pay(alice, 100, "order");
+    shop.waitForWebhooks("refund_final", 1);
+    server.close();
+
+    backup.restore();
+    // The lease delays the replay until the invoice exists.
+    Lease lease = Lease.tryAcquire(shop.database, Lease.readState(shop.database)).orElseThrow();
+    shop.startServer(shop.wallet, shop.database);
+    shop.createInvoice("order", 100);
+    lease.release();
+
+    assertThat(waitForCredit(1))
+        .map(event -> joinFields(event, "/type"))
+        .containsExactly("payment_unmatched");
+    assertThat(joinFields(shop.get("/v1/invoices?reference=order"), "/status")).isEqualTo("open");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreNeitherPaysAFailedPaymentNorRevivesARevokedKey(boolean isPostgres)
+      throws IOException {
+    createShop(isPostgres);
+    String key = shop.createKey("leaked", null, ApiKey.Scope.READ);
+    shop.database.callInTransaction(
+        sql -> {
+          new Payouts(sql).insertPayout("p", Hash.ZERO, 1);
+          return new OutgoingPayments(sql)
+              .insertPayments(
+                  List.of(
+                      OutgoingPayment.ofPayoutRow(
+                          "p", 0, new Payment(alice.getAddress(), 1, "bonus"))),
+                  "admin",
+                  Instant.now());
+        });
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    shop.database.call(
+        sql -> sql.update("UPDATE api_keys SET revoked = TRUE WHERE name = 'leaked'"));
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.waitForWebhooks("payout_completed", 1);
+    server.close();
+    shop.pay(alice, 100, "funds");
+
+    backup.restore();
+    shop.startServer(shop.wallet, shop.database);
+
+    SoftAssertions.assertSoftly(
+        softly -> {
+          softly
+              .assertThat(joinFields(shop.call(key, "GET", "/v1/status", null, null), "/code"))
+              .isEqualTo("unauthorized");
+          waitUntil(() -> shop.get("/v1/payouts/p"), payout -> payout.get("completed").asBoolean());
+          softly
+              .assertThat(
+                  joinFields(shop.get("/v1/payouts/p/rows"), "/rows/0/status", "/rows/0/reason"))
+              .isEqualTo("failed database_restored");
+        });
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(100);
+  }
+
+  @ExpectedToFail(
+      value = "journal/bug-restore-resets-daily-limit.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void restoreDoesNotResetADailyLimit() throws IOException {
+    createShop(false);
+    String key = shop.createKey("limited", 1L, ApiKey.Scope.PAYOUT);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.call(key, "POST", "/v1/payouts", "first", createPayout("first"));
+    server.close();
+
+    backup.restore();
+    shop.startServer(shop.wallet, shop.database);
+
+    assertError(
+        shop.call(key, "POST", "/v1/payouts", "second", createPayout("second")),
+        "daily_limit_exceeded",
+        "amount 1");
+  }
+
+  @Test
+  void textThatTheDatabaseCannotEncodeStopsNoCredit() throws IOException {
+    String url = postgres.createDatabase("unicode");
+    try (Database database = new Database(url)) {
+      database.call(
+          sql -> sql.update("CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0"));
+    }
+    createShop(url.replace("/unicode?", "/latin?"));
+    shop.startServer(shop.wallet, shop.database);
+    shop.createInvoice("café", 100);
+
+    shop.pay(alice, 1, "注文");
+    shop.pay(alice, 100, "café");
+
+    assertThat(waitForCredit(2))
+        .map(event -> joinFields(event, "/type", "/payment/reference"))
+        .containsExactly("payment_unmatched 注文", "invoice_paid café");
+    assertError(shop.createInvoice("注文", 1), "malformed", "encoding");
+    assertError(shop.post("/v1/payouts", "p", createPayout("注文")), "malformed", "encoding");
+  }
+
+  @Test
+  void openTransactionOfAPausedServerBlocksNoInvoice() throws IOException {
+    createShop(true);
+    shop.startServer(shop.wallet, shop.database);
+    Database paused = shop.closeLater(new Database(databaseUrl));
+
+    assertThatThrownBy(
+            () ->
+                paused.callInTransaction(
+                    sql -> {
+                      sql.update("INSERT INTO invoices VALUES ('order', 1, '', 0)");
+                      assertThat(joinFields(shop.createInvoice("order", 100), "/amount"))
+                          .isEqualTo("100");
+                      return true;
+                    }))
+        .isInstanceOf(StoreException.class);
+  }
+
+  @Test
+  void standbyReplacesALeaderThatIsCutOffFromTheZone() throws IOException {
+    createShop(true);
+    MerchantServer isolated = shop.startServer(createIsolatedWallet(), shop.database);
+    waitUntil(isolated::isLeader, isLeader -> isLeader);
+    waitUntil(shop::getHealthStatus, status -> status == 503);
+
+    shop.startServer(shop.wallet, shop.closeLater(new Database(databaseUrl)));
+    shop.pay(alice, 1, "order");
+
+    shop.waitForWebhooks("payment_unmatched", 1);
+    waitUntil(shop::getHealthStatus, status -> status == 200);
+  }
+
+  @Test
+  void healthCheckFailsWhileCreditsAreNotRecorded() throws IOException {
+    createShop(false);
+    shop.startServer(shop.wallet, shop.database);
+    shop.database.call(
+        sql ->
+            sql.update(
+                "CREATE TRIGGER fault BEFORE INSERT ON events BEGIN SELECT RAISE(ABORT, 'fault'); END"));
+    shop.pay(alice, 1, "order");
+    waitUntil(shop::getHealthStatus, status -> status == 503);
+
+    shop.database.call(sql -> sql.update("DROP TRIGGER fault"));
+
+    shop.waitForWebhooks("payment_unmatched", 1);
+    waitUntil(shop::getHealthStatus, status -> status == 200);
+  }
+
+  @Test
+  void standbyLocksItsWalletAndSavesEarlierCredits() throws IOException {
+    createShop(true);
+    shop.startServer(shop.wallet, shop.database);
+    shop.pay(alice, 50, "order");
+    waitForCredit(1);
+    WalletDirectory files = shop.copyWallet("standby");
+
+    MerchantServer standby = shop.startServer(files, shop.closeLater(new Database(databaseUrl)));
+
+    assertThatThrownBy(() -> Wallet.open(files, shop.signer))
+        .isInstanceOf(WalletDirectory.LockedException.class);
+    waitUntil(
+        files.getReceivedCredits(shop.signer.address(), shop.closeLater(shop.wallet.connect()))
+            ::listBackups,
+        backups -> !backups.isEmpty());
+    standby.close();
+    try (Wallet wallet = Wallet.open(files, shop.signer)) {
+      assertThat(wallet.getStoredBalance().balance()).isEqualTo(50);
+    }
+  }
+
+  @Test
+  void invoiceExpiresByTheNetworksClock() throws IOException {
+    createShop(false);
+    Instant networkTime = Instant.now().plus(Duration.ofHours(1));
+    byte[] body = Json.encode(Map.of("time_micros", networkTime.toEpochMilli() * 1_000));
+    for (var node : cluster.listProcesses()) {
+      int port = URI.create(cluster.getNode(node).url()).getPort();
+      HttpServer timeServer = HttpServer.create(new InetSocketAddress(UNUSED_HOST, port), 0);
+      timeServer.createContext(
+          "/",
+          exchange -> {
+            boolean isTime = exchange.getRequestURI().getPath().equals("/v1/time");
+            exchange.sendResponseHeaders(isTime ? 200 : 503, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+          });
+      timeServer.start();
+      shop.closeLater(() -> timeServer.stop(0));
+    }
+    shop.startServer(createIsolatedWallet(), shop.database);
+
+    assertThat(Instant.parse(shop.createInvoice("order", 1).get("expires_at").asString()))
+        .isAfter(networkTime.plusSeconds(899));
+  }
+
+  @ExpectedToFail(
+      value = "journal/bug-ledger-outage-stops-invoice-expiry.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void invoiceExpiresWhileTheLedgerIsDown() throws IOException, InterruptedException {
+    createShop(false);
+    shop.startServer(shop.wallet, shop.database);
+    cluster.pause(NodeId.LEDGER);
+    try {
+      shop.post(
+          "/v1/invoices",
+          null,
+          Map.of("reference", "order", "amount", 1, "expires_in_seconds", 10));
+      Thread.sleep(Duration.ofSeconds(20));
+      assertThat(joinFields(shop.get("/v1/invoices?reference=order"), "/status"))
+          .isEqualTo("expired");
+    } finally {
+      cluster.resume(NodeId.LEDGER);
+    }
+  }
+
+  @Test
+  void deletedDeadLetterBlocksNoWebhook() throws IOException {
+    createShop(false);
+    AtomicInteger rejectionCount = new AtomicInteger();
+    shop.webhookConcurrency = 1;
+    shop.isRejected =
+        event ->
+            event.at("/payment/reference").asString().equals("rejected")
+                && rejectionCount.incrementAndGet() > 0;
+    shop.startServer(shop.wallet, shop.database);
+    shop.pay(alice, 1, "rejected");
+    String sequence =
+        waitUntil(
+            () -> joinFields(shop.get("/v1/dead-letters"), "/dead_letters/0/event/sequence"),
+            found -> !found.equals("-"));
+    shop.rejectionStatus = 503;
+    int earlierCount = rejectionCount.get();
+    shop.post("/v1/dead-letters/replay", null, null);
+    waitUntil(rejectionCount::get, count -> count > earlierCount);
+
+    shop.call(shop.adminKey, "DELETE", "/v1/dead-letters/" + sequence, null, null);
+    shop.pay(alice, 1, "accepted");
+
+    shop.waitForWebhooks("payment_unmatched", 1);
+  }
+
+  private void createShop(boolean isPostgres) throws IOException {
+    createShop(
+        isPostgres
+            ? postgres.createDatabase("shop" + DATABASE_COUNT.incrementAndGet())
+            : Database.toSqliteUrl(directory.resolve("shop.db")));
+  }
+
+  private void createShop(String url) throws IOException {
+    databaseUrl = url;
+    shop = new MerchantFixture(cluster, directory, url);
+    alice = shop.createPayer("alice");
+  }
+
+  /** Returns a wallet that looks for every node at {@link #UNUSED_HOST}. */
+  private WalletDirectory createIsolatedWallet() throws IOException {
+    WalletDirectory wallet = shop.copyWallet("isolated");
+    Path file = wallet.path().resolve(ClientConfig.FILE_NAME);
+    Files.writeString(file, Files.readString(file).replace("127.0.0.1", UNUSED_HOST));
+    return wallet;
+  }
+
+  private void requestRefundAndPayout() {
+    shop.post("/v1/refunds", "r", Map.of("payment_sequence", 1, "amount", 10));
+    shop.post("/v1/payouts", "p", createPayout("bonus"));
+  }
+
+  private Map<String, ?> createPayout(String reference) {
+    return Map.of("rows", List.of(new Payment(alice.getAddress(), 1, reference)));
+  }
+
+  /** Returns all events, once the credit {@code sequence} has one. */
+  private List<JsonNode> waitForCredit(long sequence) {
+    waitUntil(
+        () -> shop.get("/v1/status").get("credit_cursor").asLong(), cursor -> cursor >= sequence);
+    return listEventsAfter("0");
+  }
+
+  private List<JsonNode> listEventsAfter(String sequence) {
+    return shop.get("/v1/events?after=" + sequence).get("events").valueStream().toList();
+  }
+}

@@ -1,0 +1,86 @@
+package io.nereid.merchant.leader;
+
+import io.nereid.client.ChannelViewer;
+import io.nereid.client.Connection;
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.merchant.MerchantConfig;
+import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.RestoreGuard;
+import io.nereid.protocol.evidence.CreditRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The periodic work of every server, in any role. It outlives terms, and each step is retried. */
+public final class Monitors implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitors.class);
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration ZONE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Workers workers = new Workers();
+  private final MerchantConfig config;
+  private final Connection connection;
+  private final ChannelViewer viewer;
+  private final ZoneMonitor zone;
+  private final HealthMonitor health;
+  private boolean hasSavedEarlierCredits;
+
+  public Monitors(MerchantConfig config, Database database, RestoreGuard guard) {
+    this.config = config;
+    this.connection = workers.openConnection(config.wallet());
+    this.viewer = new ChannelViewer(connection, config.signer().toCredentials(), ZONE_TIMEOUT);
+    this.zone = new ZoneMonitor(connection, viewer);
+    this.health = new HealthMonitor(database, zone);
+    workers.runOnClose(zone::releaseWaiters);
+    startMonitor("zone-monitor", zone::sampleView);
+    startMonitor("clock-monitor", zone::sampleClock);
+    startMonitor("ledger-monitor", zone::sampleLedger);
+    startMonitor("health-monitor", health::sampleProgress);
+    startMonitor("transaction-monitor", database::abortStalledTransactions);
+    startMonitor("restore-monitor", guard::checkDatabase);
+    startMonitor("evidence-monitor", this::saveEarlierCredits);
+  }
+
+  public ZoneMonitor getZone() {
+    return zone;
+  }
+
+  public HealthMonitor getHealth() {
+    return health;
+  }
+
+  private void startMonitor(String name, Runnable step) {
+    workers.startWorker(
+        name,
+        () -> {
+          try {
+            step.run();
+          } catch (RuntimeException e) {
+            // The health check and the leader's workers report the cause.
+            LOG.debug("{} failed: {}", name, e.toString());
+          }
+          Thread.sleep(INTERVAL);
+        });
+  }
+
+  /** A feed starts at the database's cursor, so this wallet may lack the credits before it. */
+  private void saveEarlierCredits() {
+    long last = zone.getCreditSequence();
+    if (!hasSavedEarlierCredits && last > 0) {
+      List<CreditRecord> credits = new ArrayList<>();
+      (zone.isSealed() ? viewer.withWatchtowers() : viewer)
+          .iterate(Chain.CREDITS, Math.max(1, last - ChannelReader.MAX_PAGE_SIZE + 1), last)
+          .forEachRemaining(credits::add);
+      config.wallet().getReceivedCredits(viewer.getAddress(), connection).saveCredits(credits);
+      hasSavedEarlierCredits = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+}

@@ -1,0 +1,92 @@
+package io.nereid.merchant.store;
+
+import io.nereid.runtime.config.JsonFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps in the wallet's directory what a restore of the database must not undo: how far the leaders
+ * have come, and which API keys are revoked. Thread-safe.
+ */
+public final class RestoreGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreGuard.class);
+
+  /** Covers the transfers of attempts that the restore has lost. */
+  private static final Duration MAX_TRANSFER_LIFETIME = Duration.ofSeconds(10);
+
+  /** It only rises, unless the database is restored. */
+  record Progress(long epoch, long heartbeat) {
+    boolean isBefore(Progress other) {
+      return epoch < other.epoch || (epoch == other.epoch && heartbeat < other.heartbeat);
+    }
+  }
+
+  record Revocations(List<String> secretHashes) {}
+
+  private final Database database;
+  private final Path progressFile;
+  private final Path revocationsFile;
+
+  public RestoreGuard(Database database, Path walletPath) {
+    this.database = database;
+    this.progressFile = walletPath.resolve("merchant-progress.json");
+    this.revocationsFile = walletPath.resolve("merchant-revocations.json");
+  }
+
+  /**
+   * After a restore, ends the lease and cancels the queued payments: they may have been reported as
+   * failed since the backup. Call it before each acquisition of the lease, which hides a restore.
+   */
+  public synchronized void checkDatabase() {
+    mergeRevocations();
+    Progress saved =
+        Files.exists(progressFile)
+            ? JsonFiles.read(progressFile, Progress.class)
+            : new Progress(0, 0);
+    Lease.State state = Lease.readState(database);
+    Progress current = new Progress(state.epoch(), state.heartbeat());
+    if (current.isBefore(saved)) {
+      database.callInTransaction(sql -> repairDatabase(sql, saved));
+    } else if (saved.isBefore(current)) {
+      JsonFiles.writeSecret(progressFile, current);
+    }
+  }
+
+  /** Revokes each key that either the database or the wallet knows as revoked, in both. */
+  public synchronized void mergeRevocations() {
+    List<String> saved =
+        Files.exists(revocationsFile)
+            ? JsonFiles.read(revocationsFile, Revocations.class).secretHashes
+            : List.of();
+    Set<String> merged = new TreeSet<>(saved);
+    merged.addAll(database.call(sql -> new ApiKeys(sql).mergeRevocations(saved)));
+    if (merged.size() > saved.size()) {
+      JsonFiles.writeSecret(revocationsFile, new Revocations(List.copyOf(merged)));
+    }
+  }
+
+  /** Returns false if another server has done it. */
+  private static boolean repairDatabase(Sql sql, Progress saved) {
+    if (sql.update(
+            "UPDATE leader SET epoch = ?, heartbeat = 0 WHERE (epoch, heartbeat) < (?, ?)",
+            saved.epoch + 1,
+            saved.epoch,
+            saved.heartbeat)
+        == 0) {
+      return false;
+    }
+    int count =
+        new OutgoingPayments(sql)
+            .cancelPayments(
+                "database_restored", System.currentTimeMillis() + MAX_TRANSFER_LIFETIME.toMillis());
+    LOG.warn(
+        "The database was restored; of its {} queued payments, the unpaid ones will fail", count);
+    return true;
+  }
+}

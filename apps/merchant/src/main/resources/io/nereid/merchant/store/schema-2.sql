@@ -1,0 +1,16 @@
+-- The leader's next event has a higher sequence than this.
+ALTER TABLE leader ADD COLUMN sequence_floor BIGINT NOT NULL DEFAULT 0;
+-- After a seal, the last ledger block whose credits have their events.
+ALTER TABLE leader ADD COLUMN ledger_cursor BIGINT NOT NULL DEFAULT 0;
+-- The leader gets no answer from its zone.
+ALTER TABLE leader ADD COLUMN is_isolated BOOLEAN NOT NULL DEFAULT FALSE;
+
+-- The same as in the table leader.
+ALTER TABLE invoice_fence ADD COLUMN heartbeat BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE invoice_fence ADD COLUMN holder TEXT NOT NULL DEFAULT '';
+
+-- This credit existed before the invoice, so neither it nor an earlier one pays it.
+ALTER TABLE invoices ADD COLUMN prior_credit_sequence BIGINT NOT NULL DEFAULT 0;
+
+-- If it is set, later attempts only look the payment up.
+ALTER TABLE outgoing_payments ADD COLUMN cancel_reason TEXT;

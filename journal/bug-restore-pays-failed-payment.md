@@ -1,0 +1,19 @@
+# A restore paid a failed refund under the id of its failure
+
+**Found by.** A model-run review of the code suspected it, and a model-run tester of the merchant server showed it.
+
+**Symptom.** A refund and a payout failed after a backup. After the restore the shop repeated them, and they were paid. The new events had the ids of
+the old ones, so the shop dropped them and kept `failed`. A payment that was queued in the backup was paid without any repeat.
+
+**Cause.** Ids came from the request and its attempt count. The database was the only record of a failure.
+
+**Fix.** An id holds a hash of the outcome. `RestoreGuard` keeps the lease's highest epoch and heartbeat in each wallet. A server that finds the
+database behind them cancels all queued payments: each is looked up in the chain, and fails with `database_restored` unless it was paid.
+
+**Rejected on paper.** A journal of failures in the leader's wallet: it grows without limit, and a standby lacks it.
+
+**Test.** `MerchantFaultsIT.restoreGivesNoSequenceAndNoIdASecondMeaning` and `restoreNeitherPaysAFailedPaymentNorRevivesARevokedKey`.
+
+**Cost.** A payment that was only waiting fails too, and needs a retry; so do the queued payments after a failover to a PostgreSQL replica that
+lagged. Each server syncs a small file twice a second. If all wallets are restored with the database, no trace of the failure exists anywhere: a
+queued payment is then paid, and reported under a new id.
