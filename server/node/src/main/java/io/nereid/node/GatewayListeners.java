@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -92,7 +93,9 @@ final class GatewayListeners implements HttpListeners {
     int loopCount = Objects.requireNonNullElse(settings.workerCount(), countDefaultLoops());
     int streamLoopCount = Math.ceilDiv(loopCount, LOOPS_PER_STREAM_LOOP);
     int maxConnections = Math.min(MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
+    int maxStreams = (int) (maxConnections * MAX_STREAM_SHARE);
     AtomicInteger connectionCount = new AtomicInteger();
+    Semaphore streamSlots = new Semaphore(maxStreams);
     for (int index = 0; index < Math.max(2, loopCount); index++) {
       boolean servesStreams = index < streamLoopCount;
       NettyEventLoop loop =
@@ -101,10 +104,9 @@ final class GatewayListeners implements HttpListeners {
       Router router = new Router();
       loop.runAndWait(() -> node.addFront(loop, router));
       HttpLimits limits =
-          HttpLimits.DEFAULT.withMaxConnections(
-              servesStreams ? (int) (maxConnections * MAX_STREAM_SHARE) : maxConnections);
+          HttpLimits.DEFAULT.withMaxConnections(servesStreams ? maxStreams : maxConnections);
       (servesStreams ? streamServers : apiServers)
-          .add(new NettyHttpServer(loop, router, limits, tls, connectionCount));
+          .add(new NettyHttpServer(loop, router, limits, tls, connectionCount, streamSlots));
     }
     coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
   }

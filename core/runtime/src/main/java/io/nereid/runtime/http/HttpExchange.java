@@ -19,10 +19,24 @@ public interface HttpExchange {
     return null;
   }
 
-  /** Sends a complete response. */
+  /** Sends a complete response, or {@code overloaded} if a large read has no room. */
   void respond(int status, Map<String, String> headers, byte[] body);
 
-  /** Starts a streamed response, which {@link #write} continues and {@link #end} completes. */
+  /**
+   * Returns false if too many connections are held by responses without an end. Otherwise this
+   * exchange counts as one until it closes.
+   */
+  default boolean tryReserveStreamSlot() {
+    return true;
+  }
+
+  /** Sets the only listener for a disconnect before the response is complete, if that is known. */
+  default void setDisconnectListener(Runnable listener) {}
+
+  /**
+   * Starts a streamed response, which {@link #write} continues and {@link #end} completes. The
+   * server may then drop all but the method and the path from {@link #getRequest}.
+   */
   void startStream(int status, Map<String, String> headers);
 
   void write(byte[] chunk);

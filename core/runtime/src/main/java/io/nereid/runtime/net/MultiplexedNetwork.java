@@ -21,6 +21,11 @@ public abstract class MultiplexedNetwork implements Network {
   /** Sends a message, even if its destination is a node of this network. */
   protected abstract void transmit(Route route, byte[] payload);
 
+  /** Handles a sender's defect. It throws, so that a simulation finds the defect. */
+  protected void rejectOversizedMessage(String description) {
+    throw new IllegalArgumentException(description);
+  }
+
   @Override
   public final NodeId getLocalNode() {
     return localNode;
@@ -69,6 +74,11 @@ public abstract class MultiplexedNetwork implements Network {
       public int getPeerVersion(NodeId peer) {
         return MultiplexedNetwork.this.getPeerVersion(peer);
       }
+
+      @Override
+      public long getQueuedBytes(NodeId peer) {
+        return MultiplexedNetwork.this.getQueuedBytes(peer);
+      }
     };
   }
 
@@ -83,11 +93,12 @@ public abstract class MultiplexedNetwork implements Network {
 
   private void sendFrom(NodeId source, NodeId destination, int topicId, byte[] payload) {
     if (payload.length > MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException(
+      rejectOversizedMessage(
           "a message on topic %d has %d bytes, above the limit of %d"
               .formatted(topicId, payload.length, MAX_MESSAGE_BYTES));
+    } else {
+      transmit(new Route(source, destination, topicId), payload);
     }
-    transmit(new Route(source, destination, topicId), payload);
   }
 
   private static int computeReceiverKey(NodeId node, int topicId) {

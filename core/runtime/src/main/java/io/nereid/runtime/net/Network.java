@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 public interface Network {
   int MAX_MESSAGE_BYTES = 16 << 20;
 
+  /** Beyond this, the messages for one peer are dropped. */
+  int MAX_QUEUED_BYTES = 2 * MAX_MESSAGE_BYTES;
+
   NodeId getLocalNode();
 
   /**
@@ -35,6 +38,11 @@ public interface Network {
    */
   default int getPeerVersion(NodeId peer) {
     return VersionRange.SUPPORTED.max();
+  }
+
+  /** Returns the bytes that wait to be sent to {@code peer}, from all zones of this node. */
+  default long getQueuedBytes(NodeId peer) {
+    return 0;
   }
 
   /**

@@ -20,6 +20,10 @@ public record HttpLimits(
     Duration writeTimeout) {
   public static final int MAX_BODY_BYTES = 1 << 20;
   public static final int MAX_HEADER_BYTES = 16 << 10;
+
+  /** Of a request's header lines, and separately of its query parameters. */
+  public static final int MAX_FIELDS = 128;
+
   public static final int MAX_PIPELINED_REQUESTS = 64;
 
   public static final HttpLimits DEFAULT =

@@ -6,9 +6,11 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.http.HttpRequest;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -20,12 +22,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the requests of one connection from the decoder's parts, within the size limits. */
 final class HttpRequestReader {
   /** A shorter part is extended by the next, so that tiny parts do not multiply the memory. */
   private static final int MIN_PART_BYTES = 4 << 10;
+
+  private static final Set<HttpMethod> METHODS_WITHOUT_BODY =
+      Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
 
   private final NettyHttpServer server;
   private io.netty.handler.codec.http.@Nullable HttpRequest head;
@@ -34,6 +40,7 @@ final class HttpRequestReader {
   private final List<byte[]> bodyParts = new ArrayList<>(0);
 
   private int bodySize;
+  private int skippedSize;
 
   HttpRequestReader(NettyHttpServer server) {
     this.server = server;
@@ -57,15 +64,23 @@ final class HttpRequestReader {
       checkBodySize(HttpUtil.getContentLength(newHead, 0L));
     }
     if (part instanceof HttpContent content && content.content().isReadable()) {
-      int size = content.content().readableBytes();
-      checkBodySize((long) bodySize + size);
-      if (!server.reserveBodyBytes(size, bodySize + size)) {
-        throw new ApiException(
-            ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many uploads are in progress", 1000));
-      }
-      appendPart(ByteBufUtil.getBytes(content.content()));
+      readContent(content.content());
     }
     return part instanceof LastHttpContent ? finish(Objects.requireNonNull(head)) : null;
+  }
+
+  /** No route uses the body of a read, which a stream would hold for minutes. */
+  private void readContent(ByteBuf content) {
+    int size = content.readableBytes();
+    checkBodySize((long) bodySize + skippedSize + size);
+    if (METHODS_WITHOUT_BODY.contains(Objects.requireNonNull(head).method())) {
+      skippedSize += size;
+    } else if (server.reserveBodyBytes(size, bodySize + size)) {
+      appendPart(ByteBufUtil.getBytes(content));
+    } else {
+      throw new ApiException(
+          ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many uploads are in progress", 1000));
+    }
   }
 
   /** Returns the bytes that the request in progress has reserved. */
@@ -91,6 +106,8 @@ final class HttpRequestReader {
   private void clearBody() {
     bodyParts.clear();
     bodySize = 0;
+    skippedSize = 0;
+    head = null;
   }
 
   private static byte[] joinParts(List<byte[]> parts) {
@@ -112,6 +129,10 @@ final class HttpRequestReader {
       target.parameters().forEach((name, values) -> query.put(name, getOnlyValue(name, values)));
     } catch (IllegalArgumentException e) {
       throw new ApiException(ErrorCode.MALFORMED, "invalid request target: " + e.getMessage());
+    }
+    if (query.size() > HttpLimits.MAX_FIELDS) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE, "more than " + HttpLimits.MAX_FIELDS + " query parameters");
     }
     Bytes content = bodySize == 0 ? Bytes.EMPTY : new Bytes(joinParts(bodyParts));
     clearBody();

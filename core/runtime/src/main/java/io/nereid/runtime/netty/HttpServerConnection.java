@@ -13,6 +13,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -57,6 +59,8 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   private boolean isClosing;
   private boolean isReceivingRequest;
   private int openStreamCount;
+  private int exchangeBodyBytes;
+  private int streamSlotCount;
   private long waitingSince;
   private long unwritableSince;
 
@@ -116,6 +120,8 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
+            .setHeadersFactory(new LimitedHeaders(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(new LimitedHeaders(DefaultHttpHeadersFactory.trailersFactory()))
             .setMaxChunkSize(1 << 16);
     return new HttpServerCodec(decoding);
   }
@@ -166,7 +172,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     if (exchange == null && isWritable()) {
       if (!waitingRequests.isEmpty()) {
         HttpRequestReader.Result next = waitingRequests.remove();
-        server.releaseBodyBytes(next.request().body().size());
+        exchangeBodyBytes = next.request().body().size();
         NettyHttpExchange started = startExchange(next.request(), next.keepAlive());
         if (next.request().method().equals("OPTIONS")) {
           started.respondToPreflight();
@@ -190,6 +196,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
 
   void finishExchange(int status, boolean keepAlive) {
     exchange = null;
+    releaseExchange();
     waitingSince = loop.nanoTime();
     TcpOptions.delayAcknowledgements(
         channel instanceof Http2StreamChannel ? channel.parent() : channel);
@@ -212,8 +219,49 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Returns the current request's body to the server's budget. */
+  void releaseBody() {
+    server.releaseBodyBytes(exchangeBodyBytes);
+    exchangeBodyBytes = 0;
+  }
+
+  /** An HTTP/2 stream also keeps the connection that carries it. */
+  boolean tryReserveStreamSlot() {
+    int count = channel instanceof Http2StreamChannel ? 2 : 1;
+    boolean isReserved = isOpen() && server.getStreamSlots().tryAcquire(count);
+    streamSlotCount += isReserved ? count : 0;
+    return isReserved;
+  }
+
+  private void releaseExchange() {
+    releaseBody();
+    if (streamSlotCount > 0) {
+      server.getStreamSlots().release(streamSlotCount);
+      streamSlotCount = 0;
+    }
+  }
+
+  boolean tryMakeRoomForResponse() {
+    return server.getUnsentResponses().tryMakeRoom();
+  }
+
   void write(HttpObject part) {
-    channel.write(part, channel.voidPromise());
+    if (part instanceof HttpContent content && content.content().isReadable()) {
+      Runnable onWritten =
+          server.getUnsentResponses().addWrite(this, content.content().readableBytes());
+      channel
+          .write(part)
+          .addListener(
+              result -> {
+                onWritten.run();
+                if (!result.isSuccess()) {
+                  loop.reportIfFatal(result.cause());
+                  abort();
+                }
+              });
+    } else {
+      channel.write(part, channel.voidPromise());
+    }
     loop.scheduleFlush(channel);
   }
 
@@ -285,6 +333,10 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     reader.discard();
     waitingRequests.forEach(waiting -> server.releaseBodyBytes(waiting.request().body().size()));
     waitingRequests.clear();
+    releaseExchange();
+    if (exchange != null) {
+      loop.runGuarded(exchange::onDisconnect);
+    }
   }
 
   @Override

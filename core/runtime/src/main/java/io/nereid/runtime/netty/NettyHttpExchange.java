@@ -37,6 +37,7 @@ final class NettyHttpExchange implements HttpExchange {
   private final boolean isHead;
   private final boolean keepAlive;
   private final List<Runnable> tasksAwaitingWritable = new ArrayList<>(0);
+  private Runnable disconnectListener = () -> {};
   private int status;
   private boolean isComplete;
 
@@ -65,6 +66,9 @@ final class NettyHttpExchange implements HttpExchange {
   public Bytes takeBody() {
     Bytes body = request.body();
     request = request.withBody(Bytes.EMPTY);
+    if (!isComplete) {
+      connection.releaseBody();
+    }
     return body;
   }
 
@@ -75,7 +79,9 @@ final class NettyHttpExchange implements HttpExchange {
 
   @Override
   public void respond(int status, Map<String, String> headers, byte[] body) {
-    if (isOpen()) {
+    if (isOpen() && Responses.isLargeRead(request, body) && !connection.tryMakeRoomForResponse()) {
+      Responses.sendError(this, Responses.TOO_MUCH_OUTPUT);
+    } else if (isOpen()) {
       HttpResponse response =
           new DefaultFullHttpResponse(
               HttpVersion.HTTP_1_1,
@@ -88,8 +94,20 @@ final class NettyHttpExchange implements HttpExchange {
   }
 
   @Override
+  public boolean tryReserveStreamSlot() {
+    return isOpen() && connection.tryReserveStreamSlot();
+  }
+
+  @Override
+  public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
+  }
+
+  @Override
   public void startStream(int status, Map<String, String> headers) {
     if (isOpen()) {
+      request = new HttpRequest(request.method(), request.path(), Map.of(), Map.of(), Bytes.EMPTY);
+      connection.releaseBody();
       HttpResponse response =
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
       HttpUtil.setTransferEncodingChunked(response, true);
@@ -132,6 +150,10 @@ final class NettyHttpExchange implements HttpExchange {
   @Override
   public boolean isOpen() {
     return !isComplete && connection.isOpen();
+  }
+
+  void onDisconnect() {
+    disconnectListener.run();
   }
 
   void onWritable() {

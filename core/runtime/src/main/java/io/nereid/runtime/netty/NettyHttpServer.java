@@ -8,13 +8,13 @@ import io.netty.handler.codec.DateFormatter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +36,8 @@ public final class NettyHttpServer {
   private final HttpLimits limits;
   private final @Nullable ServerTls tls;
   private final AtomicInteger connectionCount;
+  private final Semaphore streamSlots;
+  private final UnsentResponses unsent;
   private final InputScheduler scheduler;
   private final Set<HttpServerConnection> connections = new HashSet<>();
   private final LinkedHashSet<HttpServerConnection> idleConnections = new LinkedHashSet<>();
@@ -57,13 +59,32 @@ public final class NettyHttpServer {
         new AtomicInteger());
   }
 
-  /** {@code connectionCount} is shared by the servers that share a process's descriptors. */
+  /** Creates a server on which streams can take half of the connections. */
   public NettyHttpServer(
       NettyEventLoop loop,
       Router router,
       HttpLimits limits,
       @Nullable ServerTls tls,
       AtomicInteger connectionCount) {
+    this(loop, router, limits, tls, connectionCount, new Semaphore(limits.maxConnections() / 2));
+  }
+
+  /**
+   * Creates one of the servers that share a process's descriptors, and the last two parameters.
+   *
+   * @param streamSlots the connections that streams may take. A stream is never idle, so it is
+   *     never closed to admit a payer.
+   */
+  public NettyHttpServer(
+      NettyEventLoop loop,
+      Router router,
+      HttpLimits limits,
+      @Nullable ServerTls tls,
+      AtomicInteger connectionCount,
+      Semaphore streamSlots) {
+    this.streamSlots = streamSlots;
+    this.unsent =
+        new UnsentResponses(limits.maxBufferedBytes(), loop::nanoTime, this::dropConnection);
     this.connectionCount = connectionCount;
     this.loop = loop;
     this.router = router;
@@ -178,20 +199,8 @@ public final class NettyHttpServer {
 
   private void closeSlowConnections() {
     long now = loop.nanoTime();
-    List<HttpServerConnection> backlogged = new ArrayList<>();
     for (HttpServerConnection connection : List.copyOf(connections)) {
       if (connection.hasTimedOut(now, limits)) {
-        dropConnection(connection);
-      } else if (connection.getBacklogBytes() > 0) {
-        backlogged.add(connection);
-      }
-    }
-    // The clients that have stalled longest are the first to lose their backlog.
-    backlogged.sort(Comparator.comparingLong(connection -> now - connection.getUnwritableSince()));
-    long totalBytes = 0;
-    for (HttpServerConnection connection : backlogged) {
-      totalBytes += connection.getBacklogBytes();
-      if (totalBytes > limits.maxBufferedBytes()) {
         dropConnection(connection);
       }
     }
@@ -230,6 +239,15 @@ public final class NettyHttpServer {
       connectionCount.decrementAndGet();
     }
     idleConnections.remove(connection);
+    unsent.remove(connection);
+  }
+
+  UnsentResponses getUnsentResponses() {
+    return unsent;
+  }
+
+  Semaphore getStreamSlots() {
+    return streamSlots;
   }
 
   void setIdle(HttpServerConnection connection, boolean idle) {

@@ -129,6 +129,18 @@ public final class NettyNetwork extends MultiplexedNetwork {
     return getPeer(getGroupReplica(peer)).getVersion().orElse(greeting.versions().min());
   }
 
+  @Override
+  public long getQueuedBytes(NodeId peer) {
+    return getPeer(getGroupReplica(peer)).getQueuedBytes();
+  }
+
+  /** The sender's successor would send the same message, so a halt would stop every replica. */
+  @Override
+  protected void rejectOversizedMessage(String description) {
+    LOG.error("Dropped {}", description);
+    droppedMessages++;
+  }
+
   Greeting getGreeting() {
     return greeting;
   }

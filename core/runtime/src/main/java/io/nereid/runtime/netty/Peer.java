@@ -82,6 +82,11 @@ final class Peer implements PeerConnection.Listener {
     dialIfNeeded(now);
   }
 
+  long getQueuedBytes() {
+    PeerConnection connection = getActiveConnection();
+    return connection == null ? waitingBytes : connection.getQueuedBytes();
+  }
+
   void onTick(long now) {
     dropExcessMessages(now);
     if (outbound != null) {

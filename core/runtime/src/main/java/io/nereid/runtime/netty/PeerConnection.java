@@ -38,7 +38,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     void onClose(PeerConnection connection);
   }
 
-  static final int MAX_QUEUED_BYTES = 2 * Network.MAX_MESSAGE_BYTES;
+  static final int MAX_QUEUED_BYTES = Network.MAX_QUEUED_BYTES;
 
   private static final int WRITE_BUFFER_BYTES = 16 << 10;
 
@@ -95,6 +95,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     int length = FrameHeader.BYTES + payload.length;
     header.writeTo(reserveFrame(length)).writeBytes(payload);
     return true;
+  }
+
+  long getQueuedBytes() {
+    return Math.max(0, MAX_QUEUED_BYTES - channel.bytesBeforeUnwritable())
+        + (unwrittenFrames == null ? 0 : unwrittenFrames.readableBytes());
   }
 
   /** Flushes at once, so that a peer that is refused next learns why. */

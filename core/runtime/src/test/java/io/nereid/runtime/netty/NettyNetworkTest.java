@@ -132,6 +132,21 @@ class NettyNetworkTest {
   }
 
   @Test
+  void dropsAnOversizedMessageAndCountsQueuedBytes() throws Exception {
+    connect();
+    long queuedBytes =
+        first.loop.call(
+            () -> {
+              first.network.sendBytes(SECOND, 0, new byte[Network.MAX_MESSAGE_BYTES + 1]);
+              first.network.sendBytes(SECOND, 0, new byte[1 << 20]);
+              first.network.sendBytes(SECOND, 0, new byte[1 << 20]);
+              return first.network.getQueuedBytes(SECOND);
+            });
+    assertThat(queuedBytes).isBetween(2L << 20, 3L << 20);
+    waitUntil(() -> first.loop.call(() -> first.network.getQueuedBytes(SECOND)) == 0);
+  }
+
+  @Test
   void deliversMessagesQueuedDuringSimultaneousDials() throws Exception {
     first.send(SECOND, PAYLOAD);
     second.send(FIRST, PAYLOAD);
