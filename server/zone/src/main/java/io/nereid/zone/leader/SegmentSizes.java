@@ -9,14 +9,14 @@ import io.nereid.protocol.merkle.Multiproof;
 
 /**
  * Keeps a batch below the log's limit of 4 MiB a command: less than {@link #BATCH_BYTES} of
- * segments, one more segment, 1 MiB of submissions and 0.5 MiB of ledger events. A count of
- * transfers is no bound, since each segment has a header and a proof.
+ * segments, one more segment, 1 MiB of submissions and 1 MiB of ledger events. A count of transfers
+ * is no bound, since each segment has a header and a proof.
  */
 final class SegmentSizes {
-  static final int BATCH_BYTES = 1 << 20;
+  static final int BATCH_BYTES = 3 << 18;
 
   /** Above any honest segment: all the debits of one block, with their proof. */
-  private static final int MAX_SEGMENT_BYTES = 2 * Sequencer.MAX_SUBMISSIONS * 640;
+  static final int MAX_SEGMENT_BYTES = 2 * Sequencer.MAX_SUBMISSIONS * 640;
 
   private static final int FIXED_BYTES = 256;
   private static final int MAX_TRANSFER_BYTES = 264 + Transfer.MAX_REFERENCE_BYTES;
