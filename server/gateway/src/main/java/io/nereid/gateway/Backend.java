@@ -4,12 +4,15 @@ import io.nereid.peer.gateway.TunnelTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the core loop.
  */
 final class Backend {
-  /** A request counts 1, and 1 more for each KiB of its body. */
+  /** A request counts 1, and 1 more for each KiB of its body and fields. */
   private static final int MAX_OPEN_WEIGHT = 16_384;
 
   private static final int STATUS_UNAVAILABLE = 503;
@@ -64,7 +67,12 @@ final class Backend {
   }
 
   void send(HttpRequest request, ResponseListener listener) {
-    int weight = 1 + request.body().size() / 1_024;
+    int byteCount =
+        request.body().size()
+            + request.path().length()
+            + countChars(request.query())
+            + countChars(request.headers());
+    int weight = 1 + byteCount / 1_024;
     if (openWeight + weight > MAX_OPEN_WEIGHT) {
       listener.onFailure(
           ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many requests await " + name, 500));
@@ -74,6 +82,25 @@ final class Backend {
     Call call = new Call(request, weight, listener);
     calls.add(call);
     call.sendTo(leader == null ? nodes.get(preferredIndex) : leader);
+  }
+
+  private static int countChars(Map<String, String> fields) {
+    int count = 0;
+    for (Map.Entry<String, String> field : fields.entrySet()) {
+      count += field.getKey().length() + field.getValue().length();
+    }
+    return count;
+  }
+
+  /** Returns the error in {@code part}. A newer node can send one that this release lacks. */
+  static ApiError decodeError(TunnelTopics.ResponsePart part) {
+    try {
+      return Json.decode(part.body().array(), ApiError.class);
+    } catch (MalformedException e) {
+      return ApiError.of(
+          ErrorCode.UNAVAILABLE,
+          "a node's response with status " + part.status() + " is unreadable: " + e.getMessage());
+    }
   }
 
   boolean hasLeader() {
@@ -99,7 +126,7 @@ final class Backend {
     long now = loop.nanoTime();
     for (Call call : calls.isEmpty() ? List.<Call>of() : List.copyOf(calls)) {
       if (now - call.progressTime > timing.timeout.toNanos()) {
-        call.fail();
+        call.failAsUnavailable("did not answer within " + timing.timeout.toMillis() + " ms");
       } else if (call.partCount == 0
           && leader == null
           && now - call.sendTime > timing.retryInterval.toNanos()) {
@@ -118,6 +145,7 @@ final class Backend {
     long execution;
     int partCount;
     int rejectionCount;
+    @Nullable SplitResponse split;
 
     Call(HttpRequest request, int weight, ResponseListener listener) {
       this.request = tunnel.open(request, this);
@@ -152,10 +180,17 @@ final class Backend {
       }
       partCount++;
       progressTime = loop.nanoTime();
-      if (part.isLast()) {
-        close();
+      if (SplitResponse.startsWith(part)) {
+        split = tunnel.createSplitResponse();
       }
-      listener.onPart(part);
+      if (split != null && !split.tryAdd(part)) {
+        fail(Responses.TOO_MUCH_OUTPUT);
+      } else if (part.isLast()) {
+        close();
+        listener.onPart(split == null ? part : split.join());
+      } else if (split == null) {
+        listener.onPart(part);
+      }
     }
 
     /** Returns false if the rejection is the request's answer. */
@@ -167,7 +202,7 @@ final class Backend {
         }
         return hasUntriedNode;
       }
-      if (Json.decode(part.body().array(), ApiError.class).code() != ErrorCode.NOT_LEADER) {
+      if (decodeError(part).code() != ErrorCode.NOT_LEADER) {
         return false;
       }
       if (sender.equals(leader)) {
@@ -176,19 +211,22 @@ final class Backend {
       return true;
     }
 
-    void fail() {
+    void failAsUnavailable(String reason) {
+      fail(ApiError.ofRetryable(ErrorCode.UNAVAILABLE, name + " " + reason, 200));
+    }
+
+    void fail(ApiError error) {
       close();
-      listener.onFailure(
-          ApiError.ofRetryable(
-              ErrorCode.UNAVAILABLE,
-              name + " did not answer within " + timing.timeout.toMillis() + " ms",
-              200));
+      listener.onFailure(error);
     }
 
     void close() {
       calls.remove(this);
       openWeight -= weight;
       tunnel.close(request);
+      if (split != null) {
+        split.release();
+      }
     }
   }
 }

@@ -6,13 +6,14 @@ import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.peer.gateway.TunnelTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.Mailbox;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.Router;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /**
  * The link between one event loop that serves clients and the core loop, which owns the peer
@@ -33,7 +34,7 @@ final class Front {
         new ResponseListener() {
           @Override
           public void onPart(TunnelTopics.ResponsePart part) {
-            fromCore.post(() -> listener.onPart(part));
+            fromCore.post(() -> deliverPart(listener, part));
           }
 
           @Override
@@ -42,6 +43,16 @@ final class Front {
           }
         };
     toCore.post(() -> selector.get().send(request, relay));
+  }
+
+  /** A response that cannot be converted fails its request only. */
+  private static void deliverPart(ResponseListener listener, TunnelTopics.ResponsePart part) {
+    try {
+      listener.onPart(part);
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(Front.class).error("Cannot pass on a node's response", e);
+      listener.onFailure(Router.INTERNAL_ERROR);
+    }
   }
 
   /** Like {@link #send}, for a response in one part. An error response fails {@code reply}. */
@@ -56,7 +67,7 @@ final class Front {
             if (part.status() == 200) {
               reply.succeed(part);
             } else {
-              reply.fail(Json.decode(part.body().array(), ApiError.class));
+              reply.fail(Backend.decodeError(part));
             }
           }
 

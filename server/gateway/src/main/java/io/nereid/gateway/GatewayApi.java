@@ -233,6 +233,7 @@ final class GatewayApi {
     Backends.Zone zone = backends.getZone(channel.zone());
     ReadAuthorization token = ReadAuthorization.fromHeader(request.headers().get("authorization"));
     token.requireScope(networkId, channel, loop.currentTimeMillis());
+    ChainStream.reserveSlot(exchange);
     new GatewayStream(streams, exchange, front, zone, chain, from, token).start(loop);
   }
 

@@ -16,6 +16,7 @@ final class Tunnel {
   }
 
   private final Network network;
+  private final SplitResponse.Budget splitBudget = new SplitResponse.Budget();
   private final Map<Long, Listener> listeners = new HashMap<>();
 
   /** Starts at random, so that a response to an earlier process matches no request. */
@@ -41,6 +42,10 @@ final class Tunnel {
 
   void send(NodeId destination, TunnelTopics.Request request) {
     network.send(destination, TunnelTopics.REQUESTS, request);
+  }
+
+  SplitResponse createSplitResponse() {
+    return new SplitResponse(splitBudget);
   }
 
   void close(TunnelTopics.Request request) {

@@ -20,6 +20,7 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
@@ -38,15 +39,19 @@ final class LedgerApi {
   private static final int MAX_CLAIM_BYTES = 64 << 10;
 
   private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_OPEN_PAGES = 8;
   private static final int OVERLOAD_RETRY_MILLIS = 100;
 
+  private final EventLoop loop;
   private final Router router;
   private final Genesis genesis;
   private final Chain chain;
   private final ContractReader reader;
   private final ClaimIntake intake;
+  private int openPageCount;
 
   LedgerApi(Environment environment, Genesis genesis, Topology topology, Chain chain) {
+    this.loop = environment.loop();
     this.router = environment.router();
     this.genesis = genesis;
     this.chain = chain;
@@ -152,6 +157,7 @@ final class LedgerApi {
   private void sendBlocks(HttpExchange exchange) {
     HttpRequest request = exchange.getRequest();
     long fromHeight = parseFrom(request, 1);
+    requireCapacity(openPageCount < MAX_OPEN_PAGES);
     long height = chain.getHeight();
     requireCapacity(
         chain.tryReadBlocks(
@@ -166,9 +172,20 @@ final class LedgerApi {
                         "block " + fromHeight + " is unreadable on the ledger's disk",
                         genesis.blockIntervalMillis()));
               } else {
-                Responses.sendJson(exchange, new LedgerBlockPage(blocks, chain.getHeight()));
+                sendPage(exchange, new LedgerBlockPage(blocks, chain.getHeight()));
               }
             }));
+  }
+
+  /** A page has megabytes, so encoding it on the event loop would delay the next block. */
+  private void sendPage(HttpExchange exchange, LedgerBlockPage page) {
+    openPageCount++;
+    loop.compute(
+        () -> Json.encode(page),
+        body -> {
+          openPageCount--;
+          exchange.respond(200, Map.of("content-type", "application/json"), body);
+        });
   }
 
   private @Nullable ExitView findExit(Address channel) {

@@ -1,6 +1,7 @@
 package io.nereid.peer.api;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.codec.Encoder;
@@ -10,11 +11,9 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * itself. Owned by the event loop.
  */
 public final class ChainStream {
+  public static final ApiError TOO_MANY_STREAMS =
+      ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many streams are open", 1_000);
+
   private static final int MAX_PAGE_LIMIT = 500;
-  private static final int MAX_PUSHED_RECORDS = 1_024;
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 2_000;
 
@@ -49,9 +50,17 @@ public final class ChainStream {
   }
 
   /** What the streams of one event loop share. */
-  public record Context(EventLoop loop, StreamBudget budget, Duration keepAliveInterval) {
+  public static final class Context {
+    private final EventLoop loop;
+    private final Duration keepAliveInterval;
+    private final PushedRecords.Pool pool = new PushedRecords.Pool();
+
+    /** By zone, since the pages of a silent zone hold their budget until they time out. */
+    private final Map<Integer, StreamBudget> budgets = new HashMap<>();
+
     public Context(EventLoop loop, Duration keepAliveInterval) {
-      this(loop, new StreamBudget(loop), keepAliveInterval);
+      this.loop = loop;
+      this.keepAliveInterval = keepAliveInterval;
     }
   }
 
@@ -59,7 +68,8 @@ public final class ChainStream {
   private final HttpExchange exchange;
   private final long expiresAt;
   private final Source source;
-  private final NavigableMap<Long, Object> pushedRecords = new TreeMap<>();
+  private final StreamBudget budget;
+  private final PushedRecords pushedRecords;
   private Cancellable timer = () -> {};
   private long nextSequence;
   private long headSequence;
@@ -75,6 +85,17 @@ public final class ChainStream {
     this.nextSequence = from;
     this.expiresAt = token.computeExpiry();
     this.source = source;
+    this.budget =
+        context.budgets.computeIfAbsent(
+            token.request().channel().zone(), _ -> new StreamBudget(context.loop));
+    this.pushedRecords = new PushedRecords(context.pool);
+  }
+
+  /** Throws an {@link ApiException} if the server has no room for another stream. */
+  public static void reserveSlot(HttpExchange exchange) {
+    if (!exchange.tryReserveStreamSlot()) {
+      throw new ApiException(TOO_MANY_STREAMS);
+    }
   }
 
   public boolean isStarted() {
@@ -93,14 +114,12 @@ public final class ChainStream {
     if (!isStarted) {
       isStarted = true;
       exchange.startStream(200, HEADERS);
+      exchange.setDisconnectListener(this::checkOpen);
       scheduleKeepAlive();
     }
     headSequence = Math.max(headSequence, sequence);
     if (record != null && sequence >= nextSequence) {
-      pushedRecords.put(sequence, record);
-      if (pushedRecords.size() > MAX_PUSHED_RECORDS) {
-        pushedRecords.pollFirstEntry();
-      }
+      pushedRecords.add(sequence, record);
     }
     sendRecords();
   }
@@ -110,6 +129,7 @@ public final class ChainStream {
     if (!isClosed) {
       isClosed = true;
       timer.cancel();
+      pushedRecords.clear();
       source.unsubscribe();
       if (isStarted) {
         exchange.end();
@@ -147,22 +167,18 @@ public final class ChainStream {
       return;
     }
     isBusy = true;
-    pushedRecords.headMap(nextSequence).clear();
-    List<Object> records = new ArrayList<>();
-    while (pushedRecords.containsKey(nextSequence + records.size())) {
-      records.add(pushedRecords.remove(nextSequence + records.size()));
-    }
+    List<Object> records = pushedRecords.takeFrom(nextSequence);
     if (!records.isEmpty()) {
-      writeRecords(records, () -> {});
+      writeRecords(records, () -> pushedRecords.release(records.size()));
       return;
     }
-    long endSequence = pushedRecords.isEmpty() ? headSequence + 1 : pushedRecords.firstKey();
+    long endSequence = pushedRecords.getFirstSequence(headSequence + 1);
     int limit = (int) Math.min(MAX_PAGE_LIMIT, endSequence - nextSequence);
-    context.budget.acquire(limit, () -> fetchPage(limit));
+    budget.acquire(limit, () -> fetchPage(limit));
   }
 
   private void fetchPage(int limit) {
-    Runnable releaseBudget = () -> context.budget.release(limit);
+    Runnable releaseBudget = () -> budget.release(limit);
     if (!checkOpen()) {
       releaseBudget.run();
       return;
@@ -176,7 +192,6 @@ public final class ChainStream {
             if (records.isEmpty()) {
               retryLater();
             } else {
-              retryMillis = MIN_RETRY_MILLIS;
               writeRecords(records, releaseBudget);
             }
           }
@@ -200,6 +215,7 @@ public final class ChainStream {
 
   private void writeRecords(List<?> records, Runnable onEncoded) {
     nextSequence += records.size();
+    retryMillis = MIN_RETRY_MILLIS;
     context.loop.compute(
         () ->
             Encoder.collectBytes(

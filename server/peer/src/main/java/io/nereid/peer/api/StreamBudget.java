@@ -5,9 +5,9 @@ import java.util.Deque;
 import java.util.concurrent.Executor;
 
 /**
- * Bounds the records that all streams together are fetching or encoding. Without it, a few hundred
- * streams that catch up at once fill the workers and the watchtowers, which payments also need.
- * Streams wait in order. Owned by the event loop.
+ * Bounds the records that all streams of one zone are fetching or encoding. Without it, a few
+ * hundred streams that catch up at once fill the workers and the watchtowers, which payments also
+ * need. Streams wait in order. Owned by the event loop.
  */
 public final class StreamBudget {
   static final int MAX_RECORDS = 2_048;

@@ -8,10 +8,14 @@ import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * Serves the gateways' requests with a node's own HTTP routes, so a gateway can do nothing that a
@@ -21,23 +25,57 @@ public final class TunnelEndpoint {
   /** A gateway has given up by then, so a route that checks its client can drop the work. */
   private static final long REQUEST_LIFETIME_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** A gateway expects a page in one part, and the largest is well below this. */
+  private static final int MAX_UNSPLIT_BYTES = Network.MAX_MESSAGE_BYTES / 2;
+
+  /** With one more response, this leaves a quarter of the connection's queue to payments. */
+  private static final int MAX_QUEUED_READ_BYTES = Network.MAX_QUEUED_BYTES / 2;
+
+  private static final int PART_BYTES = 1 << 20;
+  private static final int MAX_SPLIT_RESPONSES = 2;
+  private static final Duration PART_POLL_INTERVAL = Duration.ofMillis(5);
+
+  private record RequestId(NodeId gateway, long id) {}
+
   private final Environment env;
+  private final ReadQueue reads;
+
+  /** The requests of which no part has been sent, oldest first. */
+  private final SequencedMap<RequestId, Exchange> unanswered = new LinkedHashMap<>();
+
   private long executionCount;
+  private int splitResponseCount;
 
   private TunnelEndpoint(Environment env) {
     this.env = env;
+    this.reads = new ReadQueue(env.loop(), this::dispatch);
   }
 
   public static void start(Environment env) {
     env.network().subscribe(TunnelTopics.REQUESTS, new TunnelEndpoint(env)::serve);
   }
 
+  /** A gateway repeats a request that is slow, and a second execution would slow it further. */
   private void serve(NodeId gateway, TunnelTopics.Request request) {
-    HttpExchange exchange = new Exchange(gateway, request);
+    while (!unanswered.isEmpty() && !unanswered.firstEntry().getValue().isOpen()) {
+      unanswered.pollFirstEntry();
+    }
+    Exchange exchange = new Exchange(gateway, request);
+    if (unanswered.putIfAbsent(new RequestId(gateway, request.id()), exchange) != null) {
+      return;
+    }
     if (request.path().endsWith("/stream")) {
       Responses.sendError(
           exchange, ApiError.of(ErrorCode.NOT_FOUND, "a gateway subscribes to streams instead"));
-    } else if (!env.router().dispatchGuarded(exchange)) {
+    } else if (request.method().equals("GET")) {
+      reads.add(exchange);
+    } else {
+      dispatch(exchange);
+    }
+  }
+
+  private void dispatch(HttpExchange exchange) {
+    if (!env.router().dispatchGuarded(exchange)) {
       Responses.sendError(exchange, Router.INTERNAL_ERROR);
     }
   }
@@ -79,8 +117,41 @@ public final class TunnelEndpoint {
 
     @Override
     public void respond(int status, Map<String, String> headers, byte[] body) {
-      startStream(status, headers);
-      sendPart(partCount == 0 ? body : new byte[0], true);
+      boolean needsSplit = body.length > MAX_UNSPLIT_BYTES;
+      if (partCount > 0) {
+        end();
+      } else if (needsSplit
+          ? splitResponseCount >= MAX_SPLIT_RESPONSES
+          : Responses.isLargeRead(request, body) && getQueuedBytes() > MAX_QUEUED_READ_BYTES) {
+        Responses.sendError(this, Responses.TOO_MUCH_OUTPUT);
+      } else if (needsSplit) {
+        startStream(status, headers);
+        splitResponseCount++;
+        sendParts(body, 0);
+      } else {
+        startStream(status, headers);
+        sendPart(body, true);
+      }
+    }
+
+    /** Keeps the connection's queue short, since payments' responses wait in it too. */
+    private void sendParts(byte[] body, int firstOffset) {
+      int offset = firstOffset;
+      while (isOpen() && getQueuedBytes() < 2 * PART_BYTES) {
+        int endOffset = Math.min(body.length, offset + PART_BYTES);
+        sendPart(Arrays.copyOfRange(body, offset, endOffset), endOffset == body.length);
+        offset = endOffset;
+      }
+      if (isOpen()) {
+        int nextOffset = offset;
+        env.loop().schedule(PART_POLL_INTERVAL, () -> sendParts(body, nextOffset));
+      } else {
+        splitResponseCount--;
+      }
+    }
+
+    private long getQueuedBytes() {
+      return env.network().getQueuedBytes(gateway);
     }
 
     @Override
@@ -112,6 +183,7 @@ public final class TunnelEndpoint {
     private void sendPart(byte[] body, boolean isLast) {
       if (!isComplete) {
         isComplete = isLast;
+        unanswered.remove(new RequestId(gateway, id), this);
         List<TunnelTopics.Field> fields = TunnelTopics.Field.listOf(headers);
         headers = Map.of();
         env.network()

@@ -52,6 +52,7 @@ public final class ZoneApi implements ChannelHistory {
   private final ZoneContext context;
   private final ChainStream.Context streams;
   private final Supplier<@Nullable Replica> currentReplica;
+  private boolean isListingTitles;
 
   public ZoneApi(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     this.context = context;
@@ -134,7 +135,15 @@ public final class ZoneApi implements ChannelHistory {
     registerCheck(HealthCheck.RELEASE_STALLED, Replica::findStalledRelease);
   }
 
+  /** A list takes tens of megabytes, so one is built at a time. */
   private void sendTitleList(HttpExchange exchange) {
+    if (isListingTitles) {
+      Responses.sendError(
+          exchange,
+          ApiError.ofRetryable(ErrorCode.OVERLOADED, "another title list is in progress", 1_000));
+      return;
+    }
+    isListingTitles = true;
     Reply<Supplier<TitleList>> reply =
         new Reply<>() {
           @Override
@@ -144,12 +153,15 @@ public final class ZoneApi implements ChannelHistory {
                 .loop()
                 .compute(
                     () -> Json.encode(list.get()),
-                    body ->
-                        exchange.respond(200, Map.of("content-type", "application/json"), body));
+                    body -> {
+                      isListingTitles = false;
+                      exchange.respond(200, Map.of("content-type", "application/json"), body);
+                    });
           }
 
           @Override
           public void fail(ApiError error) {
+            isListingTitles = false;
             Responses.sendError(exchange, error);
           }
         };
@@ -256,6 +268,7 @@ public final class ZoneApi implements ChannelHistory {
             (exchange, path) -> {
               PageQuery start =
                   PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
+              ChainStream.reserveSlot(exchange);
               reads.authorize(
                   exchange,
                   start.channel(),

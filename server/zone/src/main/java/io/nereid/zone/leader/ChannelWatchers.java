@@ -1,8 +1,8 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.ChainName;
+import io.nereid.peer.api.ChainStream;
 import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Entry;
@@ -47,8 +47,7 @@ public final class ChannelWatchers {
     Key key = new Key(channel.key(), chain);
     if (watcherCount >= MAX_WATCHERS
         || watchers.getOrDefault(key, List.of()).size() >= MAX_WATCHERS_PER_CHAIN) {
-      watcher.onClosed(
-          ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many streams are open", 1_000));
+      watcher.onClosed(ChainStream.TOO_MANY_STREAMS);
     } else {
       watcherCount++;
       watchers.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(watcher);

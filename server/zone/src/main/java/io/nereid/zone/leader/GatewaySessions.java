@@ -16,6 +16,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ZoneState;
@@ -42,6 +43,7 @@ final class GatewaySessions {
 
   private final ZoneContext context;
   private final EventLoop loop;
+  private final Network network;
   private final ZoneState state;
   private final ChannelWatchers watchers;
   private final ZoneReads reads;
@@ -65,6 +67,7 @@ final class GatewaySessions {
       ZoneReads reads) {
     this.context = context;
     this.loop = loop;
+    this.network = context.env().network();
     this.state = state;
     this.watchers = watchers;
     this.reads = reads;
@@ -162,7 +165,7 @@ final class GatewaySessions {
     final NodeId gateway;
     long id;
     final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
-    List<Event> events = new ArrayList<>();
+    NoticeQueue queue = new NoticeQueue();
     long updateCount;
     long noticeCount;
 
@@ -174,29 +177,41 @@ final class GatewaySessions {
     void restart(long newId) {
       List.copyOf(subscribers.values()).forEach(Subscriber::remove);
       id = newId;
-      events = new ArrayList<>();
+      queue = new NoticeQueue();
       updateCount = 0;
       noticeCount = 0;
     }
 
-    void addEvent(Event event) {
-      if (events.isEmpty()) {
+    void addAdvance(long subscriptionId, long sequence, @Nullable CreditRecord credit) {
+      scheduleNotice();
+      if (credit != null && queue.hasRecordCapacity(network.getQueuedBytes(gateway))) {
+        queue.addRecord(
+            subscriptionId, sequence, new Bytes(Codec.of(CreditRecord.class).encode(credit)));
+      } else {
+        queue.addHead(subscriptionId, sequence);
+      }
+    }
+
+    void addEnd(long subscriptionId, ApiError error) {
+      scheduleNotice();
+      queue.addEnd(new Event.Ended(subscriptionId, error));
+    }
+
+    private void scheduleNotice() {
+      if (queue.isEmpty()) {
         loop.execute(this::sendNotice);
       }
-      events.add(event);
     }
 
     void sendNotice() {
       boolean isConfirmed = tickCount - confirmedTick <= 2 * NOTICES_PER_CONFIRMATION;
-      context
-          .env()
-          .network()
-          .send(
-              gateway,
-              SubscriptionTopics.NOTICES,
-              new SubscriptionTopics.Notice(
-                  term, id, noticeCount++, updateCount, isConfirmed, events));
-      events = new ArrayList<>();
+      for (List<Event> events : queue.takeNotices()) {
+        network.send(
+            gateway,
+            SubscriptionTopics.NOTICES,
+            new SubscriptionTopics.Notice(
+                term, id, noticeCount++, updateCount, isConfirmed, events));
+      }
     }
   }
 
@@ -289,7 +304,7 @@ final class GatewaySessions {
     private void onAuthorized() {
       isAuthorized = true;
       if (!isRemoved && initialHead >= subscription.nextSequence()) {
-        session.addEvent(new Event.Advanced(subscription.id(), initialHead, null));
+        session.addAdvance(subscription.id(), initialHead, null);
       }
     }
 
@@ -306,9 +321,7 @@ final class GatewaySessions {
       if (!isAuthorized) {
         initialHead = Math.max(initialHead, sequence);
       } else if (checkScope()) {
-        Bytes encoded =
-            credit == null ? null : new Bytes(Codec.of(CreditRecord.class).encode(credit));
-        session.addEvent(new Event.Advanced(subscription.id(), sequence, encoded));
+        session.addAdvance(subscription.id(), sequence, credit);
       }
     }
 
@@ -321,7 +334,7 @@ final class GatewaySessions {
     void end(ApiError error) {
       if (!isRemoved) {
         remove();
-        session.addEvent(new Event.Ended(subscription.id(), error));
+        session.addEnd(subscription.id(), error);
       }
     }
 

@@ -1,0 +1,75 @@
+package io.nereid.zone.leader;
+
+import io.nereid.peer.gateway.SubscriptionTopics.Event;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.net.Network;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The events for one gateway since its last notice. Streams times credits has no bound, so beyond a
+ * budget it keeps only each chain's head, and the gateway reads the records as pages.
+ */
+final class NoticeQueue {
+  private static final int MAX_RECORD_BYTES = 4 << 20;
+
+  /** Leaves the rest of the connection's queue to responses. */
+  private static final int MAX_CONNECTION_BYTES = Network.MAX_QUEUED_BYTES / 2;
+
+  /** An event without a record has at most about 500 bytes, for an error. */
+  private static final int MAX_EVENTS_PER_NOTICE = 4_096;
+
+  private final List<Event> events = new ArrayList<>();
+
+  /** By subscription. */
+  private final Map<Long, Long> heads = new LinkedHashMap<>();
+
+  private int recordBytes;
+
+  boolean isEmpty() {
+    return events.isEmpty() && heads.isEmpty();
+  }
+
+  /** Returns whether a record fits, if {@code connectionBytes} already wait for the gateway. */
+  boolean hasRecordCapacity(long connectionBytes) {
+    return recordBytes < MAX_RECORD_BYTES && connectionBytes + recordBytes < MAX_CONNECTION_BYTES;
+  }
+
+  void addRecord(long id, long sequence, Bytes credit) {
+    recordBytes += credit.size();
+    moveHeadToEvents(id);
+    events.add(new Event.Advanced(id, sequence, credit));
+  }
+
+  void addHead(long id, long sequence) {
+    heads.merge(id, sequence, Math::max);
+  }
+
+  void addEnd(Event.Ended end) {
+    moveHeadToEvents(end.id());
+    events.add(end);
+  }
+
+  /** Empties this queue, and returns the events of at least one notice. */
+  List<List<Event>> takeNotices() {
+    List.copyOf(heads.keySet()).forEach(this::moveHeadToEvents);
+    List<List<Event>> notices = new ArrayList<>();
+    for (int from = 0; from == 0 || from < events.size(); from += MAX_EVENTS_PER_NOTICE) {
+      notices.add(
+          List.copyOf(events.subList(from, Math.min(events.size(), from + MAX_EVENTS_PER_NOTICE))));
+    }
+    events.clear();
+    recordBytes = 0;
+    return notices;
+  }
+
+  /** Keeps the events of one subscription in order. */
+  private void moveHeadToEvents(long id) {
+    Long head = heads.remove(id);
+    if (head != null) {
+      events.add(new Event.Advanced(id, head, null));
+    }
+  }
+}
