@@ -107,12 +107,17 @@ final class Backend {
     return leader != null;
   }
 
-  /** Sends every unanswered request to {@code node}, which has started to lead. */
+  /**
+   * Sends every unanswered request to {@code node}, which has started to lead. It ends the
+   * responses that another node has started, so that their clients resubmit the rest.
+   */
   void startTerm(NodeId node) {
     leader = node;
-    for (Call call : calls) {
+    for (Call call : List.copyOf(calls)) {
       if (call.partCount == 0) {
         call.sendTo(node);
+      } else if (!call.target.equals(node)) {
+        call.failAsUnavailable("has a new leader");
       }
     }
   }

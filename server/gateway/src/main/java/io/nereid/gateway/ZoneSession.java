@@ -67,6 +67,7 @@ final class ZoneSession {
 
   private long session;
   private long updateCount;
+  private long updateTime;
   private long noticeCount;
 
   /** The leader must acknowledge this many updates soon after {@link #expectedSince}. */
@@ -122,6 +123,10 @@ final class ZoneSession {
       isCurrent = false;
       backend.forgetLeader();
     }
+    if (!subscribers.isEmpty()
+        && loop.nanoTime() - updateTime >= SubscriptionTopics.NOTICE_PERIOD.toNanos()) {
+      sendUpdates();
+    }
     if (leader == null && loop.nanoTime() - nextGreetingTime >= 0) {
       // Replicas that started before this gateway was added do not know it yet.
       nextGreetingTime = loop.nanoTime() + SubscriptionTopics.NOTICE_PERIOD.toNanos();
@@ -152,7 +157,9 @@ final class ZoneSession {
       expectedUpdateCount = updateCount;
       expectedSince = noticeTime;
     }
+    boolean hasLeaderEndedSession = notice.session() == 0 && noticeCount > 0;
     if (noticeTime - expectedSince > SILENCE_NANOS
+        || hasLeaderEndedSession
         || (isOwnSession && notice.index() > noticeCount)) {
       startSession();
     } else if (isOwnSession && notice.index() == noticeCount) {
@@ -204,6 +211,7 @@ final class ZoneSession {
       removedIds.clear();
       return;
     }
+    updateTime = loop.nanoTime();
     do {
       List<SubscriptionTopics.Subscription> added = new ArrayList<>();
       for (Iterator<Subscriber> remaining = unsent.iterator();

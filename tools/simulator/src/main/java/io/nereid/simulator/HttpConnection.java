@@ -119,7 +119,10 @@ final class HttpConnection {
   }
 
   private void closeExchange() {
-    if (exchange != null) {
+    if (exchange != null && exchange.isOpen()) {
+      exchange.closeServer();
+      exchange.server.execute(exchange.disconnectListener);
+    } else if (exchange != null) {
       exchange.closeServer();
     }
   }
@@ -128,6 +131,7 @@ final class HttpConnection {
     private final SimulatedProcess server;
     private final TcpStream downstream;
     private final List<Runnable> writableTasks = new ArrayList<>();
+    private Runnable disconnectListener = () -> {};
     private int status;
     private int unconsumedCount;
     private boolean open = true;
@@ -193,6 +197,11 @@ final class HttpConnection {
               listener.onEnd();
             });
       }
+    }
+
+    @Override
+    public void setDisconnectListener(Runnable task) {
+      disconnectListener = task;
     }
 
     @Override

@@ -22,6 +22,12 @@ public final class SubscriptionTopics {
   public static final Duration NOTICE_PERIOD = Duration.ofSeconds(1);
 
   /**
+   * From this peer version, a gateway with subscriptions sends an update in each {@link
+   * #NOTICE_PERIOD}, and a leader ends the session of one that is silent.
+   */
+  public static final int HEARTBEAT_VERSION = 3;
+
+  /**
    * One stream.
    *
    * @param nextSequence the leader reports the chain's head if it is at least this

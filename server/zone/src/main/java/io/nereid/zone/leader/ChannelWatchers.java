@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each released block's records to the open streams. Owned by the event loop. */
@@ -31,6 +32,11 @@ public final class ChannelWatchers {
 
     ReadAuthorization getToken();
 
+    /** Returns false until the token's signatures are checked. */
+    default boolean isVerified() {
+      return true;
+    }
+
     /** This replica no longer leads, or the token's delegate is revoked. */
     void onClosed(ApiError error);
   }
@@ -44,14 +50,30 @@ public final class ChannelWatchers {
 
   /** Closes {@code watcher} if too many streams are open. */
   public void add(Address channel, ChainName chain, Watcher watcher) {
+    if (!tryAdd(channel, chain, watcher, Watcher::isVerified)) {
+      watcher.onClosed(ChainStream.TOO_MANY_STREAMS);
+    }
+  }
+
+  /**
+   * Adds {@code watcher} if there is room. It does not count against {@link #add}, so forged tokens
+   * keep no stream of the owner out.
+   */
+  boolean addUnverified(Address channel, ChainName chain, Watcher watcher) {
+    return tryAdd(channel, chain, watcher, _ -> true);
+  }
+
+  private boolean tryAdd(
+      Address channel, ChainName chain, Watcher watcher, Predicate<Watcher> isCounted) {
     Key key = new Key(channel.key(), chain);
     if (watcherCount >= MAX_WATCHERS
-        || watchers.getOrDefault(key, List.of()).size() >= MAX_WATCHERS_PER_CHAIN) {
-      watcher.onClosed(ChainStream.TOO_MANY_STREAMS);
-    } else {
-      watcherCount++;
-      watchers.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(watcher);
+        || watchers.getOrDefault(key, List.of()).stream().filter(isCounted).count()
+            >= MAX_WATCHERS_PER_CHAIN) {
+      return false;
     }
+    watcherCount++;
+    watchers.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(watcher);
+    return true;
   }
 
   public void remove(Address channel, ChainName chain, Watcher watcher) {

@@ -15,6 +15,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class GatewaySessions {
   private static final int MAX_TOKENS_PER_CHECK = 256;
   private static final int NOTICES_PER_CONFIRMATION = 5;
+
+  /** Frees a dead gateway's streams within the 5 s in which their clients reconnect. */
+  private static final int MAX_SILENT_TICKS = 3;
+
   private static final ApiError BAD_SIGNATURE =
       ApiError.of(
           ErrorCode.UNAUTHORIZED, "the token is not signed by the channel's owner or delegate");
@@ -86,6 +91,9 @@ final class GatewaySessions {
       session.sendNotice();
       return;
     }
+    session.updateTick = tickCount;
+    session.sendsHeartbeats =
+        network.getPeerVersion(gateway) >= SubscriptionTopics.HEARTBEAT_VERSION;
     if (update.index() == 0 && session.id != update.session()) {
       session.restart(update.session());
     }
@@ -102,14 +110,18 @@ final class GatewaySessions {
     verifyTokens();
   }
 
+  /** It confirms also without streams, since a gateway routes history reads by that. */
   private void onTick() {
-    boolean hasSubscribers = false;
     for (Session session : sessions.values()) {
-      hasSubscribers |= !session.subscribers.isEmpty();
+      if (session.sendsHeartbeats
+          && !session.subscribers.isEmpty()
+          && tickCount - session.updateTick >= MAX_SILENT_TICKS) {
+        session.restart(0);
+      }
       session.sendNotice();
     }
     tickCount++;
-    if (!hasSubscribers) {
+    if (sessions.isEmpty()) {
       confirmedTick = tickCount;
     } else if (!isConfirming && tickCount - confirmedTick >= NOTICES_PER_CONFIRMATION) {
       isConfirming = true;
@@ -117,7 +129,7 @@ final class GatewaySessions {
     }
   }
 
-  /** Also drops the expired subscriptions of a gateway that has stopped. */
+  /** Also drops the expired subscriptions of a stopped gateway that sent no heartbeats. */
   private void onConfirmed() {
     isConfirming = false;
     confirmedTick = tickCount;
@@ -168,6 +180,8 @@ final class GatewaySessions {
     NoticeQueue queue = new NoticeQueue();
     long updateCount;
     long noticeCount;
+    long updateTick;
+    boolean sendsHeartbeats;
 
     Session(NodeId gateway, long id) {
       this.gateway = gateway;
@@ -204,7 +218,10 @@ final class GatewaySessions {
     }
 
     void sendNotice() {
-      boolean isConfirmed = tickCount - confirmedTick <= 2 * NOTICES_PER_CONFIRMATION;
+      LedgerHead head = context.ledger().getHead();
+      boolean isConfirmed =
+          tickCount - confirmedTick <= 2 * NOTICES_PER_CONFIRMATION
+              && (head == null || !head.isSealed(context.getZone()));
       for (List<Event> events : queue.takeNotices()) {
         network.send(
             gateway,
@@ -224,6 +241,7 @@ final class GatewaySessions {
     /** The chain's head until the subscription is authorized. Every later element is pushed. */
     long initialHead;
 
+    boolean isWatching;
     boolean isVerified;
 
     /**
@@ -244,15 +262,19 @@ final class GatewaySessions {
       if (session.subscribers.putIfAbsent(subscription.id(), this) != null || !checkScope()) {
         return;
       }
-      Channel current = state.getChannel(channel);
-      initialHead =
-          subscription.chain() == ChainName.STATES ? current.sequence() : current.creditSequence();
-      watchers.add(channel, subscription.chain(), this);
+      readInitialHead();
+      isWatching = watchers.addUnverified(channel, subscription.chain(), this);
       if (initialHead >= subscription.nextSequence()) {
         unverified.addFirst(this);
       } else {
         unverified.addLast(this);
       }
+    }
+
+    private void readInitialHead() {
+      Channel current = state.getChannel(channel);
+      initialHead =
+          subscription.chain() == ChainName.STATES ? current.sequence() : current.creditSequence();
     }
 
     boolean checkScope() {
@@ -270,11 +292,18 @@ final class GatewaySessions {
       if (isVerified || isRemoved) {
         return;
       }
-      isVerified = isValid;
-      Revocation.Terms terms = getToken().toRevocationTerms();
       if (!isValid) {
         end(BAD_SIGNATURE);
-      } else if (terms == null) {
+        return;
+      }
+      if (!isWatching) {
+        readInitialHead();
+      }
+      watchers.remove(channel, subscription.chain(), this);
+      isVerified = true;
+      watchers.add(channel, subscription.chain(), this);
+      Revocation.Terms terms = getToken().toRevocationTerms();
+      if (terms == null || isRemoved) {
         onAuthorized();
       } else {
         checkRevocation(terms);
@@ -309,6 +338,11 @@ final class GatewaySessions {
     }
 
     @Override
+    public boolean isVerified() {
+      return isVerified;
+    }
+
+    @Override
     public ReadAuthorization getToken() {
       return subscription.token();
     }
@@ -320,7 +354,7 @@ final class GatewaySessions {
       }
       if (!isAuthorized) {
         initialHead = Math.max(initialHead, sequence);
-      } else if (checkScope()) {
+      } else if (!isRemoved && checkScope()) {
         session.addAdvance(subscription.id(), sequence, credit);
       }
     }
