@@ -86,6 +86,11 @@ public record PageQuery(
         reference);
   }
 
+  /** Returns whether this asks for single records, as a wallet does before it can pay. */
+  public boolean isLookup() {
+    return limit == 1 || reference != null || sourceId != null;
+  }
+
   /** Returns false if {@code sequences} visibly omit an element of a chain with that head. */
   public boolean isComplete(List<Long> sequences, long headSequence) {
     if (reference != null || sourceId != null) {

@@ -1,5 +1,7 @@
 package io.nereid.peer.watchtower;
 
+import io.nereid.peer.api.PageQuery;
+
 /** The order in which a watchtower runs reads. The binary encoding uses the ordinal. */
 public enum ReadPriority {
   /** Exits, rebuilds and repair. */
@@ -7,8 +9,15 @@ public enum ReadPriority {
   /** Segments that a link has missed, which pending payments await. */
   LINK_RECOVERY,
   AUDIT,
+
+  /** What a payment awaits: outcomes, evidence and lookups. */
   RESUBMISSION,
   HISTORY;
+
+  /** Returns the priority of a client's {@code query}. */
+  public static ReadPriority ofQuery(PageQuery query) {
+    return query.isLookup() ? RESUBMISSION : HISTORY;
+  }
 
   /** Returns whether clients cause such reads, so that nothing but their requests bounds them. */
   boolean isClientDriven() {

@@ -67,26 +67,30 @@ final class ArchiveHistory implements ChannelHistory {
 
   @Override
   public void readRevocation(Revocation.Terms terms, Reply<Boolean> reply) {
-    readArchive(terms.channel(), history -> history.isRevoked(terms), reply);
+    readArchive(
+        terms.channel(), ReadPriority.RESUBMISSION, history -> history.isRevoked(terms), reply);
   }
 
   @Override
   public void readStates(PageQuery query, Reply<StatePage> reply) {
     readArchive(
         query.channel(),
+        ReadPriority.ofQuery(query),
         history -> history.readStates(query),
         reply.continueWith(page -> resolvePage(page, reply)));
   }
 
   @Override
   public void readCredits(PageQuery query, Reply<CreditPage> reply) {
-    readArchive(query.channel(), history -> history.readCredits(query), reply);
+    readArchive(
+        query.channel(), ReadPriority.ofQuery(query), history -> history.readCredits(query), reply);
   }
 
   @Override
   public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
     readArchive(
         channel,
+        ReadPriority.RESUBMISSION,
         history -> history.readEvidence(channel),
         reply.continueWith(evidence -> resolveEvidence(evidence, reply)));
   }
@@ -136,7 +140,10 @@ final class ArchiveHistory implements ChannelHistory {
   }
 
   private <T> void readArchive(
-      Address channel, Function<ZoneHistory, @Nullable T> query, Reply<T> reply) {
+      Address channel,
+      ReadPriority priority,
+      Function<ZoneHistory, @Nullable T> query,
+      Reply<T> reply) {
     PublicReader reader = getReader(channel.zone());
     Consumer<@Nullable T> onResult =
         result -> {
@@ -150,13 +157,13 @@ final class ArchiveHistory implements ChannelHistory {
         };
     if (allowsStale) {
       reply.addLabel(Reply.Label.STALE);
-      reader.readHistory(query, onResult);
+      reader.readChannel(channel, priority, query, onResult);
       return;
     }
     reader.awaitCurrent(
         isCurrent -> {
           if (isCurrent) {
-            reader.readHistory(query, onResult);
+            reader.readChannel(channel, priority, query, onResult);
           } else {
             reply.fail(
                 createUnavailableError(

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store.endpoint;
 
 import io.nereid.peer.watchtower.ReadPriority;
+import io.nereid.protocol.core.Address;
 import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHistory;
 import io.nereid.watchtower.store.quorum.StoreContext;
@@ -43,15 +44,25 @@ public final class PublicReader {
   /** Like {@link ZoneArchive#read}. */
   public <T> void readHistory(
       Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
-    read(ReadPriority.HISTORY, HISTORY_TIMEOUT, query, callback);
+    read(null, ReadPriority.HISTORY, HISTORY_TIMEOUT, query, callback);
+  }
+
+  /** Like {@link #readHistory}, in the turn of {@code channel}. */
+  public <T> void readChannel(
+      Address channel,
+      ReadPriority priority,
+      Function<ZoneHistory, @Nullable T> query,
+      Consumer<@Nullable T> callback) {
+    read(channel, priority, HISTORY_TIMEOUT, query, callback);
   }
 
   public <T> void readForAudit(
       Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
-    read(ReadPriority.AUDIT, AUDIT_TIMEOUT, query, callback);
+    read(null, ReadPriority.AUDIT, AUDIT_TIMEOUT, query, callback);
   }
 
   private <T> void read(
+      @Nullable Address channel,
       ReadPriority priority,
       Duration timeout,
       Function<ZoneHistory, @Nullable T> query,
@@ -60,6 +71,7 @@ public final class PublicReader {
         .reads()
         .read(
             store.getChain().getZone(),
+            channel,
             priority,
             timeout,
             blocks -> query.apply(new HistoryReader(blocks, context)),

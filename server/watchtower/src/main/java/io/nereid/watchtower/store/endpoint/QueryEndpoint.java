@@ -13,10 +13,12 @@ import io.nereid.peer.watchtower.QueryTopics.LinkCredits;
 import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.Query;
 import io.nereid.peer.watchtower.QueryTopics.States;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Address;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.NodeId;
@@ -212,6 +214,26 @@ public final class QueryEndpoint {
     }
   }
 
+  private static @Nullable Address findChannel(Query query) {
+    return switch (query) {
+      case States states -> states.page().channel();
+      case Credits credits -> credits.page().channel();
+      case QueryTopics.FindRevocation find -> find.terms().channel();
+      default -> null;
+    };
+  }
+
+  private static ReadPriority selectPriority(QueryTopics.Request request) {
+    if (request.priority() != ReadPriority.HISTORY) {
+      return request.priority();
+    }
+    return switch (request.query()) {
+      case States states -> ReadPriority.ofQuery(states.page());
+      case Credits credits -> ReadPriority.ofQuery(credits.page());
+      default -> ReadPriority.HISTORY;
+    };
+  }
+
   private <T> void readHistory(
       QueryTopics.Request request,
       long minHeight,
@@ -227,7 +249,8 @@ public final class QueryEndpoint {
           .reads()
           .read(
               zone,
-              request.priority(),
+              findChannel(request.query()),
+              selectPriority(request),
               Duration.ofMillis(request.timeoutMillis()),
               blocks -> new Bytes(codec.encode(query.apply(new HistoryReader(blocks, context)))),
               answer -> responder.accept(zoneStore.isHistoryReplicated() ? answer : null));

@@ -2,6 +2,7 @@ package io.nereid.watchtower.store.read;
 
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
@@ -62,23 +63,28 @@ public final class ReadPool {
   /** Runs a read of {@link ReadPriority#SETTLEMENT}. */
   public <T> void read(
       int zone, Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
-    read(zone, ReadPriority.SETTLEMENT, SETTLEMENT_TIMEOUT, query, callback);
+    read(zone, null, ReadPriority.SETTLEMENT, SETTLEMENT_TIMEOUT, query, callback);
   }
 
-  /** Passes the result of {@code query} to {@code callback}, or null if it could not run. */
+  /**
+   * Passes the result of {@code query} to {@code callback}, or null if it could not run.
+   *
+   * @param channel the channel whose reader asks, if any
+   */
   public <T> void read(
       int zone,
+      @Nullable Address channel,
       ReadPriority priority,
       Duration timeout,
       Function<BlockReader, @Nullable T> query,
       Consumer<@Nullable T> callback) {
     ReadLane<Read<?>> lane = Objects.requireNonNull(lanes.get(priority));
-    if (!lane.canStartWithin(timeout, Math.max(1, lane.runningCount))) {
+    if (!lane.canStartWithin(channel, timeout, Math.max(1, lane.runningCount))) {
       lane.droppedCount++;
       loop.execute(() -> callback.accept(null));
       return;
     }
-    lane.queue.add(new Read<>(zone, loop.nanoTime() + timeout.toNanos(), query, callback));
+    lane.add(channel, new Read<>(zone, loop.nanoTime() + timeout.toNanos(), query, callback));
     startBatches();
   }
 
@@ -103,7 +109,7 @@ public final class ReadPool {
           metrics.registerGauge(
               "nereid_watchtower_queued_reads",
               "Reads that wait for a thread.",
-              lane.queue::size,
+              lane::getQueuedCount,
               labels);
           metrics.registerCounter(
               "nereid_watchtower_dropped_reads_total",
@@ -115,7 +121,7 @@ public final class ReadPool {
 
   private void startBatches() {
     for (ReadLane<Read<?>> lane : lanes.values()) {
-      while (!lane.queue.isEmpty()
+      while (lane.getQueuedCount() > 0
           && (lane.runningCount == 0 || runningCount < SHARED_THREAD_COUNT)) {
         List<Read<?>> batch = takeBatch(lane);
         if (!batch.isEmpty()) {
@@ -128,8 +134,8 @@ public final class ReadPool {
   private List<Read<?>> takeBatch(ReadLane<Read<?>> lane) {
     List<Read<?>> batch = new ArrayList<>();
     int batchSize = lane.getBatchSize(SHARED_THREAD_COUNT);
-    while (batch.size() < batchSize && !lane.queue.isEmpty()) {
-      Read<?> read = lane.queue.removeFirst();
+    while (batch.size() < batchSize && lane.getQueuedCount() > 0) {
+      Read<?> read = lane.removeNext();
       if (read.isExpired()) {
         lane.droppedCount++;
         loop.execute(read::complete);
