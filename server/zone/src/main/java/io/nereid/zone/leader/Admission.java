@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
@@ -47,6 +48,7 @@ final class Admission {
   private final ZoneContext context;
   private final EventLoop loop;
   private final ZoneState state;
+  private final ZoneClock clock;
   private final OpenReplies replies;
   private final Consumer<Request> onSequenceTaken;
   private final OverloadControl overload = new OverloadControl();
@@ -63,6 +65,8 @@ final class Admission {
   /** By the prior state that they wait for, oldest first. */
   private final Map<Hash, Held> held = new LinkedHashMap<>();
 
+  private long releasedBlockTime;
+
   private record Held(Request request, long deadlineNanos) {}
 
   Admission(
@@ -71,12 +75,14 @@ final class Admission {
       ZoneState state,
       OpenReplies replies,
       Links links,
+      ZoneClock clock,
       Supplier<Int128> netDebitCap,
       Consumer<Request> onSequenceTaken,
       Runnable onQueued) {
     this.context = context;
     this.loop = loop;
     this.state = state;
+    this.clock = clock;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
     Consumer<Request> onReady =
@@ -123,7 +129,9 @@ final class Admission {
       rejections.reject(replies.track(reply));
       return;
     }
-    if (exceedsShare(submission.terms())) {
+    // Its refusal adds nothing to a link or a table, so it needs no share.
+    boolean isExpired = clock.getTime() > submission.terms().expiresAt();
+    if (!isExpired && exceedsShare(submission.terms())) {
       shedRequest(reply);
       return;
     }
@@ -133,7 +141,13 @@ final class Admission {
       return;
     }
     overload.onQueued(submission.terms().nextStateHash());
-    recipientShares.enqueue(submission, reply);
+    if (isExpired) {
+      Request request = new Request(replies, reply, submission, loop.nanoTime());
+      request.startNanos = request.arrivalNanos;
+      startRequest(request);
+    } else {
+      recipientShares.enqueue(submission, reply);
+    }
   }
 
   private void startRequest(Request request) {
@@ -165,7 +179,7 @@ final class Admission {
       while (request != null && isAdmissible(request, batchTime)) {
         admitted.add(request);
         request.isProposed = true;
-        outflowShares.onProposed(request);
+        outflowShares.onProposed(request, batchTime);
         proposedStates.add(request.terms().nextStateHash());
         Held successor = held.isEmpty() ? null : held.remove(request.terms().nextStateHash());
         request = successor == null ? null : successor.request;
@@ -191,13 +205,18 @@ final class Admission {
     return refusals;
   }
 
-  void onApplied(Request request, boolean isRefused) {
-    if (isRefused) {
+  /** {@code entry} is the request's debit or refusal, or null if it was skipped. */
+  void onApplied(Request request, @Nullable Entry entry) {
+    if (entry instanceof Entry.Refusal) {
       refusalShares.recordRefusal(request.terms());
     }
-    outflowShares.onApplied(request.terms());
+    outflowShares.onApplied(request, entry instanceof Entry.Debit);
     channelLimit.onApplied(request);
     proposedStates.remove(request.terms().nextStateHash());
+  }
+
+  void onBlockReleased(long blockTime) {
+    releasedBlockTime = blockTime;
   }
 
   /** Reports that the outcomes of one result of {@link #admit} are released. */
@@ -224,7 +243,8 @@ final class Admission {
     Transfer terms = request.terms();
     Channel channel = state.findChannel(terms.sender().key());
     if (channel == null) {
-      request.failUnknownChannel();
+      // Block time never falls, so no later block can hold the transfer either.
+      request.failUnknownChannel(releasedBlockTime > terms.expiresAt());
     } else if (terms.sequence() <= channel.sequence()) {
       onSequenceTaken.accept(request);
     } else if (!request.isRecipientValid) {
@@ -241,7 +261,7 @@ final class Admission {
     } else if (terms.priorStateHash().equals(channel.stateHash())
         || proposedStates.contains(terms.priorStateHash())
         || batchTime > terms.expiresAt()) {
-      if (outflowShares.tryDefer(request)) {
+      if (outflowShares.tryDefer(request, batchTime)) {
         return false;
       } else if (channelLimit.tryPropose(request)) {
         return true;
@@ -310,12 +330,14 @@ final class Admission {
               + state.getZone());
     }
     if (!recipient.isLedgerAccount() && recipient.zone() >= context.getZoneCount()) {
-      return ApiError.of(
-          ErrorCode.INVALID_RECIPIENT,
+      // The zone may be added before a distant expiry.
+      boolean expiresSoon = terms.expiresAt() - clock.getTime() <= Transfer.MAX_LIFETIME_MILLIS;
+      String message =
           "the recipient's zone is "
               + recipient.zone()
               + ", expected 0 to "
-              + (context.getZoneCount() - 1));
+              + (context.getZoneCount() - 1);
+      return new ApiError(ErrorCode.INVALID_RECIPIENT, message, expiresSoon, 0, null, null);
     }
     if (!Ed25519.isWellFormedPublicKey(recipient.key().toBytes())) {
       return createKeyError(recipient);

@@ -1,6 +1,8 @@
 package io.nereid.zone.leader;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * The limits on one leader's payments to a zone that credits them more slowly than they are
@@ -24,7 +26,15 @@ final class DestinationWindow {
   private static final int MIN_WAITING_LIMIT = 256;
   private static final int MIN_IN_FLIGHT_HEADROOMS = 24;
 
+  private static final int TYPICAL_INTERVAL_COUNT = 9;
+
   private final int headroom;
+
+  /** The mean latencies of the last intervals without congestion, oldest first. */
+  private final Deque<Long> uncongestedLatencies = new ArrayDeque<>();
+
+  private long typicalLatencyNanos;
+  private long latencySumNanos;
   private long finalCount;
   private long priorFinalCount;
   private long baseLatencyNanos = INTERVAL.toNanos();
@@ -38,6 +48,10 @@ final class DestinationWindow {
 
   /** One slow interval can be the end of a failover, so congestion needs two. */
   void startInterval() {
+    if (hasFastPayment && !isCongested()) {
+      recordUncongestedLatency(latencySumNanos / finalCount);
+    }
+    latencySumNanos = 0;
     slowIntervalCount = finalCount > 0 && !hasFastPayment ? slowIntervalCount + 1 : 0;
     congestedIntervalsLeft =
         slowIntervalCount >= 2 ? RECOVERY_INTERVAL_COUNT : Math.max(0, congestedIntervalsLeft - 1);
@@ -48,6 +62,7 @@ final class DestinationWindow {
 
   void recordFinal(long latencyNanos) {
     finalCount++;
+    latencySumNanos += latencyNanos;
     baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
     hasFastPayment |= latencyNanos <= 4 * getTargetLatencyNanos();
   }
@@ -64,7 +79,7 @@ final class DestinationWindow {
   /** Returns how many payments to hot recipients may be in flight. */
   long getHotLimit() {
     return isCongested()
-        ? headroom + getFinalCount() * getTargetLatencyNanos() / INTERVAL.toNanos()
+        ? headroom + getFinalCount() * getWindowNanos() / INTERVAL.toNanos()
         : Long.MAX_VALUE;
   }
 
@@ -76,6 +91,24 @@ final class DestinationWindow {
   /** Returns how many payments to any recipients may be on a congested link. */
   long getLinkLimit() {
     return Math.max((long) MIN_IN_FLIGHT_HEADROOMS * headroom, 3 * getFinalCount());
+  }
+
+  /** A median, since the start of a congestion is among the intervals. */
+  private void recordUncongestedLatency(long latencyNanos) {
+    uncongestedLatencies.add(latencyNanos);
+    if (uncongestedLatencies.size() > TYPICAL_INTERVAL_COUNT) {
+      uncongestedLatencies.remove();
+    }
+    typicalLatencyNanos =
+        uncongestedLatencies.stream().sorted().toList().get((uncongestedLatencies.size() - 1) / 2);
+  }
+
+  /**
+   * A window below the latency that payments have without any limit would shrink to its headroom,
+   * and the payments that it holds back would renew the congestion for ever.
+   */
+  private long getWindowNanos() {
+    return Math.max(getTargetLatencyNanos(), typicalLatencyNanos * 3 / 2);
   }
 
   private long getTargetLatencyNanos() {

@@ -7,7 +7,6 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Books;
-import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -97,6 +96,7 @@ public final class Leader {
             state,
             replies,
             links,
+            clock,
             ledger::getNetDebitCap,
             this::resolveTakenSequence,
             this::wakeSequencer);
@@ -242,7 +242,8 @@ public final class Leader {
       admission.onApplied(
           request,
           result.decisions().get(i) instanceof Decision.Recorded(int entryIndex)
-              && Objects.requireNonNull(lastBlock).getEntry(entryIndex) instanceof Entry.Refusal);
+              ? Objects.requireNonNull(lastBlock).getEntry(entryIndex)
+              : null);
       outcomes.onDecision(request, result.decisions().get(i), lastBlock);
     }
     releases.runWhenReleased(() -> admission.onReleased(proposal.requests()));
@@ -272,6 +273,7 @@ public final class Leader {
     books.onReleased(block.getBlock().signedHeader(), blockBooks);
     closings.onReleased(block.getHeader());
     watchers.onReleased(block);
+    admission.onBlockReleased(block.getHeader().time());
     sequencer.wake();
   }
 

@@ -76,7 +76,7 @@ final class OutcomeSender implements Link.CreditListener {
       case Decision.Recorded(int entryIndex) ->
           onRecorded(request, Objects.requireNonNull(block), entryIndex);
       case Decision.Skipped.SEQUENCE_TAKEN -> onSequenceTaken.accept(request);
-      case Decision.Skipped.UNKNOWN_CHANNEL -> request.failUnknownChannel();
+      case Decision.Skipped.UNKNOWN_CHANNEL -> request.failUnknownChannel(false);
       case Decision.Skipped.UNKNOWN_PRIOR_STATE -> request.failUnknownPriorState();
       case Decision.Skipped.REFUSAL_TABLE_FULL -> request.fail(Admission.OVERLOADED);
     }

@@ -5,11 +5,13 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.state.NetDebitReserve;
 import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,10 +20,12 @@ import java.util.function.Supplier;
  * Reserves the last part of the net debit cap for small shares, so that one large payment cannot
  * stop a zone's other payments until the next netting. A payment that can never fit beside the
  * reserve may occasionally borrow it; the others then wait for the netting, instead of being
- * refused. Owned by the event loop.
+ * refused.
+ *
+ * <p>The state machine may refuse or skip any proposal. So a payment whose verdict depends on
+ * unapplied ones waits until they are applied. Owned by the event loop.
  */
 final class OutflowShares {
-  private static final int RESERVE_DIVISOR = 16;
 
   /** One channel may use this fraction of the reserve. */
   private static final int SHARE_DIVISOR = 64;
@@ -32,8 +36,17 @@ final class OutflowShares {
   /** Bounds the wait while the ledger is unreachable. */
   private static final Duration MAX_LOAN_DURATION = Duration.ofSeconds(10);
 
+  private static final Duration MAX_UNDECIDED_TIME = Duration.ofSeconds(2);
   private static final Duration LOAN_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_DEFERRED_REQUESTS = 8_192;
+
+  private enum Verdict {
+    BELOW_RESERVE,
+    WITHIN_SHARE,
+    LOAN,
+    REFUSED,
+    UNDECIDED
+  }
 
   private final EventLoop loop;
   private final ZoneState state;
@@ -41,8 +54,13 @@ final class OutflowShares {
   private final Deque<Request> deferred = new ArrayDeque<>();
   private final Supplier<Int128> netDebitCap;
 
-  /** By sender, the amounts that the applied state does not show yet. */
+  /** The requests that the applied state does not show yet, and that may become debits. */
+  private final Map<Request, Verdict> proposals = new IdentityHashMap<>();
+
+  /** Their amounts by sender. */
   private final Map<Hash, Int128> proposedAmounts = new HashMap<>();
+
+  private Int128 proposedTotal = Int128.ZERO;
 
   /** By sender, what it has sent since the outflow entered the reserve. */
   private final Map<Hash, Long> usedShares = new HashMap<>();
@@ -54,76 +72,131 @@ final class OutflowShares {
       EventLoop loop, ZoneState state, Supplier<Int128> netDebitCap, Consumer<Request> onReady) {
     this.loop = loop;
     this.onReady = onReady;
-    this.loanStartTime = loop.nanoTime() - MIN_LOAN_INTERVAL.toNanos();
     this.state = state;
     this.netDebitCap = netDebitCap;
   }
 
-  /** Returns true if {@code request} must wait for the reserve. It then goes to {@code onReady}. */
-  boolean tryDefer(Request request) {
-    return isReserveLent
-        && isOutflow(request.terms())
-        && deferred.size() < MAX_DEFERRED_REQUESTS
-        && deferred.add(request);
+  /**
+   * Returns true if {@code request} must wait, and then goes to {@code onReady}; or if it has
+   * failed because it cannot wait.
+   */
+  boolean tryDefer(Request request, long batchTime) {
+    if (!mayAddOutflow(request, batchTime)) {
+      return false;
+    }
+    boolean hasRoom = deferred.size() < MAX_DEFERRED_REQUESTS;
+    if (isReserveLent && hasRoom) {
+      return deferred.add(request);
+    }
+    if (decide(request.terms(), batchTime) != Verdict.UNDECIDED) {
+      return false;
+    }
+    if (hasRoom && loop.nanoTime() - request.arrivalNanos < MAX_UNDECIDED_TIME.toNanos()) {
+      deferred.add(request);
+    } else {
+      request.fail(Admission.OVERLOADED);
+    }
+    return true;
   }
 
-  /** Refuses a request that is about to be proposed, if it exceeds its sender's share. */
-  void onProposed(Request request) {
+  /** Refuses a request that {@link #tryDefer} has passed, if it exceeds its sender's share. */
+  void onProposed(Request request, long batchTime) {
+    if (request.refusal != null || !mayAddOutflow(request, batchTime)) {
+      return;
+    }
     Transfer terms = request.terms();
-    if (!isOutflow(terms)) {
+    Verdict verdict = decide(terms, batchTime);
+    if (verdict == Verdict.REFUSED) {
+      request.refusal = RefusalReason.NET_DEBIT_CAP;
       return;
     }
-    Hash sender = terms.sender().key().value();
-    Int128 proposed = proposedAmounts.merge(sender, Int128.of(terms.amount()), Int128::add);
-    Int128 cap = netDebitCap.get();
-    long reserve = cap.toLongSaturated() / RESERVE_DIVISOR;
-    long share = Math.max(1, reserve / SHARE_DIVISOR);
-    Int128 outflow = state.getUnsettledOutflow();
-    if (!usedShares.isEmpty() && cap.subtract(reserve).isGreaterThan(outflow.add(share))) {
-      usedShares.clear();
-    }
-    Int128 excess = outflow.add(proposed).subtract(cap.subtract(reserve));
-    if (request.refusal != null || excess.signum() <= 0) {
-      return;
-    }
-    if (!cap.subtract(reserve).isGreaterThan(Int128.of(terms.amount()))
-        && !excess.isGreaterThan(Int128.of(reserve))
-        && !proposed.isGreaterThan(state.getChannel(terms.sender()).computeTitle())
-        && loop.nanoTime() - loanStartTime >= MIN_LOAN_INTERVAL.toNanos()) {
+    proposals.put(request, verdict);
+    addProposedAmount(terms, Int128.of(terms.amount()));
+    if (verdict == Verdict.LOAN) {
       isReserveLent = true;
       loanStartTime = loop.nanoTime();
-      checkLoan(sender, cap.subtract(reserve));
-    } else if (excess.min(proposed).isGreaterThan(Int128.of(share))
-        || terms.amount() > share - usedShares.getOrDefault(sender, 0L)) {
-      request.refusal = RefusalReason.NET_DEBIT_CAP;
-    } else {
-      usedShares.merge(sender, terms.amount(), Long::sum);
+      checkLoan(request);
     }
   }
 
-  void onApplied(Transfer terms) {
-    if (isOutflow(terms)) {
-      proposedAmounts.computeIfPresent(
-          terms.sender().key().value(),
-          (_, amount) ->
-              amount.equals(Int128.of(terms.amount())) ? null : amount.subtract(terms.amount()));
+  void onApplied(Request request, boolean isDebited) {
+    Verdict verdict = proposals.remove(request);
+    if (verdict == null) {
+      return;
     }
+    Transfer terms = request.terms();
+    addProposedAmount(terms, Int128.ZERO.subtract(terms.amount()));
+    if (verdict == Verdict.WITHIN_SHARE && isDebited && isReserveInUse()) {
+      usedShares.merge(terms.sender().key().value(), terms.amount(), Long::sum);
+    }
+    releaseDeferred();
   }
 
-  private void checkLoan(Hash borrower, Int128 reserveStart) {
+  private Verdict decide(Transfer terms, long batchTime) {
+    Int128 cap = netDebitCap.get();
+    Int128 reserveStart = NetDebitReserve.computeStart(cap);
+    long share = Math.max(1, cap.subtract(reserveStart).toLongSaturated() / SHARE_DIVISOR);
+    Int128 outflow = state.getUnsettledOutflow();
+    if (!usedShares.isEmpty() && reserveStart.isGreaterThan(outflow.add(share))) {
+      usedShares.clear();
+    }
+    Int128 amount = Int128.of(terms.amount());
+    if (!outflow.add(proposedTotal).add(amount).isGreaterThan(reserveStart)) {
+      return Verdict.BELOW_RESERVE;
+    }
+    Hash sender = terms.sender().key().value();
+    Int128 freeShare = Int128.of(share - usedShares.getOrDefault(sender, 0L));
+    if (!proposedAmounts.getOrDefault(sender, Int128.ZERO).add(amount).isGreaterThan(freeShare)) {
+      return Verdict.WITHIN_SHARE;
+    }
+    if (NetDebitReserve.needsLoan(terms, cap)
+        && !isReserveLent
+        && !outflow.add(amount).isGreaterThan(cap)
+        && !amount.isGreaterThan(state.getChannel(terms.sender()).computeTitle())
+        && batchTime - state.getLastLoanTime() >= MIN_LOAN_INTERVAL.toMillis()) {
+      return Verdict.LOAN;
+    }
+    return outflow.add(amount).isGreaterThan(reserveStart) && amount.isGreaterThan(freeShare)
+        ? Verdict.REFUSED
+        : Verdict.UNDECIDED;
+  }
+
+  private void addProposedAmount(Transfer terms, Int128 amount) {
+    proposedTotal = proposedTotal.add(amount);
+    proposedAmounts.merge(
+        terms.sender().key().value(),
+        amount,
+        (prior, added) -> prior.add(added).signum() == 0 ? null : prior.add(added));
+  }
+
+  private void checkLoan(Request loan) {
     isReserveLent =
-        (proposedAmounts.containsKey(borrower)
-                || state.getUnsettledOutflow().isGreaterThan(reserveStart))
+        (proposals.containsKey(loan) || isReserveInUse())
             && loop.nanoTime() - loanStartTime < MAX_LOAN_DURATION.toNanos();
     if (isReserveLent) {
-      loop.schedule(LOAN_CHECK_INTERVAL, () -> checkLoan(borrower, reserveStart));
+      loop.schedule(LOAN_CHECK_INTERVAL, () -> checkLoan(loan));
     }
+    releaseDeferred();
+  }
+
+  private void releaseDeferred() {
     while (!isReserveLent && !deferred.isEmpty()) {
       onReady.accept(deferred.remove());
     }
   }
 
-  private static boolean isOutflow(Transfer terms) {
-    return !terms.isSameZone() && !terms.isWithdrawal();
+  private boolean isReserveInUse() {
+    return state
+        .getUnsettledOutflow()
+        .isGreaterThan(NetDebitReserve.computeStart(netDebitCap.get()));
+  }
+
+  /** Returns false also for an expired or overdrawn transfer, which is refused in any state. */
+  private static boolean mayAddOutflow(Request request, long batchTime) {
+    Transfer terms = request.terms();
+    return !terms.isSameZone()
+        && !terms.isWithdrawal()
+        && batchTime <= terms.expiresAt()
+        && request.submission.opening().totals().computeBalance().signum() >= 0;
   }
 }

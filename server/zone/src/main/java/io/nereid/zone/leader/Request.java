@@ -34,11 +34,9 @@ final class Request extends OpenReplies.Tracked<Outcome> {
     return submission.terms();
   }
 
-  void failUnknownChannel() {
-    fail(
-        ApiError.of(
-            ErrorCode.UNKNOWN_CHANNEL,
-            "channel " + terms().sender() + " has received no deposit or payment"));
+  void failUnknownChannel(boolean isOutcomeKnown) {
+    String message = "channel " + terms().sender() + " has received no deposit or payment";
+    fail(new ApiError(ErrorCode.UNKNOWN_CHANNEL, message, isOutcomeKnown, 0, null, null));
   }
 
   void failUnknownPriorState() {

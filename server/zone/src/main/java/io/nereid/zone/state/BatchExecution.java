@@ -173,6 +173,8 @@ final class BatchExecution {
     int index = append(new Entry.Debit(submission.transfer(), submission.opening(), linkSequence));
     if (terms.isSameZone()) {
       appendCredit(submission.transfer(), 0);
+    } else if (NetDebitReserve.needsLoan(terms, batch.netDebitCap())) {
+      state.recordLoan(time);
     }
     return new Decision.Recorded(index);
   }

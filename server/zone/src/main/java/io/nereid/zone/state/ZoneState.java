@@ -91,6 +91,9 @@ public final class ZoneState {
   private long entryCount;
   private long debitCount;
 
+  /** For the leader's policy alone, so it is in no snapshot or digest. */
+  private long lastLoanTime;
+
   ZoneState(
       Hash networkId,
       int zone,
@@ -210,6 +213,15 @@ public final class ZoneState {
   /** Returns whether this zone credits no further debit of the sealed zone {@code peer}. */
   public boolean isLinkClosed(int peer) {
     return getProgress(peer).closed;
+  }
+
+  /** Returns the block time of the last loan of the {@link NetDebitReserve} that it knows, or 0. */
+  public long getLastLoanTime() {
+    return lastLoanTime;
+  }
+
+  void recordLoan(long time) {
+    lastLoanTime = time;
   }
 
   /** Returns the part of the net debit cap that is in use. */

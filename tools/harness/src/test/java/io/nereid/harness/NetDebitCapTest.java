@@ -1,0 +1,90 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The shares of the net debit cap count only what the zone signs. */
+class NetDebitCapTest {
+  private static final long BOND = 1_600_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          SimulatedCluster.Options.ofZones(2).withBlockIntervalMillis(2_000).withBond(BOND));
+  private final LedgerView ledger = new LedgerView(cluster);
+  private final Account first = new Account(cluster, 0, BOND);
+  private final Account second = new Account(cluster, 0, BOND);
+  private final Account shopper = new Account(cluster, 0, 100);
+  private final Account merchant = new Account(cluster, 1, 1);
+
+  @BeforeEach
+  void waitForTheStartOfALedgerBlock() {
+    ledger.runForBlocks(1);
+  }
+
+  @Test
+  void twoSendersInOneRoundLeaveTheReserve() {
+    assertThat(submitBatch(first.sign(merchant, BOND / 2), second.sign(merchant, BOND / 2)))
+        .containsExactly("final", "net_debit_cap");
+    assertThat(submitBatch(shopper.sign(merchant, 1))).containsExactly("final");
+  }
+
+  @Test
+  void resubmissionInOneRoundCountsOnce() {
+    Submission large = first.sign(merchant, BOND * 6 / 10);
+
+    assertThat(submitBatch(large, large, first.signAfter(large, merchant, 1)))
+        .containsExactly("final", "final", "final");
+  }
+
+  @Test
+  void unfundedTransferDoesNotCount() {
+    assertThat(submitBatch(shopper.sign(merchant, BOND), shopper.sign(merchant, 1)))
+        .containsExactly("insufficient_funds", "final");
+  }
+
+  @Test
+  void refusedPaymentUsesNoLoan() {
+    simulation.getNetwork().partition(cluster.listReplicas(0), cluster.listReplicas(1));
+    ledger.runForBlocks(2);
+    assertThat(submitBatch(first.sign(merchant, BOND))).containsExactly("link_down");
+
+    simulation.getNetwork().heal();
+    ledger.runForBlocks(1);
+
+    assertThat(submitBatch(first.sign(merchant, BOND))).containsExactly("final");
+  }
+
+  @Test
+  void newLeaderKnowsTheLastLoan() {
+    assertThat(submitBatch(first.sign(merchant, BOND))).containsExactly("final");
+    Host leader = simulation.getHost(cluster.waitForLeader(0));
+    leader.crash();
+    ledger.runForBlocks(4);
+
+    assertThat(submitBatch(second.sign(merchant, BOND))).containsExactly("net_debit_cap");
+    simulation.runFor(Duration.ofMinutes(10));
+    assertThat(submitBatch(second.sign(merchant, BOND))).containsExactly("final");
+  }
+
+  private List<String> submitBatch(Submission... batch) {
+    return cluster.await(first.sendBatch(cluster.waitForLeader(0), List.of(batch))).stream()
+        .map(
+            outcome ->
+                outcome instanceof Outcome.Refused refused
+                    ? refused.reason().name()
+                    : outcome.getClass().getSimpleName())
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .toList();
+  }
+}
