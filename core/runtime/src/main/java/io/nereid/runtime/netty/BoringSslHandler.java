@@ -3,18 +3,21 @@ package io.nereid.runtime.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.internal.tcnative.Buffer;
 import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.Future;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The server's end of a TLS 1.3 connection. It calls BoringSSL without the {@code SSLEngine}
@@ -29,6 +32,8 @@ final class BoringSslHandler extends ChannelDuplexHandler {
 
   /** Holds what BoringSSL writes during a read. A longer handshake message passes in parts. */
   private static final int HANDSHAKE_BUFFER_BYTES = 1 << 10;
+
+  private static final int CLOSE_TIMEOUT_SECONDS = 3;
 
   private static final FastThreadLocal<Scratch> SCRATCH =
       new FastThreadLocal<>() {
@@ -170,20 +175,30 @@ final class BoringSslHandler extends ChannelDuplexHandler {
     context.flush();
   }
 
-  /** Does not wait for a full socket to drain, so the caller must await its last write first. */
+  /** Waits briefly for a full socket to take the alert, so await a long write before this. */
   @Override
   public void close(ChannelHandlerContext context, ChannelPromise promise) {
     encryptPending(context);
-    if (ssl != 0 && isEstablished) {
-      TcpOptions.cork(context.channel());
-      startOutput();
-      SSL.shutdownSSL(ssl);
-      SSL.clearError();
-      writeOutput(context);
-      context.flush();
+    if (ssl == 0 || !isEstablished) {
+      freeResources();
+      context.close(promise);
+      return;
     }
+    TcpOptions.cork(context.channel());
+    startOutput();
+    SSL.shutdownSSL(ssl);
+    SSL.clearError();
+    writeOutput(context);
     freeResources();
-    context.close(promise);
+    ChannelFuture flushed = context.writeAndFlush(Unpooled.EMPTY_BUFFER);
+    if (!flushed.isDone()) {
+      Future<?> timer =
+          context
+              .executor()
+              .schedule(() -> context.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      flushed.addListener(_ -> timer.cancel(false));
+    }
+    flushed.addListener(_ -> context.close(promise));
   }
 
   private void encryptPending(ChannelHandlerContext context) {
