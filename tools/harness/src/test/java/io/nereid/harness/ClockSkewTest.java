@@ -9,7 +9,9 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader whose clock is ahead. */
 class ClockSkewTest {
@@ -31,6 +33,20 @@ class ClockSkewTest {
 
     assertThat(alice.readView().zoneTime()).isBetween(alice.getTime() - 1_000, alice.getTime());
     assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-two-wrong-clocks-move-block-time.md",
+      withExceptions = AssertionError.class)
+  void twoClocksThatWereAnHourAheadDoNotMoveTheZonesTime() {
+    List<Host> skewed = cluster.listReplicas(0).subList(0, 2);
+    skewed.forEach(replica -> replica.setClockSkew(Duration.ofHours(1)));
+    simulation.runFor(Duration.ofSeconds(3));
+    skewed.forEach(replica -> replica.setClockSkew(Duration.ZERO));
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(alice.readView().zoneTime()).isLessThan(alice.getTime() + 30_000);
   }
 
   @Test
