@@ -185,8 +185,9 @@ paths:
       operationId: streamStates
       tags: [zone]
       description: >-
-        Stream the state chain, one StateRecord per line. Blank lines are keep-alives. The stream ends at a
-        leader change or when the token expires; resume it from the next sequence.
+        Stream the state chain, one StateRecord per line. A `pending` one that may be final also has
+        `"finality_unknown": true`. Blank lines are keep-alives. The stream ends when the token expires, and at a
+        replica also at a leader change; resume it from the next sequence.
       security: [{ readToken: [] }]
       parameters:
         - $ref: '#/components/parameters/address'

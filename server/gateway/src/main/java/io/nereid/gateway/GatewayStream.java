@@ -5,6 +5,7 @@ import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.SubscriptionTopics.Event;
+import io.nereid.peer.gateway.TunnelTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.CreditPage;
@@ -97,11 +98,15 @@ final class GatewayStream implements ChainStream.Source {
         zone::replicas,
         request,
         reply.continueWith(
-            part ->
-                reply.succeed(
-                    chain == ChainName.STATES
-                        ? BinaryRead.decode(StatePage.class, part.body()).states()
-                        : BinaryRead.decode(CreditPage.class, part.body()).credits())));
+            part -> {
+              if (Reply.Label.FINALITY_UNKNOWN.isIn(TunnelTopics.Field.toMap(part.headers()))) {
+                reply.addLabel(Reply.Label.FINALITY_UNKNOWN);
+              }
+              reply.succeed(
+                  chain == ChainName.STATES
+                      ? BinaryRead.decode(StatePage.class, part.body()).states()
+                      : BinaryRead.decode(CreditPage.class, part.body()).credits());
+            }));
   }
 
   /** A pushed credit is still in its binary form. */

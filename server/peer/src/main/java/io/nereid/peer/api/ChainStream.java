@@ -6,6 +6,8 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
@@ -63,6 +65,9 @@ public final class ChainStream {
       this.keepAliveInterval = keepAliveInterval;
     }
   }
+
+  /** A pending {@link StateRecord} with the mark that a page has in its header. */
+  record MarkedState(StateEvidence state, StateRecord.Status status, boolean finalityUnknown) {}
 
   private final Context context;
   private final HttpExchange exchange;
@@ -187,12 +192,19 @@ public final class ChainStream {
         nextSequence,
         limit,
         new Reply<>() {
+          private boolean isFinalityUnknown;
+
+          @Override
+          public void addLabel(Label label) {
+            isFinalityUnknown |= label == Label.FINALITY_UNKNOWN;
+          }
+
           @Override
           public void succeed(List<?> records) {
             if (records.isEmpty()) {
               retryLater();
             } else {
-              writeRecords(records, releaseBudget);
+              writeRecords(isFinalityUnknown ? markPendingStates(records) : records, releaseBudget);
             }
           }
 
@@ -211,6 +223,16 @@ public final class ChainStream {
             context.loop.schedule(Duration.ofMillis(delayMillis), ChainStream.this::resume);
           }
         });
+  }
+
+  private static List<?> markPendingStates(List<?> records) {
+    return records.stream()
+        .map(
+            record ->
+                record instanceof StateRecord state && state.status() == StateRecord.Status.PENDING
+                    ? new MarkedState(state.state(), state.status(), true)
+                    : record)
+        .toList();
   }
 
   private void writeRecords(List<?> records, Runnable onEncoded) {

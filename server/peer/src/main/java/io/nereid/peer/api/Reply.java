@@ -24,9 +24,13 @@ public interface Reply<T> {
     public void addTo(Map<String, String> headers) {
       headers.put(headerName, headerValue);
     }
+
+    public boolean isIn(Map<String, String> headers) {
+      return headerValue.equals(headers.get(headerName));
+    }
   }
 
-  /** Qualifies the value that follows. Streams and batches have no labels. */
+  /** Qualifies the value that follows. A batch has its label in advance. */
   default void addLabel(Label label) {}
 
   void succeed(T value);

@@ -8,14 +8,15 @@ import io.nereid.protocol.codec.Encoder;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The streamed response to a batch of submissions. Outcomes of one loop task share one chunk. */
 final class BatchResponse {
 
-  private static final Map<String, String> HEADERS =
-      Map.of("content-type", BatchFormat.CONTENT_TYPE);
+  private static final Map<String, String> HEADERS = createHeaders();
 
   private final EventLoop loop;
   private final HttpExchange exchange;
@@ -44,6 +45,13 @@ final class BatchResponse {
         succeed(new Outcome.Failed(error));
       }
     };
+  }
+
+  /** The headers precede the outcomes, so they mark any pending one. */
+  private static Map<String, String> createHeaders() {
+    Map<String, String> headers = new TreeMap<>(Map.of("content-type", BatchFormat.CONTENT_TYPE));
+    Reply.Label.FINALITY_UNKNOWN.addTo(headers);
+    return Collections.unmodifiableMap(headers);
   }
 
   private void flush() {
