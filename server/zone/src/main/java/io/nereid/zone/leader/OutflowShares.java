@@ -55,7 +55,7 @@ final class OutflowShares {
   private final Supplier<Int128> netDebitCap;
 
   /** The requests that the applied state does not show yet, and that may become debits. */
-  private final Map<Request, Verdict> proposals = new IdentityHashMap<>();
+  private final IdentityHashMap<Request, Verdict> proposals = new IdentityHashMap<>();
 
   /** Their amounts by sender. */
   private final Map<Hash, Int128> proposedAmounts = new HashMap<>();
