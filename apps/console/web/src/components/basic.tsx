@@ -95,7 +95,8 @@ export function ActionButton({
     <button
       class={isPrimary ? 'primary' : undefined}
       aria-disabled={isDisabled || action.isRunning}
-      onClick={() => isDisabled || action.start()}
+      // The page can move between the clicks of a double click, so the second may hit another button.
+      onClick={(event) => isDisabled || event.detail > 1 || action.start()}
     >
       {children}
     </button>

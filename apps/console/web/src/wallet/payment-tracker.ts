@@ -48,6 +48,10 @@ export class PaymentTracker {
   ): Promise<PaymentResult | undefined> {
     const id = getPaymentId(terms);
     const previous = this.#payments.get(id);
+    if (previous && isUnresolved(previous) && previous.amount !== terms.amount)
+      throw new Error(
+        'Another amount with this reference has no outcome yet. Wait for it, or choose another reference.',
+      );
     if (previous?.cancel) return undefined;
     for (const [otherId, payment] of this.#payments)
       if (!isUnresolved(payment)) this.#payments.delete(otherId);
@@ -80,10 +84,12 @@ export class PaymentTracker {
   async #pollPayment(payment: TrackedPayment): Promise<void> {
     const outcome = await this.wallet.getPayment(payment, { timeoutMillis: POLL_TIMEOUT_MILLIS });
     if (this.#payments.get(getPaymentId(payment)) !== payment || outcome.status === 'unknown') return;
-    // It is this user's own payment that has resolved, not a repeat of it.
-    this.#update({
-      ...payment,
-      outcome: 'duplicate' in outcome ? { ...outcome, duplicate: false } : outcome,
-    });
+    if (!('duplicate' in outcome)) {
+      this.#update({ ...payment, outcome });
+      return;
+    }
+    // The payment that has resolved is this user's own, unless the reference was paid with another amount.
+    const { amount } = outcome;
+    this.#update({ ...payment, amount, outcome: { ...outcome, duplicate: amount !== payment.amount } });
   }
 }

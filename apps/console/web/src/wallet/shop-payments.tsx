@@ -69,8 +69,6 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
   );
   return (
     <Card title="Payments to the shop" aside={searchField}>
-      <PaymentNotices payments={shop.listPayments()} currency={currency} />
-      <ErrorNotice error={rows.error} />
       {rows.value && (
         <Table
           columns={columns}
@@ -79,6 +77,9 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
           isStackable
         />
       )}
+      {/* Below the table, so that they move no Refund button under the pointer. */}
+      <PaymentNotices payments={shop.listPayments()} currency={currency} />
+      <ErrorNotice error={rows.error} />
     </Card>
   );
 }

@@ -46,6 +46,23 @@ async function enterPayment(recipient: string, amount: string, reference = ''): 
   await page.getByLabel('Reference').fill(reference);
 }
 
+/** Lets the next transfer reach its zone, and then fails its answer and every later request. */
+async function startOutageAtSubmission(): Promise<{ submission: Promise<void> }> {
+  let isOutage = false;
+  let reportSubmission!: () => void;
+  const submission = new Promise<void>((resolve) => (reportSubmission = resolve));
+  await page.route(API_PATTERN, async (route) => {
+    if (!isOutage && !route.request().url().includes('/v1/transfers')) return route.continue();
+    if (!isOutage) {
+      isOutage = true;
+      await route.fetch();
+      reportSubmission();
+    }
+    return route.abort();
+  });
+  return { submission };
+}
+
 /** Rasterizes the QR code's path, and decodes it with an independent library. */
 async function scanQrCode(): Promise<string | undefined> {
   const { size, pixels } = await page.getByRole('img', { name: 'QR code' }).evaluate((svg: SVGSVGElement) => {
@@ -210,18 +227,7 @@ test('a double click pays once, and keeps the focus', async () => {
 
 test('a payment without an answer stays visible across a reload, and entering it again pays once', async () => {
   const recipient = await runWallet('address');
-  let isOutage = false;
-  let reportSubmission!: () => void;
-  const submission = new Promise<void>((resolve) => (reportSubmission = resolve));
-  await page.route(API_PATTERN, async (route) => {
-    if (!isOutage && !route.request().url().includes('/v1/transfers')) return route.continue();
-    if (!isOutage) {
-      isOutage = true;
-      await route.fetch();
-      reportSubmission();
-    }
-    return route.abort();
-  });
+  const { submission } = await startOutageAtSubmission();
   await enterPayment(recipient, '4.00');
   await clickButton('Pay');
   await submission;
@@ -397,4 +403,53 @@ test('a sealed zone is named to the shopper and to the shop, which can start aga
   await saveScreenshot('a shop in a sealed zone');
   await clickButton('Start again in an open zone');
   await waitForText('Zone 0', 'The shop');
+});
+
+test('a double click on Refund returns only the payment that was under the pointer', async () => {
+  const payments = page.getByRole('region', { name: 'Payments to the shop' });
+  for (const amount of ['1.00', '2.00', '3.00', '4.00']) {
+    await page.getByLabel('Amount').fill(amount);
+    await clickButton('Create invoice');
+    await waitForText(`${amount} USD`, 'Invoice');
+    await waitForText('Awaiting payment');
+    await clickButton('Pay with your wallet');
+    await payments.getByRole('row', { name: `${amount} USD` }).waitFor();
+  }
+  const getRefundButton = (amount: string) =>
+    payments.getByRole('row', { name: `${amount} USD` }).getByRole('button', { name: 'Refund' });
+  const getOffset = async () =>
+    ((await getRefundButton('1.00').boundingBox())?.y ?? NaN) - ((await payments.boundingBox())?.y ?? NaN);
+
+  const offset = await getOffset();
+  await getRefundButton('1.00').click();
+  await waitForText('Paid 1.00 USD.', 'Payments to the shop');
+  assert.ok(Math.abs((await getOffset()) - offset) < 1, 'the notice has moved the rows');
+  // A new payment can still move another row under the second click.
+  await getRefundButton('3.00').hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await getRefundButton('2.00').click();
+  await waitForText('Paid 2.00 USD.', 'Payments to the shop');
+  assert.equal(await payments.getByText('Paid 3.00 USD.').count(), 0);
+  await waitForText('7.00 USD', 'The shop');
+});
+
+test('a notice names the amount that moved, whatever is typed later with its reference', async () => {
+  await cluster.runCli('wallet', 'create', '-w', 'landlord', '--zone', '0');
+  const recipient = (await cluster.runCli('wallet', 'address', '-w', 'landlord')).trim();
+  await cluster.runCli('wallet', 'deposit', '-w', 'landlord', '50');
+  await openPage('Wallet');
+  const { submission } = await startOutageAtSubmission();
+  await enterPayment(recipient, '40.00', 'rent');
+  await clickButton('Pay');
+  await submission;
+  await clickButton('Cancel');
+  await waitForText('No answer yet about 40.00 USD.');
+
+  await enterPayment(recipient, '4.00', 'rent');
+  await clickButton('Pay');
+  await waitForText(/Another amount with this reference|Paying 4\.00 USD/);
+  assert.equal(await page.getByText('Paying 4.00 USD').count(), 0);
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+  await waitForText('Paid 40.00 USD.');
 });
