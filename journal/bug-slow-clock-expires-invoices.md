@@ -6,8 +6,9 @@
 
 **Cause.** The expiry came from the local clock. So did a queued payment's due time and a key's day.
 
-**Fix.** All three use the network's time, which `ZoneMonitor` samples.
+**Fix.** All three use the median of the zone's time, one node's and the machine's. The first fix used `Connection.readTime` alone, until a model-run
+tester showed that one gateway's wrong clock moves that. The zone's time alone would lag while the zone is idle and the ledger is down.
 
 **Test.** `MerchantFaultsIT.invoiceExpiresByTheNetworksClock`.
 
-**Cost.** Without any node, the server's first request waits up to 3 s, and the local clock is used.
+**Cost.** Without its zone, a server's first request waits up to 5 s, and uses one node's clock or its own.

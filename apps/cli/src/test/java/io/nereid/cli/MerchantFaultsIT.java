@@ -291,6 +291,24 @@ class MerchantFaultsIT {
   }
 
   @Test
+  void onlyTheZonesClockDeletesEvents() throws IOException {
+    createShop(false);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.pay(alice, 1, "order");
+    waitUntil(() -> shop.get("/v1/status").get("webhook_cursor").asLong(), cursor -> cursor > 0);
+    server.close();
+    // By this machine's clock, the event is now too old.
+    shop.eventRetention = Duration.ZERO;
+
+    waitUntil(
+        shop.startServer(createIsolatedWallet(), shop.database)::isLeader, isLeader -> isLeader);
+    long heartbeat = Lease.readState(shop.database).heartbeat();
+    waitUntil(() -> Lease.readState(shop.database).heartbeat(), later -> later > heartbeat + 20);
+
+    assertThat(listEventsAfter("0")).hasSize(1);
+  }
+
+  @Test
   void healthCheckFailsWhileCreditsAreNotRecorded() throws IOException {
     createShop(false);
     shop.startServer(shop.wallet, shop.database);

@@ -7,6 +7,7 @@ import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,10 +34,11 @@ record CreditRecorder(
       }
       events.add(Event.ofCredit(match.type(), payment, match.invoice(), refund));
     }
+    Instant now = zone.getNetworkTime();
     lease.runFenced(
         sql -> {
-          new OutgoingPayments(sql).insertPayments(refunds, null, zone.getNetworkTime());
-          new Events(sql).appendEvents(events);
+          new OutgoingPayments(sql).insertPayments(refunds, null, now);
+          new Events(sql).appendEvents(events, now);
           new Events(sql)
               .saveCreditCursor(
                   matches.getFirst().payment().sequence() - 1,

@@ -33,14 +33,14 @@ record InvoiceExpiry(Lease lease, ZoneMonitor zone, Signal eventSignal) {
     }
   }
 
-  private static int expireBatch(Sql sql, ChannelView view) {
+  private int expireBatch(Sql sql, ChannelView view) {
     Events events = new Events(sql);
     if (events.readCursors().creditCursor() < view.creditSequence()) {
       return 0;
     }
     List<StoredInvoice> expired =
         new Invoices(sql).expireInvoices(view.zoneTime() - GRACE_MILLIS, BATCH_SIZE);
-    events.appendEvents(expired.stream().map(Event::ofExpiry).toList());
+    events.appendEvents(expired.stream().map(Event::ofExpiry).toList(), zone.getNetworkTime());
     return expired.size();
   }
 }

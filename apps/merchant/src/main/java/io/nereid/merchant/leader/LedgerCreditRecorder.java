@@ -52,7 +52,8 @@ record LedgerCreditRecorder(
                 credits.stream()
                     .filter(credit -> !reportedIds.contains(credit.id()))
                     .map(Event::ofLedgerCredit)
-                    .toList());
+                    .toList(),
+                zone.getNetworkTime());
             events.saveLedgerCursor(blocks.getLast().head().getHeight());
           });
       eventSignal.notifyWaiter();

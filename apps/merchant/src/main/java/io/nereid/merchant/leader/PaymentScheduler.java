@@ -10,6 +10,7 @@ import io.nereid.merchant.store.Payout;
 import io.nereid.merchant.store.Payouts;
 import io.nereid.merchant.store.Sql;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,6 @@ final class PaymentScheduler {
                     new OutgoingPayments(sql).listPayments(OutgoingPayment.Kind.PAYOUT, id)));
           }
         });
-    new Events(sql).appendEvents(events);
+    new Events(sql).appendEvents(events, Instant.ofEpochMilli(now));
   }
 }

@@ -9,6 +9,7 @@ import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.time.Instant;
@@ -90,7 +91,9 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
   }
 
   private void pruneEvents() throws InterruptedException {
-    long cutoff = System.currentTimeMillis() - config.eventRetention().toMillis();
+    // A deletion is final, so only the zone's own clock may cause one.
+    ChannelView view = zone.findLatestView();
+    long cutoff = view == null ? 0 : view.zoneTime() - config.eventRetention().toMillis();
     int deletedCount =
         lease.callFenced(
             sql -> {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,13 +121,22 @@ public final class ZoneMonitor {
   }
 
   /**
-   * Returns the network's time, or this machine's until a node answers. It waits for the first
-   * read.
+   * Returns the median of the zone's time, one node's and this machine's, so that no single clock
+   * moves it. Until the zone answers it is the node's, or this machine's. It waits for the first
+   * reads.
    */
   public Instant getNetworkTime() {
     firstClockRead.join();
+    firstViewRead.join();
     ClockSample latest = clock;
-    return latest.time.plusNanos(System.nanoTime() - latest.nanoTime);
+    Instant nodeTime = latest.time.plusNanos(System.nanoTime() - latest.nanoTime);
+    return sample == null
+        ? nodeTime
+        : computeMedian(Instant.ofEpochMilli(estimateTime()), nodeTime, Instant.now());
+  }
+
+  private static Instant computeMedian(Instant first, Instant second, Instant third) {
+    return Stream.of(first, second, third).sorted().toList().get(1);
   }
 
   @Nullable ChannelView findLatestView() {

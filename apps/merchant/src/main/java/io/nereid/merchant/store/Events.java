@@ -39,7 +39,7 @@ public record Events(Sql sql) {
   }
 
   /** Call it in the transaction that makes the changes that {@code events} report. */
-  public void appendEvents(List<Event> events) {
+  public void appendEvents(List<Event> events, Instant now) {
     if (events.isEmpty()) {
       return;
     }
@@ -55,11 +55,11 @@ public record Events(Sql sql) {
         (events.size() >= MIN_PARALLEL_EVENTS ? indices.parallel() : indices)
             .mapToObj(index -> encodeEvent(first + index, events.get(index)))
             .toList();
-    long now = System.currentTimeMillis();
+
     sql.updateRows(
         "INSERT INTO events VALUES :rows",
         rows,
-        row -> new Object[] {row.sequence, now, row.id, row.json});
+        row -> new Object[] {row.sequence, now.toEpochMilli(), row.id, row.json});
   }
 
   public List<Stored> listEventsAfter(long sequence, int limit) {
