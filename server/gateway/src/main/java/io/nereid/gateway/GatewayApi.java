@@ -232,9 +232,10 @@ final class GatewayApi {
     long from = PageQuery.parsePositive(request, "from", 1, Long.MAX_VALUE / 2);
     Backends.Zone zone = backends.getZone(channel.zone());
     ReadAuthorization token = ReadAuthorization.fromHeader(request.headers().get("authorization"));
-    token.requireScope(networkId, channel, loop.currentTimeMillis());
+    token.requireChannel(networkId, channel); // The leader checks the rest, by its group's time.
     ChainStream.reserveSlot(exchange);
-    new GatewayStream(streams, exchange, front, zone, chain, from, token).start(loop);
+    new GatewayStream(streams, exchange, front, zone, chain, from, token, loop.currentTimeMillis())
+        .start(loop);
   }
 
   private void forward(HttpExchange exchange, Supplier<Backend> selector) {

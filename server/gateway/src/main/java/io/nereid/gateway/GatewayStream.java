@@ -20,6 +20,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,12 +42,21 @@ final class GatewayStream implements ChainStream.Source {
       Backends.Zone zone,
       ChainName chain,
       long from,
-      ReadAuthorization token) {
+      ReadAuthorization token,
+      long now) {
     this.front = front;
     this.zone = zone;
     this.chain = chain;
     this.token = token;
-    this.stream = new ChainStream(context, exchange, from, token, this);
+    this.stream =
+        new ChainStream(context, exchange, from, token, computeLifetime(token, now), this);
+  }
+
+  /** If this gateway's clock rejects the token, it may be wrong, so the leader ends the stream. */
+  private static Duration computeLifetime(ReadAuthorization token, long now) {
+    long maxMillis = ReadAuthorization.MAX_LIFETIME_MILLIS;
+    long expiry = token.computeExpiry();
+    return Duration.ofMillis(expiry > now ? Math.min(expiry - now, maxMillis) : maxMillis);
   }
 
   void start(EventLoop loop) {

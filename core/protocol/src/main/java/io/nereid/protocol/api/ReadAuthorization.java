@@ -52,13 +52,17 @@ public record ReadAuthorization(
         : new Revocation.Terms(request.networkId, request.channel, delegation.terms().delegate());
   }
 
-  /** Checks everything but the signatures, at the server's time {@code now}. */
-  public void requireScope(Hash networkId, Address channel, long now) {
+  public void requireChannel(Hash networkId, Address channel) {
     if (!request.networkId.equals(networkId) || !request.channel.equals(channel)) {
       throw new ApiException(
           ErrorCode.UNAUTHORIZED,
           "the token is for channel " + request.channel + " of network " + request.networkId);
     }
+  }
+
+  /** Checks everything but the signatures, at the server's time {@code now}. */
+  public void requireScope(Hash networkId, Address channel, long now) {
+    requireChannel(networkId, channel);
     if (request.expiresAt < now || request.expiresAt - now > MAX_LIFETIME_MILLIS) {
       String message =
           "the token's expires_at is "

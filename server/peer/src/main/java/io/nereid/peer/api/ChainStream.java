@@ -72,6 +72,7 @@ public final class ChainStream {
   private final Context context;
   private final HttpExchange exchange;
   private final long expiresAt;
+  private final long deadlineNanos;
   private final Source source;
   private final StreamBudget budget;
   private final PushedRecords pushedRecords;
@@ -83,12 +84,19 @@ public final class ChainStream {
   private boolean isBusy;
   private boolean isClosed;
 
+  /** The stream ends after {@code lifetime}, which this node's wall clock may not know. */
   public ChainStream(
-      Context context, HttpExchange exchange, long from, ReadAuthorization token, Source source) {
+      Context context,
+      HttpExchange exchange,
+      long from,
+      ReadAuthorization token,
+      Duration lifetime,
+      Source source) {
     this.context = context;
     this.exchange = exchange;
     this.nextSequence = from;
     this.expiresAt = token.computeExpiry();
+    this.deadlineNanos = context.loop.nanoTime() + lifetime.toNanos();
     this.source = source;
     this.budget =
         context.budgets.computeIfAbsent(
@@ -145,17 +153,17 @@ public final class ChainStream {
   }
 
   private boolean checkOpen() {
-    if (!exchange.isOpen() || context.loop.currentTimeMillis() >= expiresAt) {
+    if (!exchange.isOpen() || context.loop.nanoTime() - deadlineNanos >= 0) {
       close(ApiError.of(ErrorCode.UNAUTHORIZED, "the token expired at " + expiresAt));
     }
     return !isClosed;
   }
 
   private void scheduleKeepAlive() {
-    long remainingMillis = expiresAt - context.loop.currentTimeMillis();
+    long remainingNanos = deadlineNanos - context.loop.nanoTime();
     timer =
         context.loop.schedule(
-            Duration.ofMillis(Math.clamp(remainingMillis, 1, context.keepAliveInterval.toMillis())),
+            Duration.ofNanos(Math.clamp(remainingNanos, 1, context.keepAliveInterval.toNanos())),
             () -> {
               if (checkOpen()) {
                 // A retry delay above its minimum shows that a page cannot be read.

@@ -6,11 +6,17 @@ import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
+import java.util.OptionalLong;
 
 /** A server's source of channel history. Every read must complete its reply. */
 public interface ChannelHistory {
   /** Throws an {@link ApiException} unless this server can answer for {@code channel} now. */
   void requireServing(Address channel);
+
+  /** Returns the time by which tokens expire, if this node knows better than its own clock. */
+  default OptionalLong findTimeMillis() {
+    return OptionalLong.empty();
+  }
 
   /** Returns the source for a reader who accepts stale data. It labels what may be stale. */
   default ChannelHistory allowStaleReads() {

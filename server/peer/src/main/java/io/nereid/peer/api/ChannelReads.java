@@ -160,7 +160,8 @@ public final class ChannelReads {
 
   private void requireScope(ReadAuthorization token, Address channel) {
     history.requireServing(channel);
-    token.requireScope(networkId, channel, loop.currentTimeMillis());
+    token.requireScope(
+        networkId, channel, history.findTimeMillis().orElseGet(loop::currentTimeMillis));
   }
 
   /** Holds a share of {@link #MAX_OPEN_COST} until it is sent. */

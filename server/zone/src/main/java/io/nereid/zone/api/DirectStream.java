@@ -12,6 +12,7 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.zone.leader.ChannelWatchers;
 import io.nereid.zone.leader.Leader;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,8 @@ final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher 
     this.channel = token.request().channel();
     this.chain = chain;
     this.token = token;
-    this.stream = new ChainStream(context, exchange, from, token, this);
+    Duration lifetime = Duration.ofMillis(token.computeExpiry() - leader.getTimeMillis());
+    this.stream = new ChainStream(context, exchange, from, token, lifetime, this);
   }
 
   void start() {

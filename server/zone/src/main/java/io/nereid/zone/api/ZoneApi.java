@@ -40,6 +40,7 @@ import io.nereid.zone.replica.Replica;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -205,6 +206,12 @@ public final class ZoneApi implements ChannelHistory {
               + context.getZone());
     }
     requireLeader();
+  }
+
+  @Override
+  public OptionalLong findTimeMillis() {
+    Leader leader = findLeader();
+    return leader == null ? OptionalLong.empty() : OptionalLong.of(leader.getTimeMillis());
   }
 
   @Override

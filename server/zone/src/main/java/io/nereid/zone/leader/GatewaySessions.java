@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class GatewaySessions {
 
   private final ZoneContext context;
   private final EventLoop loop;
+  private final LongSupplier groupClock;
   private final Network network;
   private final ZoneState state;
   private final ChannelWatchers watchers;
@@ -67,11 +69,13 @@ final class GatewaySessions {
   GatewaySessions(
       ZoneContext context,
       EventLoop loop,
+      LongSupplier groupClock,
       ZoneState state,
       ChannelWatchers watchers,
       ZoneReads reads) {
     this.context = context;
     this.loop = loop;
+    this.groupClock = groupClock;
     this.network = context.env().network();
     this.state = state;
     this.watchers = watchers;
@@ -129,11 +133,11 @@ final class GatewaySessions {
     }
   }
 
-  /** Also drops the expired subscriptions of a stopped gateway that sent no heartbeats. */
+  /** Also ends the expired subscriptions that a gateway has kept. */
   private void onConfirmed() {
     isConfirming = false;
     confirmedTick = tickCount;
-    long now = loop.currentTimeMillis();
+    long now = groupClock.getAsLong();
     for (Session session : sessions.values()) {
       session.subscribers.values().stream()
           .filter(subscriber -> subscriber.expiresAt < now)
@@ -280,7 +284,7 @@ final class GatewaySessions {
     boolean checkScope() {
       try {
         Address own = new Address(context.getZone(), channel.key());
-        subscription.token().requireScope(networkId, own, loop.currentTimeMillis());
+        subscription.token().requireScope(networkId, own, groupClock.getAsLong());
         return true;
       } catch (ApiException e) {
         end(e.getError());

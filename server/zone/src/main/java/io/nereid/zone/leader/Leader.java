@@ -20,6 +20,7 @@ import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class Leader {
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final ZoneStateMachine machine;
+  private final LongSupplier groupClock;
   private final OpenReplies replies = new OpenReplies();
   private final RecentOutcomes recent;
   private final ChannelWatchers watchers = new ChannelWatchers();
@@ -75,7 +77,8 @@ public final class Leader {
     ZoneState state = machine.getState();
     loop = new ScopedLoop(context.env().loop());
     recent = new RecentOutcomes(loop.getRandom().nextLong());
-    ZoneClock clock = new ZoneClock(loop, group.getLog()::getTimeMillis, state.getHead().time());
+    groupClock = group.getLog()::getTimeMillis;
+    ZoneClock clock = new ZoneClock(loop, groupClock, state.getHead().time());
     ledger = new LedgerFollower(context, loop, machine, this::wakeSequencer);
     books = new BooksPublisher(context, state);
     releases =
@@ -128,7 +131,7 @@ public final class Leader {
             new PendingDebits(context, loop, links, recent),
             revoked,
             replies);
-    gateways = new GatewaySessions(context, loop, state, watchers, reads);
+    gateways = new GatewaySessions(context, loop, groupClock, state, watchers, reads);
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
     unreleased.forEach(releases::append);
@@ -156,6 +159,11 @@ public final class Leader {
   /** Replies once a released block holds {@code revocation}. */
   public void revokeDelegate(Revocation revocation, Reply<Revocation> reply) {
     revocations.enqueue(revocation, replies.track(reply));
+  }
+
+  /** Returns the median of the replicas' clocks, which one wrong clock does not move. */
+  public long getTimeMillis() {
+    return groupClock.getAsLong();
   }
 
   public ZoneReads getReads() {

@@ -1,0 +1,41 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One wrong clock changes neither which tokens are valid nor when they expire. */
+class TokenClockTest extends GatewayFixture {
+  @ParameterizedTest
+  @CsvSource({"true, 60", "true, -60", "false, 60", "false, -60"})
+  void streamLastsAsLongAsItsToken(boolean isLeaderSkewed, int skewMinutes) {
+    NodeId leader = cluster.waitForLeader(1);
+    simulation
+        .getHost(isLeaderSkewed ? leader : GATEWAY)
+        .setClockSkew(Duration.ofMinutes(skewMinutes));
+    HttpRequest read = merchant.createRead("/credits/stream", Map.of(), merchant.key, null);
+    CreditStream direct = new CreditStream();
+    cluster
+        .getClientHost()
+        .getHttpClient()
+        .send(cluster.getTopology().getNode(leader).url(), read, Duration.ofMinutes(5), direct);
+    CreditStream relayed = requestStreams(GATEWAY, read, 1).getFirst();
+
+    simulation.runFor(Duration.ofSeconds(55));
+    payInOneBatch(merchant, 1);
+    assertThat(merchant.readAt(GATEWAY, "", Map.of()).status()).isEqualTo(200);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(direct.listAmounts()).containsExactly(1L);
+    assertThat(relayed.listAmounts()).containsExactly(1L);
+
+    simulation.runFor(Duration.ofSeconds(11));
+    assertThat(direct.hasEnded).isTrue();
+    assertThat(relayed.hasEnded).isTrue();
+    assertThat(cluster.fetch(GATEWAY, read).status()).isEqualTo(401);
+  }
+}
