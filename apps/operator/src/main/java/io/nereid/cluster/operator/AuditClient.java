@@ -17,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Fetches audit proofs from any watchtower. The caller verifies them. Owned by the event loop. */
 public final class AuditClient {
+  /** A channel takes up to 190 bytes, and payments open up to 1,500,000 by default. */
+  private static final int MAX_TITLE_LIST_BYTES = 512 << 20;
+
   private static final Duration TOKEN_LIFETIME = Duration.ofMinutes(2);
 
   private final NetworkClient network;
@@ -86,7 +89,7 @@ public final class AuditClient {
     return network
         .getZone(zone)
         .getReplicas()
-        .fetch(request, body -> Json.decode(body, TitleList.class), timeout);
+        .fetch(request, MAX_TITLE_LIST_BYTES, body -> Json.decode(body, TitleList.class), timeout);
   }
 
   private CompletableFuture<AuditProof> fetchProof(Map<String, String> query, Duration timeout) {

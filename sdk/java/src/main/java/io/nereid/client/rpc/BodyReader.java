@@ -14,11 +14,15 @@ interface BodyReader<T> {
 
   /** Returns a reader that passes the whole body to {@code decoder}. */
   static <T> BodyReader<T> buffer(Function<byte[], T> decoder) {
+    return buffer(MAX_BUFFERED_BYTES, decoder);
+  }
+
+  static <T> BodyReader<T> buffer(int maxBytes, Function<byte[], T> decoder) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     return new BodyReader<>() {
       @Override
       public void accept(byte[] data) {
-        Ranges.require("response size", (long) body.size() + data.length, 0, MAX_BUFFERED_BYTES);
+        Ranges.require("response size", (long) body.size() + data.length, 0, maxBytes);
         body.writeBytes(data);
       }
 

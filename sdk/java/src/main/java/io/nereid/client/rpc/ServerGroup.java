@@ -40,7 +40,14 @@ public record ServerGroup(EventLoop loop, HttpClient http, ServerSelector select
   /** Passes the body of the first successful response to {@code decoder}. */
   public <T> CompletableFuture<T> fetch(
       HttpRequest request, Function<byte[], T> decoder, Duration timeout) {
-    return new RetryingCall<>(this, request, unused -> BodyReader.buffer(decoder)).start(timeout);
+    return fetch(request, BodyReader.MAX_BUFFERED_BYTES, decoder, timeout);
+  }
+
+  /** Like the other {@code fetch}, for a body of up to {@code maxBytes}. */
+  public <T> CompletableFuture<T> fetch(
+      HttpRequest request, int maxBytes, Function<byte[], T> decoder, Duration timeout) {
+    return new RetryingCall<>(this, request, unused -> BodyReader.buffer(maxBytes, decoder))
+        .start(timeout);
   }
 
   static HttpRequest createPost(String path, String contentType, byte[] body) {
