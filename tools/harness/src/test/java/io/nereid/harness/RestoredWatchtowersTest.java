@@ -3,6 +3,7 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpResponse;
@@ -75,6 +76,39 @@ class RestoredWatchtowersTest extends ZoneFixture {
     replicas.forEach(Host::start);
 
     assertZoneIsWhole(800);
+  }
+
+  @Test
+  void journalsHoldTheUnreleasedBlocksBelowAKeyChangesCut() {
+    pay(alice, bob, 300);
+    network.dropMessages(message -> message.decode(ReleaseTopics.ACKNOWLEDGEMENTS).isPresent());
+    ledger.runForBlocks(2);
+    rebuildZone();
+    network.heal();
+    simulation.runFor(Duration.ofSeconds(2));
+    pay(alice, bob, 400);
+
+    restoreBackups(backups);
+
+    assertZoneIsWhole(700);
+  }
+
+  @Test
+  void nextLeaderJournalsTheBlocksThatAStalledDiskLost() {
+    Host leader = waitForLeader(0);
+    leader.getDrive().setLatency(Duration.ofSeconds(60));
+    for (int count = 0; count < 300; count++) {
+      pay(alice, bob, 1);
+    }
+    assertThat(waitForLeader(0)).isEqualTo(leader);
+    leader.losePower();
+    leader.getDrive().setLatency(SimulatedDrive.DEFAULT_LATENCY);
+    leader.start();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    restoreBackups(backups);
+
+    assertZoneIsWhole(300);
   }
 
   @Test

@@ -41,7 +41,6 @@ public final class BlockReleaser {
   private static final int MAX_RETRANSMIT_TICKS = 20;
   private static final int RECOVERY_RETRY_TICKS = 10;
   private static final long WINDOW_BYTES = 8 << 20;
-  private static final int MAX_UNJOURNALED_BLOCKS = 256;
 
   /** {@code startOffset} counts the bytes of the blocks appended before this one. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
@@ -179,7 +178,7 @@ public final class BlockReleaser {
    * successor's.
    */
   public long getDiscardableHeight() {
-    return Math.max(journaledHeight, releasedHeight - MAX_UNJOURNALED_BLOCKS);
+    return journaledHeight;
   }
 
   /** Drops the unreleased blocks. No callback runs afterwards. */
@@ -287,7 +286,7 @@ public final class BlockReleaser {
       if (journal == null) {
         journaledHeight = height;
       } else {
-        journal.append(payload, () -> journaledHeight = height);
+        journal.append(payload, () -> journaledHeight = Math.max(journaledHeight, height));
       }
     }
     targets.forEach(this::sendBlocks);

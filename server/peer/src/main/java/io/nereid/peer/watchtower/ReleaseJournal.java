@@ -32,9 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest blocks that a group replica released while it led. Watchtowers that were all restored
- * from backups fetch the blocks since then from the journals of the three replicas. Owned by the
- * event loop.
+ * The newest blocks that a group replica released or rebuilt from while it led. Watchtowers that
+ * were all restored from backups fetch the blocks since then from the journals of the three
+ * replicas. Owned by the event loop.
  */
 public final class ReleaseJournal {
   private static final Logger LOG = LoggerFactory.getLogger(ReleaseJournal.class);
@@ -43,6 +43,9 @@ public final class ReleaseJournal {
   private static final long RETAINED_BYTES = 1L << 30;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int BATCH_BYTES = 1 << 20;
+
+  /** Bounds the memory of the blocks that the replicas retain until the journal has synced them. */
+  private static final long MAX_AWAITED_BYTES = 16 << 20;
 
   /** The blocks that are released within this time share a sync. */
   private static final Duration FLUSH_DELAY = Duration.ofMillis(50);
@@ -96,10 +99,13 @@ public final class ReleaseJournal {
   }
 
   /**
-   * Runs {@code onDurable} once the block is synced. A disk that falls far behind costs the journal
-   * blocks, without that call, and never delays a payment.
+   * Runs {@code onDiscardable} once the block is synced. A disk that falls far behind never delays
+   * a payment: the callback then runs early, and finally the block is skipped.
    */
-  void append(byte[] payload, Runnable onDurable) {
+  void append(byte[] payload, Runnable onDiscardable) {
+    if (log.getUnsyncedBytes() >= MAX_AWAITED_BYTES) {
+      onDiscardable.run();
+    }
     if (log.getUnsyncedBytes() >= MAX_UNSYNCED_BYTES) {
       return;
     }
@@ -107,7 +113,13 @@ public final class ReleaseJournal {
     if (flushCallbacks.isEmpty()) {
       environment.loop().schedule(FLUSH_DELAY, this::startFlush);
     }
-    flushCallbacks.add(onDurable);
+    flushCallbacks.add(onDiscardable);
+  }
+
+  /** Runs {@code onDurable} once {@code payloads} are synced. The caller bounds their size. */
+  void appendAndSync(List<byte[]> payloads, Runnable onDurable) {
+    payloads.forEach(log::append);
+    log.flush(onDurable);
   }
 
   private void startFlush() {

@@ -93,6 +93,19 @@ public final class WatchtowerClient {
     return releaser;
   }
 
+  /** Adds released {@code blocks} to the journal, and runs {@code onDurable} once it is synced. */
+  public void journalBlocks(List<SignedBlock> blocks, Runnable onDurable) {
+    if (journal == null || blocks.isEmpty()) {
+      environment.loop().execute(onDurable);
+    } else {
+      environment
+          .loop()
+          .compute(
+              () -> blocks.stream().map(BlockReleaser::encodeBlock).toList(),
+              payloads -> journal.appendAndSync(payloads, onDurable));
+    }
+  }
+
   /** Reads a state chain as of {@code head} or later. A short page counts as no answer. */
   public void queryStates(
       PageQuery query,

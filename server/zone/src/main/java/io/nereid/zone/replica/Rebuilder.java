@@ -28,6 +28,12 @@ final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  /**
+   * A cut includes blocks that the previous key's leader had not released or journaled yet, and
+   * restored watchtowers need them. This covers its unreleased blocks and a sync of its journal.
+   */
+  private static final int JOURNALED_BLOCK_COUNT = 512;
+
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final int generation;
@@ -117,7 +123,7 @@ final class Rebuilder {
                       if (blocks == null || blocks.isEmpty()) {
                         loop.schedule(RETRY_DELAY, this::advance);
                       } else {
-                        runStep(() -> replayBlocks(current, blocks));
+                        journalAndReplay(current, blocks);
                       }
                     }));
       } else if (!head.hash().equals(target.hash())) {
@@ -129,12 +135,22 @@ final class Rebuilder {
       }
     }
 
+    private void journalAndReplay(ZoneStateMachine current, List<SignedBlock> blocks) {
+      List<SignedBlock> replayed =
+          blocks.stream().filter(block -> block.header().height() <= target.height()).toList();
+      context
+          .watchtowers()
+          .journalBlocks(
+              replayed.stream()
+                  .filter(it -> it.header().height() > target.height() - JOURNALED_BLOCK_COUNT)
+                  .toList(),
+              () -> loop.execute(() -> runStep(() -> replayBlocks(current, replayed))));
+    }
+
     private void replayBlocks(ZoneStateMachine current, List<SignedBlock> blocks) {
       for (SignedBlock block : blocks) {
-        if (block.header().height() <= target.height()) {
-          current.replay(block);
-          isVerified |= block.entries().getFirst() instanceof Entry.StateDigest;
-        }
+        current.replay(block);
+        isVerified |= block.entries().getFirst() instanceof Entry.StateDigest;
       }
     }
 

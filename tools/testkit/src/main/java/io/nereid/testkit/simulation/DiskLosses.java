@@ -34,6 +34,9 @@ final class DiskLosses {
   /** A node finds a damaged file only when it reads it, so it may never have recovered. */
   private final Set<Host> corruptHosts = new LinkedHashSet<>();
 
+  /** By zone, the key generation at which its rotations have ended. */
+  private final Map<Integer, Integer> lastGenerations = new HashMap<>();
+
   private boolean hasLostServerDisk;
 
   /**
@@ -152,15 +155,41 @@ final class DiskLosses {
     }
   }
 
+  /** Records that the operator has registered {@code generation}, the zone's last key. */
+  void recordLastRotation(int zone, int generation) {
+    lastGenerations.put(zone, generation);
+  }
+
   /**
    * Returns whether every replica is intact and stays so, which a restore of all watchtowers needs.
    */
   boolean tryReserveForRestore() {
     boolean isAllowed =
         !hasLostServerDisk
-            && context.scenario().incidents().stream().allMatch(it -> it == Scenario.Incident.NONE);
+            && IntStream.range(0, context.getZoneCount()).allMatch(this::keepsReplicaState);
     hasRestoredWatchtowers |= isAllowed;
+    if (isAllowed && !lastGenerations.isEmpty()) {
+      context.coverage().increment("incident.restore_after_rotation");
+    }
     return isAllowed;
+  }
+
+  /** During a rotation, only the watchtowers hold the zone's state. */
+  private boolean keepsReplicaState(int zone) {
+    Integer generation = lastGenerations.get(zone);
+    String[] labels =
+        context.cluster().getTopology().getGroup(zone).size() == 1
+            ? new String[0]
+            : new String[] {"zone", Integer.toString(zone)};
+    return generation == null
+        ? context.scenario().incidents().get(zone) == Scenario.Incident.NONE
+        : context.cluster().listReplicas(zone).stream()
+            .filter(Host::isRunning)
+            .map(Host::getMetrics)
+            .anyMatch(
+                metrics ->
+                    metrics.getValue("nereid_zone_serving", labels) == 1
+                        && metrics.getValue("nereid_zone_key_generation", labels) == generation);
   }
 
   /** The watchtower stays away to the end of the run, unless a zone cannot go on without it. */

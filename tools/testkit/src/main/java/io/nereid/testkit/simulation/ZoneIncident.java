@@ -279,7 +279,15 @@ final class ZoneIncident {
 
   private void maybeRotateAgain() {
     if (context.getRandom().nextInt(4) == 0) {
-      scheduleStep(context.drawDuration(MAX_REACTION_TIME), () -> rotateKey(() -> {}));
+      scheduleStep(context.drawDuration(MAX_REACTION_TIME), () -> rotateKey(this::finishRotations));
+    } else {
+      finishRotations();
+    }
+  }
+
+  private void finishRotations() {
+    if (incident == Scenario.Incident.KEY_ROTATION) {
+      disks.recordLastRotation(zone, newKeys.size());
     }
   }
 
