@@ -4,14 +4,11 @@ import io.nereid.node.config.Hosts;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.peer.api.TopologyRoute;
 import io.nereid.protocol.api.SignedTopology;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Hash;
 import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
-import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
@@ -25,7 +22,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
@@ -73,9 +69,11 @@ final class HostedNode {
     TlsCredentials credentials = config.readCredentials(description);
     checkCertificate(credentials.certificate(), self.name());
     Health health = new Health(self.name(), description.genesis().computeNetworkId());
+    IdentityFile.claimDirectory(dataDirectory, health.node, health.networkId);
     MonitoredDisk disk =
         new MonitoredDisk(
-            openDisk(dataDirectory, health), dataDirectory.resolve("state").toString());
+            new LocalDisk(dataDirectory).openDirectory("state"),
+            dataDirectory.resolve("state").toString());
 
     int defaultWorkerCount =
         Math.min(MAX_DEFAULT_WORKERS, Runtime.getRuntime().availableProcessors());
@@ -164,30 +162,6 @@ final class HostedNode {
       throw new ClusterException("tls.crt names " + subject + ", but node.json names " + name);
     } else if (expiry != null) {
       throw new ClusterException(expiry);
-    }
-  }
-
-  /** A node that started on another node's data would cast that node's votes a second time. */
-  private static Disk openDisk(Path dataDirectory, Health identity) {
-    Path file = dataDirectory.resolve("identity.json");
-    Health owner = findOwner(file);
-    if (owner == null) {
-      JsonFiles.write(file, identity);
-    } else if (!owner.equals(identity)) {
-      throw new ClusterException(
-          "%s says that its directory holds the data of %s in network %s, but this is %s in network %s"
-              .formatted(file, owner.node, owner.networkId, identity.node, identity.networkId));
-    }
-    return new LocalDisk(dataDirectory).openDirectory("state");
-  }
-
-  /** A damaged file counts as missing, since the stored files name their network too. */
-  private static @Nullable Health findOwner(Path identityFile) {
-    try {
-      return Files.exists(identityFile) ? JsonFiles.read(identityFile, Health.class) : null;
-    } catch (MalformedException | UncheckedIOException e) {
-      LOG.warn("Replacing the damaged {}: {}", identityFile, e.getMessage());
-      return null;
     }
   }
 
