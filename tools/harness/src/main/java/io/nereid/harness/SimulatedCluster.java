@@ -129,6 +129,7 @@ public final class SimulatedCluster {
   private final ZoneOptions zoneOptions;
   private final StoreOptions storeOptions;
   private Topology topology;
+  private final Map<NodeId, Topology> installedTopologies = new HashMap<>();
   private SupportAgents supportAgents = SupportAgents.NONE;
   private final Host client;
   private final Map<NodeId, GroupNode> groupNodes = new HashMap<>();
@@ -197,15 +198,16 @@ public final class SimulatedCluster {
             Environment env =
                 node.name().role() == NodeId.Role.GATEWAY ? createGatewayCore(process) : process;
             TunnelEndpoint.start(env);
+            Topology installed = installedTopologies.getOrDefault(node.name(), topology);
             switch (node.name().role()) {
               case GATEWAY ->
-                  GatewayNode.start(env, genesis, topology, GatewayOptions.DEFAULT, () -> true)
+                  GatewayNode.start(env, genesis, installed, GatewayOptions.DEFAULT, () -> true)
                       .addFront(env.loop(), process.router());
               case LEDGER ->
                   LedgerNode.start(
                       env,
                       genesis,
-                      topology,
+                      installed,
                       ledgerKey,
                       getFallbackWindow(),
                       LEDGER_SNAPSHOT_INTERVAL);
@@ -213,7 +215,7 @@ public final class SimulatedCluster {
                   WatchtowerNode.start(
                       env,
                       genesis,
-                      topology,
+                      installed,
                       storeOptions,
                       Objects.requireNonNull(watchtowerCredentials.get(node.name())),
                       () -> supportAgents);
@@ -223,7 +225,7 @@ public final class SimulatedCluster {
                       GroupNode.start(
                           env,
                           genesis,
-                          topology,
+                          installed,
                           getZoneOptions(node.name()),
                           (zone, generation) -> zoneKeys.get(zone).get(generation),
                           new ServerLatency()));
@@ -265,6 +267,15 @@ public final class SimulatedCluster {
             prior.withSlots(genesis.computeNetworkId(), operatorKey, topology.getSlots(node)));
     startNodes(known);
     return zone;
+  }
+
+  /** Gives the next process of {@code node} a topology that differs in the zones' watchtowers. */
+  public void installTopology(NodeId node, Topology next) {
+    installedTopologies.put(node, next);
+    watchtowerCredentials.computeIfPresent(
+        node,
+        (_, prior) ->
+            prior.withSlots(genesis.computeNetworkId(), operatorKey, next.getSlots(node)));
   }
 
   public Simulation getSimulation() {

@@ -21,6 +21,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.DiskFile;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -148,6 +149,36 @@ class SupportClientTest {
     cluster.listWatchtowers(0).get(1).crash();
     assertThat(search(Hash.ZERO, null).warnings())
         .containsExactly("no current watchtower of the zones [0] answered");
+  }
+
+  @Test
+  void formerWatchtowerOfAZoneReportsItsTransferAsAbsent() {
+    NodeId source = NodeId.ofWatchtower(0);
+    Topology swapped =
+        new WatchtowerMove(NodeId.ofWatchtower(3), source, List.of(1))
+            .applyTo(
+                new WatchtowerMove(source, NodeId.ofWatchtower(4), List.of(0))
+                    .applyTo(cluster.getTopology()));
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.installTopology(source, swapped);
+    simulation.getHost(source).restart();
+    simulation.runFor(Duration.ofSeconds(1));
+    long expiry = host.getLoop().currentTimeMillis() + 60_000;
+    SupportLookup lookup =
+        new SupportLookup.Terms(
+                network.getNetworkId(),
+                key.getPublicKey(),
+                expiry,
+                new SupportLookup.ByTransfer(paymentId))
+            .sign(key);
+
+    SupportLookup.Answer answer =
+        cluster
+            .fetch(source, SimulatedCluster.createPost("/v1/support/lookups", lookup))
+            .decodeJson(SupportLookup.Answer.class);
+
+    assertThat(answer.states()).isEmpty();
+    assertThat(search(paymentId, null).payments()).hasSize(1);
   }
 
   @Test

@@ -22,6 +22,10 @@ public record StoreContext(
     return environment.network();
   }
 
+  public List<Integer> listAssignedZones() {
+    return topology.listAssignedZones(getNetwork().getLocalNode());
+  }
+
   public List<NodeId> listPeers(int zone) {
     NodeId localNode = getNetwork().getLocalNode();
     return topology.getWatchtowers(zone).stream().filter(node -> !node.equals(localNode)).toList();

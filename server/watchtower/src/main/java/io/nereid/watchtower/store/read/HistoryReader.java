@@ -81,7 +81,8 @@ public final class HistoryReader implements ZoneHistory {
   @Override
   public @Nullable Position findTransfer(Hash id) {
     IndexEntry entry = index.findLast(keys.getTransferKey(id));
-    return entry == null
+    // The index keeps the transfers of zones that have moved to other watchtowers.
+    return entry == null || !context.listAssignedZones().contains((int) entry.sequence())
         ? null
         : new Position((int) entry.sequence(), entry.location(), entry.offset());
   }
