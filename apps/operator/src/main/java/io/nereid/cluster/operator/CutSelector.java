@@ -6,10 +6,13 @@ import io.nereid.node.ClusterException;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.api.WatchtowerStatus.State;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,11 +20,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the block at which a zone's next key generation starts. Owned by the event loop. */
 final class CutSelector {
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long a cut waits for the third watchtower, while the zone is stopped. */
+  private static final Duration LAST_HEAD_TIMEOUT = Duration.ofSeconds(4);
 
   private final NetworkClient network;
   private final int zone;
@@ -47,14 +55,17 @@ final class CutSelector {
   /**
    * Checks that a cut could follow a retirement. Each watchtower must have recovered and have seen
    * block {@code ledgerHeight}, or it would never see the retirement. Their chain must reach {@code
-   * releasedHeight}, or the ledger would reject the cut, or it would void final payments.
+   * releasedHeight}, or the ledger would reject the cut, or it would void final payments. Once the
+   * key is retired, two watchtowers are enough.
    */
-  CompletableFuture<?> checkFeasible(long ledgerHeight, long releasedHeight, Deadline deadline) {
-    minLedgerHeight = ledgerHeight;
+  CompletableFuture<?> checkFeasible(LedgerHead head, long releasedHeight, Deadline deadline) {
+    minLedgerHeight = head.getHeight();
     minCutHeight = releasedHeight;
+    ZoneAccount account = head.getZone(zone);
     return waitForHead(
         report -> report.state() != State.RECOVERING,
         _ -> true,
+        () -> findQuorumHead(account.getGeneration()).filter(_ -> account.isKeyRetired()),
         Deadline.after(network.getLoop(), deadline.clamp(REACHABILITY_TIMEOUT)));
   }
 
@@ -63,23 +74,52 @@ final class CutSelector {
    * final, and returns the highest head. Every released block is on two of the three watchtowers.
    *
    * <p>That head may be an unreleased block on one disk. A cut can never be lowered, so this also
-   * waits until a second watchtower has copied and synced it.
+   * waits until a second watchtower has copied and synced it. If one watchtower fails meanwhile,
+   * the common head of the other two is the cut.
    */
   CompletableFuture<WatchtowerStatus.Zone> selectCut(int generation, Deadline deadline) {
+    Deadline lastHeadDeadline =
+        Deadline.after(
+            network.getLoop(),
+            Collections.min(List.of(LAST_HEAD_TIMEOUT, deadline.getRemaining().dividedBy(2))));
     return waitForHead(
-        report -> report.state() == State.RETIRED && report.generation() == generation,
+        report -> isRetired(report, generation),
         this::isReplicated,
+        () -> findQuorumHead(generation).filter(_ -> lastHeadDeadline.isExpired()),
         deadline);
+  }
+
+  private static boolean isRetired(WatchtowerStatus.Zone report, int generation) {
+    return report.state() == State.RETIRED && report.generation() == generation;
+  }
+
+  /**
+   * Returns a head that two recovered watchtowers report after the retirement. Every released block
+   * is on one of them, and the third cannot release another alone.
+   */
+  private Optional<WatchtowerStatus.Zone> findQuorumHead(int generation) {
+    return reports.values().stream()
+        .filter(report -> isRetired(report, generation) && report.storedHeight() >= minCutHeight)
+        .collect(Collectors.groupingBy(WatchtowerStatus.Zone::storedHash))
+        .values()
+        .stream()
+        .filter(holders -> holders.size() >= Topology.WATCHTOWER_QUORUM)
+        .map(List::getFirst)
+        .findAny();
   }
 
   private CompletableFuture<WatchtowerStatus.Zone> waitForHead(
       Predicate<WatchtowerStatus.Zone> reportCondition,
       Predicate<WatchtowerStatus.Zone> headCondition,
+      Supplier<Optional<WatchtowerStatus.Zone>> findFallback,
       Deadline deadline) {
     return network
         .getLedger()
         .pollUntilFound(
-            _ -> findHead(reportCondition).thenApply(head -> head.filter(headCondition)), deadline)
+            _ ->
+                findHead(reportCondition)
+                    .thenApply(head -> head.filter(headCondition).or(findFallback)),
+            deadline)
         .thenApply(found -> found.orElseThrow(() -> describeTimeout(reportCondition)));
   }
 

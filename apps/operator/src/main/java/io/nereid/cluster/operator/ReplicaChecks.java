@@ -4,6 +4,7 @@ import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.node.ClusterException;
 import io.nereid.protocol.api.HeldKey;
+import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.health.NodeReport;
@@ -61,8 +62,29 @@ final class ReplicaChecks {
     var keys = NodeProbes.fetchAll(network, replicas, "/v1/keys/" + generation, HeldKey.class);
     var heads = NodeProbes.fetchAll(network, replicas, "/v1/ledger/head", LedgerHead.class);
     var reports = NodeProbes.fetchAll(network, replicas, "/v1/node", NodeReport.class);
-    return CompletableFuture.allOf(keys, heads, reports)
-        .thenRun(() -> problems = listProblems(keys.join(), heads.join(), reports.join()));
+    var statuses = NodeProbes.fetchStatuses(network, replicas, ReplicaStatus.class);
+    return CompletableFuture.allOf(keys, heads, reports, statuses)
+        .thenRun(
+            () -> {
+              problems = listProblems(keys.join(), heads.join(), reports.join());
+              problems.addAll(listLogProblems(statuses.join()));
+            });
+  }
+
+  /** A new log starts only once each replica has heard from both of its peers. */
+  private List<String> listLogProblems(Map<NodeId, ReplicaStatus> statuses) {
+    List<String> found = new ArrayList<>();
+    for (NodeId replica : NodeId.listReplicas(zone)) {
+      ReplicaStatus status = statuses.get(replica);
+      if (status == null || !status.caughtUp() || status.leaderUrl() == null) {
+        found.add(replica + " has not caught up with a leader");
+      }
+    }
+    if (found.isEmpty()
+        && statuses.values().stream().map(ReplicaStatus::leaderUrl).distinct().count() > 1) {
+      found.add(statuses.keySet() + " follow different leaders");
+    }
+    return found;
   }
 
   private List<String> listProblems(

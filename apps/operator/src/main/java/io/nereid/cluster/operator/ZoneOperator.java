@@ -198,7 +198,7 @@ public final class ZoneOperator {
                             ? new ReplicaChecks(network, zone, head, nextKey).requireReady(deadline)
                             : CompletableFuture.completedFuture(true);
                     return replicaChecks.thenCompose(
-                        _ -> selector.checkFeasible(head.getHeight(), releasedHeight, deadline));
+                        _ -> selector.checkFeasible(head, releasedHeight, deadline));
                   })
               .thenApply(_ -> account.getGeneration());
         });

@@ -43,6 +43,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's procedures on a simulated network. */
 class ZoneOperatorTest {
@@ -149,6 +152,70 @@ class ZoneOperatorTest {
           .hasMessageContainingAll("zone-0-2 does not answer", "No key was retired");
     }
     assertZoneServes(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workingZoneKeepsItsKeyWhileAReplicaIsCutOffFromItsPeers(boolean hasRestarted) {
+    List<Host> replicas = cluster.listReplicas(0);
+    simulation.getNetwork().partition(replicas.subList(2, 3), replicas.subList(0, 2));
+    if (hasRestarted) {
+      replicas.getLast().restart();
+    }
+    runBlocks(8);
+
+    for (var change : List.of(ZoneOperator.KeyChange.ROTATION, ZoneOperator.KeyChange.REBUILD)) {
+      assertThatThrownBy(
+              () -> cluster.await(operator.changeKey(change, this::prepareKey, null, TIMEOUT)))
+          .hasMessageContainingAll("zone-0-2", "No key was retired");
+    }
+    assertZoneServes(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ledger, false", "ledger, true", "peers, false", "all, false", "all, true"})
+  void keyChangeEndsWithoutAWatchtowerThatIsCutOffAtTheRetirement(
+      String lostRoute, boolean isRepeated) {
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    List<Host> cutOff = watchtowers.subList(2, 3);
+    List<Host> ledger = List.of(simulation.getHost(NodeId.LEDGER));
+    Runnable injectFault =
+        () -> {
+          switch (lostRoute) {
+            case "ledger" -> simulation.getNetwork().partition(cutOff, ledger);
+            case "peers" -> {
+              // It alone receives the last blocks, so its head is the highest.
+              List<Host> others = new ArrayList<>(cluster.listReplicas(0));
+              others.addAll(cutOff);
+              simulation.getNetwork().partition(watchtowers.subList(0, 2), others);
+            }
+            default -> cutOff.forEach(Host::crash);
+          }
+        };
+    ZoneOperator faultyOperator =
+        new ZoneOperator(
+            network,
+            cluster.getOperatorKey(),
+            0,
+            step -> {
+              if (step.startsWith("Retiring") && !isRepeated) {
+                injectFault.run();
+              }
+            });
+    if (isRepeated) {
+      injectFault.run();
+      cluster.submitClaim(
+          new OperatorOrder(network.getNetworkId(), 0, new OperatorOrder.RetireKey(0))
+              .sign(cluster.getOperatorKey()));
+    }
+
+    cluster.await(faultyOperator.rotateKey(this::prepareKey, null, TIMEOUT));
+
+    if (lostRoute.equals("peers")) {
+      simulation.getNetwork().heal();
+      simulation.getNetwork().partition(cutOff, watchtowers.subList(0, 2));
+    }
+    assertZoneServes(1);
   }
 
   @Test
