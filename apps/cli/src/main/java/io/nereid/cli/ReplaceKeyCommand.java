@@ -86,7 +86,7 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
   @Option(
       names = "--no-wait",
       description =
-          "Return once the key is registered, without waiting for the zone's leader. A rebuild then does not check the replicas.")
+          "Return once the key is registered, without waiting for the zone's leader. A rebuild then does not check the replicas, and ignores a key that another command has prepared.")
   boolean noWait;
 
   @Option(names = "--timeout", defaultValue = "2m", description = "Default: ${DEFAULT-VALUE}.")

@@ -156,6 +156,30 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void revocationRegistersNoKeyThatAnEarlierCommandHasWritten() throws IOException {
+    String[] revoke = {"operator", "rebuild", "--zone", "0", "--no-wait"};
+    cluster.waitUntilReady();
+    JsonNode prepared = runCommand(0, "operator", "rotate-key", "--zone", "0", "--prepare");
+
+    JsonNode first = runCommand(0, revoke);
+    assertThat(first.get("generation")).isEqualTo(prepared.get("generation"));
+    assertThat(first.get("key")).isNotEqualTo(prepared.get("key"));
+
+    // A rotation that is killed after the registration leaves its record.
+    Path record = cluster.getDeployment().path().resolve("operator/unfinished/key-of-zone-0.json");
+    long ledgerHeight = runCommand(0, "audit", "--fresh").at("/audit/epoch").asLong();
+    Files.writeString(
+        record,
+        "{\"generation\": %d, \"ledger_height\": %d, \"starts_log\": true}"
+            .formatted(first.get("generation").asInt(), ledgerHeight));
+    JsonNode ownKey = runCommand(0, "operator", "rebuild", "--zone=0", "--no-wait", "--prepare");
+    assertThat(ownKey.get("generation").asInt()).isEqualTo(first.get("generation").asInt() + 1);
+    assertThat(runCommand(0, revoke).get("key")).isEqualTo(ownKey.get("key"));
+    runCommand(0, "audit", "--fresh");
+    cluster.waitUntilReady();
+  }
+
+  @Test
   void replacesANodeOnlyWhileItsPeersAreReady() {
     NodeId watchtower = NodeId.ofWatchtower(0);
     cluster.waitUntilReady();

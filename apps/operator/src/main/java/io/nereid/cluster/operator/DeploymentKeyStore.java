@@ -15,7 +15,10 @@ public record DeploymentKeyStore(Deployment deployment, int zone, int logGenerat
   @Override
   public PublicKey prepareKey(int generation) {
     SigningKey stored = findKey(generation);
-    SigningKey key = stored == null ? SigningKey.generate(new SecureRandom()) : stored;
+    return writeKey(generation, stored == null ? SigningKey.generate(new SecureRandom()) : stored);
+  }
+
+  PublicKey writeKey(int generation, SigningKey key) {
     deployment.writeZoneKey(zone, generation, new ReplicaKey(key, logGeneration));
     return key.getPublicKey();
   }

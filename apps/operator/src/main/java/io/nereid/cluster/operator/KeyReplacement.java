@@ -14,6 +14,7 @@ import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.replica.ReplicaKey;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,12 +48,26 @@ public final class KeyReplacement {
   /** A key on the ledger. */
   public record Registered(int zone, int generation, PublicKey key, long cutHeight, Hash cutHash) {}
 
-  /** The generation that a run set out to register, and the ledger's height at its start. */
-  private record Intent(int generation, long ledgerHeight, boolean startsLog) {}
+  /**
+   * The generation that a run set out to register, and the ledger's height at its start.
+   *
+   * @param revocationKey the key that a {@link KeyChange#REVOCATION} has generated
+   */
+  private record Intent(
+      int generation, long ledgerHeight, boolean startsLog, @Nullable PublicKey revocationKey) {}
 
-  /** One zone's part. {@code isRegistered} means that an interrupted run has registered its key. */
+  /**
+   * One zone's part.
+   *
+   * @param isRegistered whether an interrupted run has registered its key
+   * @param newKey replaces any prepared key
+   */
   private record Step(
-      ZoneOperator operator, DeploymentKeyStore keys, Intent intent, boolean isRegistered) {}
+      ZoneOperator operator,
+      DeploymentKeyStore keys,
+      Intent intent,
+      boolean isRegistered,
+      @Nullable SigningKey newKey) {}
 
   private final Deployment deployment;
   private final Connection connection;
@@ -103,6 +118,9 @@ public final class KeyReplacement {
 
   /** Writes the keys that {@link #registerKeys} would register. */
   public List<Prepared> prepareKeys() {
+    if (request.change == KeyChange.REVOCATION) {
+      recordIntents();
+    }
     return steps.stream()
         .map(
             step ->
@@ -116,9 +134,7 @@ public final class KeyReplacement {
 
   /** Retires and registers the keys. It retires none unless the checks of all zones pass. */
   public List<Registered> registerKeys(boolean waitsForLeaders) {
-    steps.stream()
-        .filter(step -> !step.isRegistered)
-        .forEach(step -> getRecord(step.keys.zone()).recordStart(step.intent));
+    recordIntents();
     checkSteps(this::prepareKey);
     List<Registered> registered = runSteps(this::registerKey);
     if (waitsForLeaders) {
@@ -126,6 +142,12 @@ public final class KeyReplacement {
     }
     steps.forEach(step -> getRecord(step.keys.zone()).recordCompletion());
     return registered;
+  }
+
+  private void recordIntents() {
+    steps.stream()
+        .filter(step -> !step.isRegistered)
+        .forEach(step -> getRecord(step.keys.zone()).recordStart(step.intent));
   }
 
   private Step planStep(int zone, ZoneOperator operator) {
@@ -136,21 +158,41 @@ public final class KeyReplacement {
                 && request.zones.containsAll(listUnsealed(group)));
     ZoneAccount account = head.getZone(zone);
     int window = connection.getNetwork().getGenesis().challengeWindow();
-    // An old record must not make a later change of a stolen key do nothing.
-    Optional<Intent> registered =
+    boolean isRevocation = request.change == KeyChange.REVOCATION;
+    // An old record, or a rotation's, must not make a later change of a stolen key do nothing.
+    Optional<Intent> unfinished =
         getRecord(zone)
             .findUnfinished()
-            .filter(it -> !account.isKeyRetired() && it.generation == account.getGeneration())
-            .filter(
-                it -> head.getHeight() - it.ledgerHeight <= window && it.startsLog == startsLog);
-    Intent intent =
-        registered.orElse(new Intent(account.getGeneration() + 1, head.getHeight(), startsLog));
-    int logGeneration = group.size() == 1 ? intent.generation : chooseLog(group, startsLog);
-    return new Step(
-        operator,
-        new DeploymentKeyStore(deployment, zone, logGeneration),
-        intent,
-        registered.isPresent());
+            .filter(it -> head.getHeight() - it.ledgerHeight <= window && it.startsLog == startsLog)
+            .filter(it -> !isRevocation || it.revocationKey != null);
+    Optional<Intent> registered = unfinished.filter(it -> isRegistered(it, account));
+    int generation = account.getGeneration() + (registered.isPresent() ? 0 : 1);
+    DeploymentKeyStore keys =
+        new DeploymentKeyStore(
+            deployment, zone, group.size() == 1 ? generation : chooseLog(group, startsLog));
+    if (registered.isPresent()) {
+      return new Step(operator, keys, registered.get(), true, null);
+    } else if (!isRevocation) {
+      Intent intent = new Intent(generation, head.getHeight(), startsLog, null);
+      return new Step(operator, keys, intent, false, null);
+    }
+    // A key that another command has prepared may be on the compromised host.
+    SigningKey stored = keys.findKey(generation);
+    Optional<Intent> resumed =
+        unfinished.filter(it -> stored != null && stored.getPublicKey().equals(it.revocationKey));
+    if (resumed.isPresent()) {
+      return new Step(operator, keys, resumed.get(), false, null);
+    }
+    SigningKey key = SigningKey.generate(new SecureRandom());
+    Intent intent = new Intent(generation, head.getHeight(), startsLog, key.getPublicKey());
+    return new Step(operator, keys, intent, false, key);
+  }
+
+  private static boolean isRegistered(Intent intent, ZoneAccount account) {
+    return !account.isKeyRetired()
+        && intent.generation == account.getGeneration()
+        && (intent.revocationKey == null
+            || intent.revocationKey.equals(account.keys().getLast().key()));
   }
 
   /** The zones that an interrupted rebuild left in the previous log follow to the newest one. */
@@ -215,9 +257,12 @@ public final class KeyReplacement {
   }
 
   private PublicKey prepareKey(Step step) {
-    return step.isRegistered
-        ? head.getZone(step.keys.zone()).keys().getLast().key()
-        : step.keys.prepareKey(step.intent.generation);
+    if (step.isRegistered) {
+      return head.getZone(step.keys.zone()).keys().getLast().key();
+    }
+    return step.newKey == null
+        ? step.keys.prepareKey(step.intent.generation)
+        : step.keys.writeKey(step.intent.generation, step.newKey);
   }
 
   private CompletableFuture<Registered> registerKey(Step step) {
