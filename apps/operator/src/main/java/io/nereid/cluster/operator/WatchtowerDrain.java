@@ -2,6 +2,8 @@ package io.nereid.cluster.operator;
 
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.node.ClusterException;
+import io.nereid.protocol.api.WatchtowerStatus;
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -11,7 +13,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out a {@link WatchtowerMove}. A node reads the zones' watchtowers at its start, so every
@@ -73,22 +78,43 @@ public record WatchtowerDrain(
             .restartProcess(move.target().toString(), restartProcess, timeout);
       }
       record.recordStart(move);
-      for (NodeId node : List.of(peers.getFirst(), move.source())) {
+      // The last peer can still recover, and may need the source's blocks for that.
+      List<NodeId> firstNodes = List.of(peers.getFirst(), move.source());
+      for (NodeId node : firstNodes) {
         deployment.stageTopology(node, next);
-        switchProcess(node.toString(), createRestart(previous, assessNetwork), next);
+        switchProcess(
+            node.toString(),
+            createRestart(previous, () -> assessDuringMove(move, peers, firstNodes)),
+            next);
       }
       // Only now can the target learn of the move, even if it restarts by itself.
       deployment.assignZones(move.target(), next);
     }
+    Supplier<NetworkHealth> assessMove =
+        () -> assessDuringMove(move, peers, next.listNames(NodeId.Role.WATCHTOWER));
     // The target recovers only once a leader knows it, so nothing waits for it before that.
     switchProcess(
-        move.target().toString(), createRestart(next, () -> assessWithout(move.target())), next);
-    RollingRestart restart = createRestart(next, assessNetwork);
+        move.target().toString(),
+        createRestart(
+            next, () -> dropProblems(assessMove.get(), it -> move.target().equals(it.node()))),
+        next);
+    RollingRestart restart = createRestart(next, assessMove);
+    // The replicas of a stalled zone lag until the last peer has restarted.
+    RollingRestart resumingRestart =
+        createRestart(
+            next,
+            () -> {
+              NetworkHealth health = assessNetwork.get();
+              if (isStalled(health, move, peers)) {
+                switchProcess(peers.getLast().toString(), restart, next);
+              }
+              return health;
+            });
     next.listPeers().stream()
         .filter(node -> node.name().role() != NodeId.Role.WATCHTOWER)
         .map(Topology.Node::getProcessName)
         .distinct()
-        .forEach(process -> switchProcess(process, restart, next));
+        .forEach(process -> switchProcess(process, resumingRestart, next));
     // This restart waits for the target, which is in the last peer's quorum.
     switchProcess(peers.getLast().toString(), restart, next);
     next.listNames(NodeId.Role.WATCHTOWER)
@@ -118,10 +144,52 @@ public record WatchtowerDrain(
             status -> status.report() != null && status.report().assignmentDigest().equals(digest));
   }
 
-  private NetworkHealth assessWithout(NodeId node) {
+  /** In a stall, those of {@code stalledNodes} that recover only moved zones delay no restart. */
+  private NetworkHealth assessDuringMove(
+      WatchtowerMove move, List<NodeId> peers, List<NodeId> stalledNodes) {
     NetworkHealth health = assessNetwork.get();
+    if (!isStalled(health, move, peers)) {
+      return health;
+    }
+    return dropProblems(
+        health,
+        problem -> {
+          List<Integer> zones = listRecoveringZones(health, problem.node());
+          return problem.check().equals("recovering")
+              && !zones.isEmpty()
+              && stalledNodes.contains(problem.node())
+              && move.zones().containsAll(zones);
+        });
+  }
+
+  /**
+   * Returns whether a moved zone waits for the end of the move. Without a leader, a restarted
+   * watchtower needs both peers of its own assignment, and one of them has the other assignment.
+   */
+  private static boolean isStalled(NetworkHealth health, WatchtowerMove move, List<NodeId> peers) {
+    List<Integer> leaderlessZones =
+        health.problems().stream()
+            .filter(problem -> problem.check().equals("no_leader"))
+            .map(Problem::zone)
+            .toList();
+    return Stream.concat(peers.stream(), Stream.of(move.source()))
+        .flatMap(node -> listRecoveringZones(health, node).stream())
+        .anyMatch(zone -> move.zones().contains(zone) && leaderlessZones.contains(zone));
+  }
+
+  private static List<Integer> listRecoveringZones(NetworkHealth health, @Nullable NodeId node) {
+    return health.nodes().stream()
+        .filter(it -> it.name().equals(node) && it.name().role() == NodeId.Role.WATCHTOWER)
+        .flatMap(it -> Stream.ofNullable(it.status()))
+        .flatMap(it -> Json.MAPPER.treeToValue(it, WatchtowerStatus.class).zones().stream())
+        .filter(zone -> zone.state() == WatchtowerStatus.State.RECOVERING)
+        .map(WatchtowerStatus.Zone::zone)
+        .toList();
+  }
+
+  private static NetworkHealth dropProblems(NetworkHealth health, Predicate<Problem> isIgnored) {
     return new NetworkHealth(
-        health.problems().stream().filter(problem -> !node.equals(problem.node())).toList(),
+        health.problems().stream().filter(isIgnored.negate()).toList(),
         health.warnings(),
         health.sealedZones(),
         health.nodes());

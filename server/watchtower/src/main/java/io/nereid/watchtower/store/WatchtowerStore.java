@@ -248,6 +248,7 @@ public final class WatchtowerStore {
     }
     for (ChainReport report : heartbeat.chains()) {
       findSharedZone(sender, report.zone())
+          .filter(zone -> zone.store.getTracker().getSlotIncarnation(sender) != 0)
           .ifPresent(
               zone -> {
                 zone.store.receiveReport(sender, report);
@@ -258,15 +259,6 @@ public final class WatchtowerStore {
 
   private void applyLedgerHead(LedgerHead head) {
     List<Integer> registeredZones = zones.keySet().stream().filter(head::hasZone).toList();
-    for (int zone : registeredZones) {
-      List<NodeId> watchtowers = context.topology().getWatchtowers(zone);
-      for (int slot = 0; slot < watchtowers.size(); slot++) {
-        context
-            .incarnations()
-            .raiseKeyGeneration(
-                watchtowers.get(slot), head.getDisputes(zone).slots().get(slot).generation());
-      }
-    }
     KeyRegistry registry = head.toRegistry();
     context.store().getArchive().setRegistry(registry);
     for (int zone : registeredZones) {

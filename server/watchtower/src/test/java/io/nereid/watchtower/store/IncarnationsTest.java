@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class IncarnationsTest {
   private static final NodeId LOCAL = NodeId.ofWatchtower(0);
@@ -36,17 +34,21 @@ class IncarnationsTest {
     assertThat(local.acceptHeartbeat(PEER, current.createHeartbeat(LOCAL, List.of()))).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replacedProcessThatStillRunsIsIgnored(boolean learnedFromLedger) {
+  @Test
+  void processWithAnOlderKeyThanItsSlotIsIgnoredInThatSlot() {
     Incarnations replaced = new Incarnations(random, PEER, 1);
     assertThat(exchangeHeartbeats(replaced)).isTrue();
 
-    if (learnedFromLedger) {
-      local.raiseKeyGeneration(PEER, 2);
-    } else {
-      assertThat(exchangeHeartbeats(new Incarnations(random, PEER, 2))).isTrue();
-    }
+    assertThat(local.getIncarnation(PEER, 2)).isZero();
+    assertThat(local.getIncarnation(PEER, 1)).isEqualTo(replaced.getIncarnation(PEER));
+  }
+
+  @Test
+  void replacedProcessThatStillRunsIsIgnored() {
+    Incarnations replaced = new Incarnations(random, PEER, 1);
+    assertThat(exchangeHeartbeats(replaced)).isTrue();
+
+    assertThat(exchangeHeartbeats(new Incarnations(random, PEER, 2))).isTrue();
 
     assertThat(exchangeHeartbeats(replaced)).isFalse();
     assertThat(local.getIncarnation(PEER)).isNotEqualTo(replaced.getIncarnation(PEER));

@@ -97,7 +97,7 @@ public final class LeaderEndpoint {
   private void sendAcknowledgement(NodeId replica, BlockId synced, long nonce) {
     List<Long> incarnations =
         context.topology().getWatchtowers(chain.getZone()).stream()
-            .map(context.incarnations()::getIncarnation)
+            .map(tracker::getSlotIncarnation)
             .toList();
     long missingHeight = zoneStore.getInbox().getFirstMissingHeight();
     context

@@ -44,8 +44,19 @@ public final class Incarnations {
     return localKeyGeneration;
   }
 
+  /**
+   * Returns the id of the process on {@code watchtower}, or 0 if none is recognized or its key is
+   * older than {@code slotGeneration}. The slot's generation applies only to the slot's zone: after
+   * a move, the ledger has the key of another watchtower there.
+   */
+  public long getIncarnation(NodeId watchtower, int slotGeneration) {
+    return watchtower.equals(localNode) || getPeer(watchtower).keyGeneration >= slotGeneration
+        ? getIncarnation(watchtower)
+        : 0;
+  }
+
   /** Notes that {@code watchtower} has a key of {@code generation}, which outranks earlier ones. */
-  public void raiseKeyGeneration(NodeId watchtower, int generation) {
+  private void raiseKeyGeneration(NodeId watchtower, int generation) {
     Peer peer = getPeer(watchtower);
     if (generation > peer.keyGeneration) {
       peer.keyGeneration = generation;

@@ -85,6 +85,15 @@ public final class StandingTracker {
     }
   }
 
+  /** Returns the id of the process that holds the slot of {@code watchtower}, or 0 if unknown. */
+  public long getSlotIncarnation(NodeId watchtower) {
+    int slot = context.topology().getWatchtowers(chain.getZone()).indexOf(watchtower);
+    return context
+        .incarnations()
+        .getIncarnation(
+            watchtower, fence == null ? 0 : fence.disputes().slots().get(slot).generation());
+  }
+
   /** Takes a report that {@code peer} sent after it recognized this process. */
   void recordReport(NodeId peer, ChainReport report) {
     if (report.released().height() > chain.getReleasedHeight()) {
