@@ -112,6 +112,38 @@ class RestoredWatchtowersTest extends ZoneFixture {
   }
 
   @Test
+  void replicasWithNewDisksCopyTheBlocksOfTheLostJournals() {
+    pay(alice, bob, 700);
+    // The checkpoints exceed one range of the backfill.
+    ledger.runForBlocks(1_100);
+    for (Host replica : replicas) {
+      wipeDisk(replica);
+      replica.start();
+      simulation.runFor(Duration.ofSeconds(4));
+    }
+    replicas.forEach(Host::losePower);
+
+    restoreBackups(backups);
+    replicas.forEach(Host::start);
+
+    assertZoneIsWhole(700);
+  }
+
+  @Test
+  void journalsOnSlowDisksSupplyTheLostBlocks() {
+    for (int count = 0; count < 20; count++) {
+      pay(alice, bob, 10);
+    }
+    ledger.runForBlocks(8);
+    replicas.forEach(host -> host.getDrive().setReadLatency(Duration.ofMillis(50)));
+
+    restoreBackups(backups);
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertZoneIsWhole(200);
+  }
+
+  @Test
   void replicasSupplyASettledBlockThatNoJournalHasSynced() {
     pay(alice, bob, 700);
     ledger.runForBlocks(8);

@@ -2,47 +2,40 @@ package io.nereid.peer.watchtower;
 
 import io.nereid.peer.watchtower.BlockTopics.Request;
 import io.nereid.peer.watchtower.BlockTopics.Response;
-import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
-import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest blocks that a group replica released or rebuilt from while it led. Watchtowers that
- * were all restored from backups fetch the blocks since then from the journals of the three
- * replicas. Owned by the event loop.
+ * The newest blocks that a group replica released or rebuilt from while it led, and those that
+ * preceded its first start. Watchtowers that were all restored from backups fetch the blocks since
+ * then from the journals of the three replicas. Owned by the event loop.
  */
 public final class ReleaseJournal {
   private static final Logger LOG = LoggerFactory.getLogger(ReleaseJournal.class);
-  private static final Codec<SignedHeader> HEADER_CODEC =
-      Codec.of(SignedHeader.class).withVersion(1);
+  static final Codec<SignedHeader> HEADER_CODEC = Codec.of(SignedHeader.class).withVersion(1);
   private static final long RETAINED_BYTES = 1L << 30;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
-  private static final int BATCH_BYTES = 1 << 20;
+
+  /** An empty file that is created at the end of the {@link JournalBackfill}. */
+  private static final String BACKFILLED_MARKER = "backfilled";
 
   /** Bounds the memory of the blocks that the replicas retain until the journal has synced them. */
   private static final long MAX_AWAITED_BYTES = 16 << 20;
@@ -51,29 +44,34 @@ public final class ReleaseJournal {
   private static final Duration FLUSH_DELAY = Duration.ofMillis(50);
 
   private final Environment environment;
+  private final Disk directory;
   private final RecordLog log;
+
+  /** Separate, since its newest blocks come first and would be the first that the log deletes. */
+  private final RecordLog backfillLog;
+
   private final List<Runnable> flushCallbacks = new ArrayList<>();
 
   /** At most one for each zone, the first of which is running. */
   private final Map<Integer, Runnable> readsByZone = new LinkedHashMap<>();
 
-  // Owned by the running read. The first request builds the index, since most processes get none.
-  private final Map<Integer, ZoneIndex> indexesByZone = new HashMap<>();
-  private long indexedPosition;
-
-  /** The positions of some of a zone's blocks. */
-  private static final class ZoneIndex {
-    final NavigableMap<Long, Long> positionsByHeight = new TreeMap<>();
-    long lastHeight;
-  }
+  /** Owned by the running read. */
+  private final List<JournalIndex> indexes;
 
   /** Opens the journal of the local group replica, and serves it to the watchtowers. Blocks. */
   public ReleaseJournal(Environment environment, Hash networkId, Topology topology) {
     this.environment = environment;
     int firstZone = environment.network().getLocalNode().zone();
-    this.log = openLog(environment, new FileIdentity(networkId, "zone-" + firstZone + "/released"));
+    FileIdentity identity = new FileIdentity(networkId, "zone-" + firstZone + "/released");
+    this.directory = environment.disk().openDirectory("released");
+    this.log = openLog(directory, identity);
+    Disk backfillDirectory = directory.openDirectory("backfill");
+    if (needsBackfill()) {
+      backfillDirectory.listFiles().forEach(backfillDirectory::delete);
+    }
+    this.backfillLog = openLog(backfillDirectory, identity.resolve("backfill"));
+    this.indexes = List.of(new JournalIndex(log), new JournalIndex(backfillLog));
     for (int zone : topology.getGroup(firstZone)) {
-      indexesByZone.put(zone, new ZoneIndex());
       Network network = environment.network().getZoneView(zone);
       network.subscribe(
           BlockTopics.REQUESTS,
@@ -85,17 +83,43 @@ public final class ReleaseJournal {
     }
   }
 
-  private static RecordLog openLog(Environment environment, FileIdentity identity) {
-    Disk directory = environment.disk().openDirectory("released");
+  private RecordLog openLog(Disk logDirectory, FileIdentity identity) {
     try {
-      return RecordLog.open(environment.loop(), directory, identity);
+      return RecordLog.open(environment.loop(), logDirectory, identity);
     } catch (CorruptDataException e) {
       LOG.warn(
           "Discarded the journal of released blocks, which the watchtowers hold: {}",
           e.getMessage());
-      directory.listFiles().forEach(directory::delete);
-      return RecordLog.open(environment.loop(), directory, identity);
+      directory.delete(BACKFILLED_MARKER);
+      directory.syncDirectory();
+      logDirectory.listFiles().forEach(logDirectory::delete);
+      return RecordLog.open(environment.loop(), logDirectory, identity);
     }
+  }
+
+  /** Blocks. */
+  boolean needsBackfill() {
+    return !directory.listFiles().contains(BACKFILLED_MARKER);
+  }
+
+  boolean isBackfillFull() {
+    return backfillLog.getEndPosition() >= RETAINED_BYTES;
+  }
+
+  void appendBackfill(List<byte[]> payloads, Runnable onDurable) {
+    payloads.forEach(backfillLog::append);
+    backfillLog.flush(onDurable);
+  }
+
+  void finishBackfill(Runnable onDurable) {
+    environment
+        .loop()
+        .runBlocking(
+            () -> {
+              directory.open(BACKFILLED_MARKER).close();
+              directory.syncDirectory();
+            },
+            onDurable);
   }
 
   /**
@@ -147,16 +171,17 @@ public final class ReleaseJournal {
 
   private void readBlocks(Request request, Consumer<List<Bytes>> respond) {
     List<Bytes> blocks = new ArrayList<>();
-    long endPosition = log.getDurablePosition();
     environment
         .loop()
         .runBlocking(
             () -> {
-              try {
-                extendIndex(endPosition);
-                collectBlocks(request, blocks);
-              } catch (IllegalArgumentException e) {
-                LOG.info("A segment of the journal was deleted during a read: {}", e.getMessage());
+              for (int i = 0; i < indexes.size() && blocks.isEmpty(); i++) {
+                try {
+                  blocks.addAll(indexes.get(i).readBlocks(request));
+                } catch (IllegalArgumentException e) {
+                  LOG.info(
+                      "A segment of the journal was deleted during a read: {}", e.getMessage());
+                }
               }
             },
             () -> {
@@ -164,54 +189,5 @@ public final class ReleaseJournal {
               readsByZone.values().stream().findFirst().ifPresent(Runnable::run);
               respond.accept(blocks);
             });
-  }
-
-  /** Indexes one block of each batch. Heights repeat where a later term released them again. */
-  private void extendIndex(long endPosition) {
-    long startPosition = log.getStartPosition();
-    for (ZoneIndex index : indexesByZone.values()) {
-      index.positionsByHeight.values().removeIf(position -> position < startPosition);
-    }
-    LogCursor cursor = new LogCursor(log, Math.max(indexedPosition, startPosition));
-    while ((indexedPosition = cursor.getPosition()) < endPosition) {
-      BlockHeader header = decodeHeader(cursor.readNext());
-      ZoneIndex index = header == null ? null : indexesByZone.get(header.zone());
-      if (header != null && index != null && header.height() > index.lastHeight) {
-        index.lastHeight = header.height();
-        Map.Entry<Long, Long> last = index.positionsByHeight.lastEntry();
-        if (last == null || indexedPosition - last.getValue() >= BATCH_BYTES) {
-          index.positionsByHeight.put(header.height(), indexedPosition);
-        }
-      }
-    }
-  }
-
-  private void collectBlocks(Request request, List<Bytes> blocks) {
-    Map.Entry<Long, Long> start =
-        Objects.requireNonNull(indexesByZone.get(request.zone()))
-            .positionsByHeight
-            .floorEntry(request.fromHeight());
-    LogCursor cursor =
-        new LogCursor(log, start == null ? log.getStartPosition() : start.getValue());
-    long byteCount = 0;
-    long nextHeight = request.fromHeight();
-    while (cursor.getPosition() < indexedPosition
-        && nextHeight <= request.toHeight()
-        && byteCount < BATCH_BYTES) {
-      byte[] payload = cursor.readNext();
-      BlockHeader header = decodeHeader(payload);
-      long height = header != null && header.zone() == request.zone() ? header.height() : 0;
-      if (height > nextHeight) {
-        return;
-      } else if (payload != null && height == nextHeight) {
-        blocks.add(new Bytes(payload));
-        byteCount += payload.length;
-        nextHeight++;
-      }
-    }
-  }
-
-  private static @Nullable BlockHeader decodeHeader(byte @Nullable [] payload) {
-    return payload == null ? null : HEADER_CODEC.read(new Decoder(payload)).header();
   }
 }

@@ -6,6 +6,7 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
@@ -232,6 +233,16 @@ public final class WatchtowerClient {
         new QueryTopics.Blocks(fromHeight),
         ReadPriority.SETTLEMENT,
         WatchtowerClient::decodeBlocks,
+        callback);
+  }
+
+  /** Like {@link #queryBlocks}, without decoding them. */
+  void queryEncodedBlocks(int zone, long fromHeight, Consumer<@Nullable List<Bytes>> callback) {
+    sendQuery(
+        zone,
+        new QueryTopics.Blocks(fromHeight),
+        ReadPriority.SETTLEMENT,
+        QueryTopics.ENCODED_BLOCKS::decode,
         callback);
   }
 

@@ -1,6 +1,7 @@
 package io.nereid.zone.replica;
 
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.JournalBackfill;
 import io.nereid.peer.watchtower.ReleaseJournal;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.core.Genesis;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** What the zones of a group replica share for the life of its process. */
 public record GroupContext(
@@ -57,6 +59,9 @@ public record GroupContext(
               peerLeaders,
               gateways));
     }
+    Map<Integer, WatchtowerClient> clients = new TreeMap<>();
+    contexts.forEach(context -> clients.put(context.getZone(), context.watchtowers()));
+    JournalBackfill.start(env.loop(), journal, clients, ledger::getHead);
     Keyring keyring = new Keyring(genesis, zones, keys);
     return new GroupContext(env, genesis, topology, options, ledger, keyring, server, contexts);
   }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * has one fetch in flight. Owned by the event loop.
  */
 public final class BlockFetcher {
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(16).toNanos();
 
   private final StoreContext context;
   private final EventLoop loop;
@@ -40,6 +41,9 @@ public final class BlockFetcher {
   private final Map<Integer, NodeId> lastSources = new HashMap<>();
 
   private long nextRequestId;
+
+  /** For one source. It rises when blocks arrive too late, or a slow source would never count. */
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
   public BlockFetcher(StoreContext context, IntFunction<@Nullable ZoneFence> fenceOfZone) {
     this.context = context;
@@ -71,7 +75,13 @@ public final class BlockFetcher {
     Fetch fetch = fetches.get(response.requestId());
     if (fetch != null && fetch.sources.contains(sender)) {
       fetch.verifyBlocks(sender, response.blocks());
+    } else if (fetch == null && !response.blocks().isEmpty()) {
+      raiseTimeout();
     }
+  }
+
+  private void raiseTimeout() {
+    timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
   }
 
   /** A late answer to an earlier attempt still completes it. */
@@ -79,6 +89,7 @@ public final class BlockFetcher {
     final Request request;
     final List<NodeId> sources;
     private final Consumer<List<DecodedBlock>> callback;
+    private final long startNanos = loop.nanoTime();
     private int attemptCount;
     private Cancellable timer = () -> {};
 
@@ -95,7 +106,7 @@ public final class BlockFetcher {
         callback.accept(List.of());
       } else {
         context.getNetwork().send(sources.get(attemptCount++), BlockTopics.REQUESTS, request);
-        timer = loop.schedule(ATTEMPT_TIMEOUT, this::askNextSource);
+        timer = loop.schedule(Duration.ofNanos(timeoutNanos), this::askNextSource);
       }
     }
 
@@ -149,9 +160,14 @@ public final class BlockFetcher {
 
     private void finishAttempt(NodeId source, List<DecodedBlock> blocks) {
       if (!fetches.containsKey(request.requestId())) {
+        if (!blocks.isEmpty()) {
+          raiseTimeout();
+        }
         return;
       }
       if (!blocks.isEmpty()) {
+        timeoutNanos =
+            Math.clamp(2 * (loop.nanoTime() - startNanos), MIN_TIMEOUT_NANOS, timeoutNanos);
         timer.cancel();
         fetches.remove(request.requestId());
         lastSources.put(request.zone(), source);
