@@ -31,6 +31,9 @@ public record WatchtowerDrain(
     Supplier<NetworkHealth> assessNetwork,
     Consumer<String> restartProcess,
     Duration timeout) {
+  /** The revision of the signed topology when a move began to stage its assignment. */
+  private record StagedRevision(long revision) {}
+
   public static Optional<WatchtowerMove> findUnfinishedMove(Deployment deployment) {
     return openRecord(deployment).findUnfinished();
   }
@@ -77,18 +80,30 @@ public record WatchtowerDrain(
         createRestart(previous, assessNetwork)
             .restartProcess(move.target().toString(), restartProcess, timeout);
       }
+      ProcedureRecord<StagedRevision> revisionRecord =
+          ProcedureRecord.of(deployment, "drain-watchtower-revision", StagedRevision.class);
+      StagedRevision revision = new StagedRevision(deployment.readNetwork().getRevision());
+      if (!isResumed) {
+        revisionRecord.recordStart(revision);
+      }
+      // Another command's client.json, which is copied to every host, has the old assignment.
+      boolean isOverwritten = !revisionRecord.findUnfinished().equals(Optional.of(revision));
       record.recordStart(move);
       // The last peer can still recover, and may need the source's blocks for that.
       List<NodeId> firstNodes = List.of(peers.getFirst(), move.source());
       for (NodeId node : firstNodes) {
         deployment.stageTopology(node, next);
-        switchProcess(
-            node.toString(),
-            createRestart(previous, () -> assessDuringMove(move, peers, firstNodes)),
-            next);
+        RollingRestart restart =
+            createRestart(previous, () -> assessDuringMove(move, peers, firstNodes));
+        if (isOverwritten) {
+          installProcess(node.toString(), restart, next);
+        } else {
+          switchProcess(node.toString(), restart, next);
+        }
       }
       // Only now can the target learn of the move, even if it restarts by itself.
       deployment.assignZones(move.target(), next);
+      revisionRecord.recordCompletion();
     }
     Supplier<NetworkHealth> assessMove =
         () -> assessDuringMove(move, peers, next.listNames(NodeId.Role.WATCHTOWER));
@@ -125,9 +140,12 @@ public record WatchtowerDrain(
   /** Restarts {@code process} unless it already runs with the assignment of {@code next}. */
   private void switchProcess(String process, RollingRestart restart, Topology next) {
     NetworkHealth health = assessNetwork.get();
-    if (hasAssignment(health, process, next) || restart.hasOnlySealedZones(health, process)) {
-      return;
+    if (!hasAssignment(health, process, next) && !restart.hasOnlySealedZones(health, process)) {
+      installProcess(process, restart, next);
     }
+  }
+
+  private void installProcess(String process, RollingRestart restart, Topology next) {
     if (!hasAssignment(restart.restartProcess(process, restartProcess, timeout), process, next)) {
       throw new ClusterException(
           "%s restarted with another client.json than that in %s, which --command must install"

@@ -108,6 +108,20 @@ class WatchtowerDrainTest {
   }
 
   @Test
+  void repeatedCommandInstallsTheAssignmentAgainAfterAnotherChangeOfTheTopology() {
+    interruptMoveAt("watchtower-0");
+    Topology topology = deployment.readNetwork().topology();
+    // The operator copies this change, which has the old assignment, to every host.
+    deployment.addNodes(Placement.addWatchtower(topology, Specs.parseMachine("v")));
+    deployment.removeNode(NodeId.ofWatchtower(4), topology);
+    restartedProcesses.clear();
+
+    executeMove(this::restartProcess);
+
+    assertThat(restartedProcesses).startsWith("watchtower-3", "watchtower-0");
+  }
+
+  @Test
   void zoneThatStaysToleratesTheLossOfAWatchtower() {
     interruptMoveAt("ledger");
     simulation.runFor(Duration.ofSeconds(3));
