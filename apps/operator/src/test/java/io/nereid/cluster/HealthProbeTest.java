@@ -85,6 +85,30 @@ class HealthProbeTest {
   }
 
   @Test
+  void lostHistoryOfAZoneInTheFallbackIsAWarning() {
+    List<Host> watchtowers = cluster.listWatchtowers(1);
+    cluster.listReplicas(1).forEach(Host::crash);
+    watchtowers.forEach(Host::crash);
+    watchtowers.forEach(watchtower -> watchtower.getDrive().wipe());
+    watchtowers.forEach(Host::start);
+    cluster.submitClaim(
+        new OperatorOrder(
+                cluster.getGenesis().computeNetworkId(), 1, new OperatorOrder.RetireKey(0))
+            .sign(cluster.getOperatorKey()));
+    Duration blockInterval = Duration.ofMillis(cluster.getGenesis().blockIntervalMillis());
+    simulation.runFor(blockInterval.multipliedBy(cluster.getGenesis().challengeWindow()));
+    assertThat(listChecks()).contains("watchtower-0 lagging");
+
+    simulation.runFor(blockInterval.multipliedBy(cluster.getFallbackWindow()));
+
+    assertThat(listChecks()).isEmpty();
+    assertThat(assessNetwork().warnings()).anyMatch(it -> it.contains("history of zone 1"));
+    assertThat(watchtowers)
+        .flatMap(watchtower -> watchtower.getMetrics().getHealthChecks().listFailures())
+        .noneMatch(failure -> failure.disqualifying());
+  }
+
+  @Test
   void watchtowerThatIsDeclaredLostIsAWarning() {
     assertThat(assessNetwork().warnings()).isEmpty();
     NodeId lost = cluster.getTopology().getWatchtowers(0).getFirst();

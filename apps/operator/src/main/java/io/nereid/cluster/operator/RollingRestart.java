@@ -7,6 +7,7 @@ import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.health.NodeReport;
 import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.health.Problem;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Restarts processes one at a time, and never one that a zone needs. Calls block. */
@@ -69,7 +71,13 @@ public final class RollingRestart {
             .sorted(Comparator.comparing(process -> listFailures(health, process).isEmpty()))
             .toList();
     for (int index = 0; index < plan.size(); index++) {
-      List<String> restarted = plan.subList(0, index);
+      if (isExpired(health, plan.get(index))) {
+        continue;
+      }
+      List<String> restarted =
+          Stream.concat(
+                  plan.stream().limit(index), plan.stream().filter(it -> isExpired(health, it)))
+              .toList();
       List<Problem> blockers =
           listBlockers(topology, health, plan.get(index)).stream()
               .filter(problem -> !restarted.contains(findProcess(problem)))
@@ -92,13 +100,19 @@ public final class RollingRestart {
   public List<String> restartProcesses(
       List<String> processes, Consumer<String> restartProcess, Duration timeout) {
     List<String> plan = planRestarts(processes);
+    NetworkHealth health = assessNetwork.get();
     if (findIntent(processes).isEmpty()) {
-      NetworkHealth health = assessNetwork.get();
       Map<String, Long> startTimes = new TreeMap<>();
       processes.forEach(process -> startTimes.put(process, getStartTime(health, process)));
       record.recordStart(new Intent(startTimes));
     }
-    plan.forEach(process -> restartProcess(process, restartProcess, timeout));
+    // No zone can use an expired process, and none recovers while its peers are expired.
+    List<String> expired = plan.stream().filter(process -> isExpired(health, process)).toList();
+    expired.forEach(restartProcess);
+    expired.forEach(process -> waitForRecovery(process, getStartTime(health, process), timeout));
+    plan.stream()
+        .filter(process -> !expired.contains(process))
+        .forEach(process -> restartProcess(process, restartProcess, timeout));
     record.recordCompletion();
     return plan;
   }
@@ -112,6 +126,10 @@ public final class RollingRestart {
             timeout);
     long startTime = getStartTime(before, process);
     restartProcess.accept(process);
+    return waitForRecovery(process, startTime, timeout);
+  }
+
+  private NetworkHealth waitForRecovery(String process, long startTime, Duration timeout) {
     return waitUntilClear(
         health ->
             hasRestarted(health, process, startTime)
@@ -159,6 +177,20 @@ public final class RollingRestart {
     return health.problems().stream()
         .filter(problem -> problem.disqualifying() && process.equals(findProcess(problem)))
         .toList();
+  }
+
+  /** Returns whether every node of {@code process} has an expired certificate. */
+  private boolean isExpired(NetworkHealth health, String process) {
+    List<NodeId> expiredNodes =
+        listFailures(health, process).stream()
+            .filter(problem -> problem.check().equals(HealthCheck.CERTIFICATE_EXPIRED.getLabel()))
+            .map(Problem::node)
+            .toList();
+    return topology.listHostedNodes(process).stream()
+        .allMatch(
+            node ->
+                expiredNodes.contains(node)
+                    || health.sealedZones().stream().anyMatch(node::isReplicaOf));
   }
 
   private boolean hasRestarted(NetworkHealth health, String process, @Nullable Long startTime) {

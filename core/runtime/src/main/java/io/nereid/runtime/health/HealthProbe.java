@@ -103,7 +103,7 @@ public final class HealthProbe {
   private static String describeFailure(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof CertificateExpiredException) {
-        return "its certificate has expired (" + cause.getMessage() + "); run 'nereid init renew'";
+        return HealthRules.EXPIRY_ERROR + " (" + cause.getMessage() + "); run 'nereid init renew'";
       }
     }
     return String.valueOf(failure.getMessage());

@@ -33,6 +33,9 @@ public final class HealthRules {
   /** A healthy zone answers a countdown within about 6 blocks. */
   private static final int MIN_DELAY_BLOCKS = 7;
 
+  /** The start of a node's error if the probe has rejected its certificate as expired. */
+  static final String EXPIRY_ERROR = "its certificate has expired";
+
   private static final String LAGGING = HealthCheck.LAGGING.getLabel();
 
   private final Genesis genesis;
@@ -95,6 +98,13 @@ public final class HealthRules {
         zone++) {
       checkAccount(zone, head, problems);
       warnings.addAll(listSlotWarnings(zone, head));
+      long storedHeight = findStoredHeight(zone, nodes);
+      if (head.getDisputes(zone).isInFallback()
+          && storedHeight < head.getZone(zone).booksHeight()) {
+        warnings.add(
+            "no watchtower that answers has the history of zone %d after block %d"
+                .formatted(zone, storedHeight));
+      }
       long since = head.getDisputes(zone).unattestedSince();
       if (since > 0 && head.getHeight() - since > genesis.challengeWindow()) {
         warnings.add(
@@ -114,7 +124,22 @@ public final class HealthRules {
     nodes.stream()
         .flatMap(node -> node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class).stream())
         .forEach(status -> heights.merge(status.zone(), status.releasedHeight(), Math::max));
+    // In the fallback, blocks that no watchtower stores are lost for good, and no exit needs them.
+    heights.replaceAll(
+        (zone, height) ->
+            head != null && head.hasZone(zone) && head.getDisputes(zone).isInFallback()
+                ? Math.min(height, findStoredHeight(zone, nodes))
+                : height);
     return heights;
+  }
+
+  private static long findStoredHeight(int zone, List<NodeStatus> nodes) {
+    return nodes.stream()
+        .flatMap(node -> node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream())
+        .flatMap(status -> Stream.ofNullable(status.findZone(zone)))
+        .mapToLong(WatchtowerStatus.Zone::storedHeight)
+        .max()
+        .orElse(0);
   }
 
   /** Returns true if {@code node} is a watchtower that lacks one of {@code requiredHeights}. */
@@ -129,7 +154,12 @@ public final class HealthRules {
     Map<Integer, Boolean> hasLeaderByZone = new TreeMap<>();
     for (NodeStatus node : nodes) {
       if (!node.isReady()) {
-        String check = node.error() == null ? "recovering" : "unreachable";
+        String check =
+            node.error() == null
+                ? "recovering"
+                : node.error().startsWith(EXPIRY_ERROR)
+                    ? HealthCheck.CERTIFICATE_EXPIRED.getLabel()
+                    : "unreachable";
         problems.add(
             Problem.ofNode(node.name(), check, Objects.requireNonNullElse(node.error(), check)));
       }

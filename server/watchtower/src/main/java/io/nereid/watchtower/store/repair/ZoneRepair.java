@@ -99,7 +99,10 @@ public final class ZoneRepair {
 
   /** Describes the released blocks that no node has supplied for a while, if there are any. */
   public @Nullable String describeLostBlocks() {
+    ZoneFence fence = tracker.getFence();
+    // The fallback pays without them, and this node must stay usable for its other zones.
     return getNanos() - lastSuppliedNanos < ALERT_DELAY.toNanos()
+            || (fence != null && fence.disputes().isInFallback())
         ? null
         : "zone %d has released block %d, but no watchtower or replica supplies block %d"
             .formatted(chain.getZone(), getKnownReleasedHeight(), inbox.getFirstMissingHeight());

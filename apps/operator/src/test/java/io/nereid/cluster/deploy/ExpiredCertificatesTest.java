@@ -1,0 +1,80 @@
+package io.nereid.cluster.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.cluster.operator.RollingRestart;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.health.NetworkHealth;
+import io.nereid.runtime.health.NodeReport;
+import io.nereid.runtime.health.NodeStatus;
+import io.nereid.runtime.health.Problem;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.VersionRange;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A rolling restart of nodes whose certificates have expired. */
+class ExpiredCertificatesTest {
+  private final Topology topology =
+      Placement.createTopology(Specs.create("x y z", "a b c"), Placement.Isolation.SEPARATE_HOSTS);
+  private final List<String> processes = List.copyOf(topology.getProcesses().keySet());
+  private final Set<String> expiredProcesses = new HashSet<>();
+  private final List<String> restartedProcesses = new ArrayList<>();
+
+  @TempDir private Path directory;
+
+  @Test
+  void restartsAllExpiredProcessesBeforeItAwaitsOne() {
+    expiredProcesses.addAll(processes);
+
+    restartProcesses(processes);
+
+    assertThat(restartedProcesses).containsExactlyInAnyOrderElementsOf(processes);
+  }
+
+  @Test
+  void keepsAValidPeerOfAnExpiredProcessRunning() {
+    expiredProcesses.add("watchtower-0");
+
+    assertThatThrownBy(() -> restartProcesses(List.of("watchtower-1")))
+        .hasMessageContaining("watchtower-1 was not stopped");
+  }
+
+  private void restartProcesses(List<String> names) {
+    new RollingRestart(topology, this::assessNetwork, new Deployment(directory))
+        .restartProcesses(
+            names,
+            process -> {
+              expiredProcesses.remove(process);
+              restartedProcesses.add(process);
+            },
+            Duration.ZERO);
+  }
+
+  /** A restarted node recovers only once no certificate is expired. */
+  private NetworkHealth assessNetwork() {
+    List<Problem> problems = new ArrayList<>();
+    List<NodeStatus> nodes = new ArrayList<>();
+    for (NodeId node : topology.listNames()) {
+      boolean isRestarted = restartedProcesses.contains(node.toString());
+      NodeReport report =
+          new NodeReport(isRestarted ? 2 : 1, 2, VersionRange.SUPPORTED, 1, Hash.ZERO, List.of());
+      if (expiredProcesses.contains(node.toString())) {
+        problems.add(new Problem(node, null, "certificate_expired", true, "expired"));
+        report = null;
+      } else if (isRestarted && !expiredProcesses.isEmpty()) {
+        problems.add(new Problem(node, null, "recovering", true, "recovering"));
+      }
+      nodes.add(new NodeStatus(node, "", null, report, null));
+    }
+    return new NetworkHealth(problems, List.of(), List.of(), nodes);
+  }
+}
