@@ -7,6 +7,7 @@ import io.nereid.simulator.FileFault;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -168,10 +169,32 @@ final class DiskLosses {
         !hasLostServerDisk
             && IntStream.range(0, context.getZoneCount()).allMatch(this::keepsReplicaState);
     hasRestoredWatchtowers |= isAllowed;
-    if (isAllowed && !lastGenerations.isEmpty()) {
-      context.coverage().increment("incident.restore_after_rotation");
-    }
     return isAllowed;
+  }
+
+  /** Returns the present disks of all watchtowers. */
+  Map<Host, DiskImage> copyWatchtowerDisks() {
+    Map<Host, DiskImage> images = new LinkedHashMap<>();
+    context.listServers().stream()
+        .filter(host -> host.getNodeId().role() == NodeId.Role.WATCHTOWER)
+        .forEach(host -> images.put(host, host.getDrive().copyImage()));
+    return images;
+  }
+
+  /** Restores {@code images} if a key was rotated and the fault model allows it. */
+  void restoreAfterRotation(Map<Host, DiskImage> images) {
+    if (!lastGenerations.isEmpty()
+        && images.keySet().stream().allMatch(it -> it.isRunning() && !supervisor.isHeld(it))
+        && tryReserveForRestore()) {
+      context.traceEvent("all watchtowers return from backups that precede the rotation");
+      context.coverage().increment("incident.restore_after_rotation");
+      backups.putAll(images);
+      for (Host watchtower : images.keySet()) {
+        watchtower.losePower();
+        loseDisk(watchtower, Fault.OLD_DISK);
+      }
+      images.keySet().forEach(Host::start);
+    }
   }
 
   /** During a rotation, only the watchtowers hold the zone's state. */

@@ -12,6 +12,7 @@ import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.SimulationFailure;
@@ -203,7 +204,12 @@ public final class SimulationRun {
     if (context.scenario().hasUpgrade()) {
       upgrade.start(roundLength);
     }
+    Map<Host, DiskImage> initialBackups = disks.copyWatchtowerDisks();
     runRounds(roundLength);
+    if (context.scenario().incidents().contains(Scenario.Incident.KEY_ROTATION)) {
+      simulation.runFor(ROUND_GAP);
+      disks.restoreAfterRotation(initialBackups);
+    }
   }
 
   private void runRounds(Duration roundLength) {
