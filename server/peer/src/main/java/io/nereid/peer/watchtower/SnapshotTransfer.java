@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,16 +78,62 @@ final class SnapshotTransfer {
   }
 
   void download(long maxHeight, Consumer<@Nullable ZoneSnapshot> callback) {
-    new QuorumQuery<List<SnapshotId>>(
-            loop, LAST_ANSWER_TIMEOUT, answers -> downloadNewest(answers, callback))
+    querySnapshots(maxHeight, answers -> downloadNewest(answers, callback));
+  }
+
+  /** Unlike a download, this holds only one chunk in memory. */
+  void copyNewest(BiConsumer<PutChunk, Consumer<Boolean>> sink, Runnable onDone) {
+    querySnapshots(
+        Long.MAX_VALUE,
+        answers ->
+            findNewest(answers).ifPresentOrElse(id -> copyChunk(id, 0, sink, onDone), onDone));
+  }
+
+  private void copyChunk(
+      SnapshotId id, int index, BiConsumer<PutChunk, Consumer<Boolean>> sink, Runnable onDone) {
+    Consumer<Boolean> onStored =
+        needsNext -> {
+          if (needsNext && index + 1 < id.chunkCount()) {
+            loop.schedule(CHUNK_INTERVAL, () -> copyChunk(id, index + 1, sink, onDone));
+          } else {
+            onDone.run();
+          }
+        };
+    queryChunk(
+        id,
+        index,
+        chunk -> {
+          if (chunk == null) {
+            onDone.run();
+          } else {
+            sink.accept(new PutChunk(id, index, chunk), onStored);
+          }
+        });
+  }
+
+  private void querySnapshots(long maxHeight, Consumer<List<List<SnapshotId>>> callback) {
+    new QuorumQuery<>(loop, LAST_ANSWER_TIMEOUT, callback)
         .send(dispatcher, watchtowers, zone, new FindSnapshot(maxHeight), QueryTopics.SNAPSHOT_IDS);
+  }
+
+  private static Optional<SnapshotId> findNewest(List<List<SnapshotId>> answers) {
+    return answers.stream().flatMap(List::stream).max(Comparator.comparingLong(SnapshotId::height));
+  }
+
+  private void queryChunk(SnapshotId id, int index, Consumer<@Nullable Bytes> callback) {
+    dispatcher.send(
+        watchtowers,
+        zone,
+        new GetChunk(id, index),
+        ReadPriority.SETTLEMENT,
+        Bytes.CUSTOM_CODEC::decode,
+        WatchtowerClient.BULK_TIMEOUT,
+        callback);
   }
 
   private void downloadNewest(
       List<List<SnapshotId>> answers, Consumer<@Nullable ZoneSnapshot> callback) {
-    answers.stream()
-        .flatMap(List::stream)
-        .max(Comparator.comparingLong(SnapshotId::height))
+    findNewest(answers)
         .ifPresentOrElse(
             id -> downloadChunk(id, new ArrayList<>(), callback),
             () -> callback.accept(answers.isEmpty() ? null : ZoneSnapshot.NONE));
@@ -97,14 +145,10 @@ final class SnapshotTransfer {
       callback.accept(new ZoneSnapshot(id.height(), chunks));
       return;
     }
-    dispatcher.send(
-        watchtowers,
-        zone,
-        new GetChunk(id, chunks.size()),
-        ReadPriority.SETTLEMENT,
-        Bytes.CUSTOM_CODEC::decode,
-        WatchtowerClient.BULK_TIMEOUT,
-        (@Nullable Bytes chunk) -> {
+    queryChunk(
+        id,
+        chunks.size(),
+        chunk -> {
           if (chunk == null) {
             callback.accept(null);
           } else {

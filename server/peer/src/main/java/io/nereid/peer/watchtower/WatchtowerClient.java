@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -275,6 +276,18 @@ public final class WatchtowerClient {
   public void downloadSnapshot(
       int zone, long maxHeight, Consumer<@Nullable ZoneSnapshot> callback) {
     createTransfer(zone).download(maxHeight, callback);
+  }
+
+  /**
+   * Passes the chunks of the newest snapshot of {@code sources} to {@code sink}, which reports for
+   * each whether it needs the next. {@code onDone} also follows a failure.
+   */
+  public void copySnapshot(
+      int zone,
+      List<NodeId> sources,
+      BiConsumer<QueryTopics.PutChunk, Consumer<Boolean>> sink,
+      Runnable onDone) {
+    new SnapshotTransfer(environment.loop(), dispatcher, zone, sources).copyNewest(sink, onDone);
   }
 
   private SnapshotTransfer createTransfer(int zone) {

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Verifies each write, and is a circuit breaker: after a failed read, reads fail at once until
  * {@link #probeStore} succeeds, so that an outage does not occupy the read threads. Any failure but
- * a damaged object is an {@link ArchiveUnavailableException}.
+ * a damaged object is an {@link ArchiveUnavailableException}. An object that stays unreadable while
+ * the store serves others counts as damaged.
  */
 public final class GuardedObjectStore implements ObjectStore {
+  /** The probes in which an object must fail before it counts as damaged. */
+  private static final int MAX_FAILED_PROBES = 3;
+
+  private static final int MAX_SUSPECT_OBJECTS = 4_096;
+
+  private record Read(String key, long offset, int length) {}
+
+  /** By key, the probes that could read another object but not this one. */
+  private final LruCache<String, AtomicInteger> failedProbeCounts =
+      new LruCache<>(MAX_SUSPECT_OBJECTS);
+
   private final ObjectStore store;
   private final String rootDirectory;
   private volatile @Nullable String readFailure;
+  private volatile @Nullable Read failedRead;
 
   /** Networks that share {@code store} use separate directories of it. */
   public GuardedObjectStore(ObjectStore store, Hash networkId) {
@@ -41,7 +55,24 @@ public final class GuardedObjectStore implements ObjectStore {
 
   @Override
   public byte[] readRange(String key, long offset, int length) {
-    return runRead(() -> store.readRange(resolveKey(key), offset, length));
+    return runRead(() -> readObject(new Read(key, offset, length)));
+  }
+
+  private byte[] readObject(Read read) {
+    try {
+      byte[] bytes = store.readRange(resolveKey(read.key), read.offset, read.length);
+      failedProbeCounts.removeValue(read.key);
+      return bytes;
+    } catch (CorruptDataException e) {
+      throw e;
+    } catch (UncheckedIOException e) {
+      AtomicInteger count = failedProbeCounts.findValue(read.key);
+      if (count != null && count.get() >= MAX_FAILED_PROBES) {
+        throw new CorruptDataException(String.valueOf(e.getMessage()));
+      }
+      failedRead = read;
+      throw e;
+    }
   }
 
   @Override
@@ -72,9 +103,29 @@ public final class GuardedObjectStore implements ObjectStore {
   public void probeStore() {
     try {
       store.listNames(resolveKey("probe"));
+      Read read = failedRead;
+      failedRead = null;
+      if (read != null && isOnlyObjectUnreadable(read)) {
+        failedProbeCounts.loadValue(read.key, AtomicInteger::new, _ -> 1).incrementAndGet();
+      }
       readFailure = null;
     } catch (UncheckedIOException e) {
       readFailure = String.valueOf(e.getMessage());
+    }
+  }
+
+  /** A store may list and still serve no object, so a new one is written and read back first. */
+  private boolean isOnlyObjectUnreadable(Read read) {
+    try {
+      putObject("probe/object", new byte[1]);
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+    try {
+      store.readRange(resolveKey(read.key), read.offset, read.length);
+      return false;
+    } catch (UncheckedIOException e) {
+      return true;
     }
   }
 

@@ -28,6 +28,7 @@ import io.nereid.watchtower.store.endpoint.ReadBarrier;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.BlockVerifier;
 import io.nereid.watchtower.store.log.DecodedBlock;
+import io.nereid.watchtower.store.log.IncompleteZones;
 import io.nereid.watchtower.store.quorum.BlockInbox;
 import io.nereid.watchtower.store.quorum.Incarnations;
 import io.nereid.watchtower.store.quorum.LastBlockExchange;
@@ -41,6 +42,7 @@ import io.nereid.watchtower.store.quorum.ZoneFence;
 import io.nereid.watchtower.store.quorum.ZoneStore;
 import io.nereid.watchtower.store.read.ReadPool;
 import io.nereid.watchtower.store.repair.BlockFetcher;
+import io.nereid.watchtower.store.repair.SnapshotRepair;
 import io.nereid.watchtower.store.repair.StoreRepair;
 import io.nereid.watchtower.store.repair.ZoneRepair;
 import io.nereid.watchtower.store.trim.LogTrimmer;
@@ -86,6 +88,8 @@ public final class WatchtowerStore {
     EventLoop loop = environment.loop();
     this.network = environment.network();
     this.watchtowers = new WatchtowerClient(environment, topology);
+    IncompleteZones.resetReturnedZones(
+        environment.disk(), topology.listAssignedZones(network.getLocalNode()));
     BlockStore store =
         new BlockStore(loop, environment.disk(), network.getLocalNode(), genesis, options);
     this.context =
@@ -153,9 +157,7 @@ public final class WatchtowerStore {
       }
       heights.put(
           status.zone(),
-          Math.min(
-              zone.queries.getSnapshotHeight() + 1,
-              status.sealed() ? status.booksHeight() : Long.MAX_VALUE));
+          status.sealed() ? status.booksHeight() : zone.queries.getSnapshots().getHeight() + 1);
     }
     return heights;
   }
@@ -174,6 +176,7 @@ public final class WatchtowerStore {
             new PublicReader(context, store, barrier),
             new LastBlockExchange(context.environment().loop(), ledger, store));
     zones.put(zone, assigned);
+    new SnapshotRepair(context, watchtowers, assigned.queries.getSnapshots(), zone).scheduleCheck();
     for (NodeId peer : context.listPeers(zone)) {
       sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(store.getTracker());
     }

@@ -107,6 +107,9 @@ final class StoreFixture {
   /** The generation of the key with which each watchtower starts; 1 if absent. */
   final Map<NodeId, Integer> keyGenerations = new HashMap<>();
 
+  /** The topology with which each watchtower starts, if it is not the common one. */
+  final Map<NodeId, Topology> topologies = new HashMap<>();
+
   final Simulation simulation;
   final Genesis genesis;
   final List<SigningKey> zoneKeys;
@@ -176,7 +179,7 @@ final class StoreFixture {
             new WatchtowerStore(
                     environment,
                     genesis,
-                    topology,
+                    topologies.getOrDefault(node, topology),
                     ledger,
                     options,
                     keyGenerations.getOrDefault(node, 1))

@@ -59,8 +59,8 @@ public final class QueryEndpoint {
             new FileIdentity(context.store().getNetworkId(), "watchtower/snapshots/zone-" + zone));
   }
 
-  public long getSnapshotHeight() {
-    return snapshots.getHeight();
+  public SnapshotStore getSnapshots() {
+    return snapshots;
   }
 
   /** Passes the encoded answer to {@code responder}, or null if there is none now. */
@@ -148,7 +148,8 @@ public final class QueryEndpoint {
           linkSequences.size() <= PageQuery.MAX_LIMIT
               && linkSequences.stream().allMatch(linkSequence -> linkSequence > 0)
               && (mayReadLink(sender, peerZone) || isWatchtowerOf(sender, peerZone));
-      case QueryTopics.RecoveredHead _ -> sender.isReplicaOf(zone) || isWatchtowerOf(sender, zone);
+      case QueryTopics.RecoveredHead _, FindSnapshot _, GetChunk _ ->
+          sender.isReplicaOf(zone) || isWatchtowerOf(sender, zone);
       default -> sender.isReplicaOf(zone);
     };
   }

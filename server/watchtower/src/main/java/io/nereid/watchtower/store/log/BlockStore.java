@@ -71,6 +71,7 @@ public final class BlockStore {
   private final String archiveName;
   private final BlockArchive archive;
   private final FileIdentity trimIdentity;
+  private final IncompleteZones incompleteZones;
   private final HistoryIndex index;
   private final IndexKeys keys;
   private final Map<Integer, ZoneChain> chains = new TreeMap<>();
@@ -103,7 +104,10 @@ public final class BlockStore {
     this.log = RecordLog.openTolerant(loop, logDirectory, identity, options.segmentBytes());
     this.trimIdentity = identity.resolve("trim-of-" + Long.toHexString(log.getId()));
     this.trimPoint = TrimPoint.readNewest(logDirectory, trimIdentity);
+    this.incompleteZones = new IncompleteZones(disk);
     requireSameArchive();
+    // With the new name, later starts do not depend on the archive.
+    this.trimPoint = new TrimPoint(trimPoint.position(), trimPoint.heads(), archiveName);
     this.index =
         new HistoryIndex(
             loop,
@@ -142,6 +146,7 @@ public final class BlockStore {
     for (ZoneHead head : trimPoint.heads()) {
       int zone = head.block().header().zone();
       if (!trimPoint.archiveName().equals(archiveName)
+          && !incompleteZones.containsZone(zone)
           && !archive.hasPack(zone, head.getHeight())) {
         throw new IllegalStateException(
             "%s lacks block %d of zone %d, which this node stored in %s. Copy the objects there, or restore archive.json"
@@ -318,6 +323,10 @@ public final class BlockStore {
 
   public BlockArchive getArchive() {
     return archive;
+  }
+
+  public IncompleteZones getIncompleteZones() {
+    return incompleteZones;
   }
 
   /** Thread-safe. It changes before the segments below it are deleted. */

@@ -2,6 +2,7 @@ package io.nereid.watchtower.store.log;
 
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class TieredDirectory implements Disk {
     this.archive = archive;
     archivedNames.addAll(listSegments(archive));
     List<String> localSegments = listSegments(local);
-    if (!archivedNames.isEmpty() || !Collections.disjoint(archive.listFiles(), MOUNTED_MARKERS)) {
+    if (isMounted()) {
       markArchiveUsed();
     } else if (localSegments.isEmpty() || localSegments.contains(FIRST_SEGMENT_NAME)) {
       local.open(UNARCHIVED_MARKER).close();
@@ -52,6 +53,10 @@ public final class TieredDirectory implements Disk {
     }
   }
 
+  private boolean isMounted() {
+    return !archivedNames.isEmpty() || !Collections.disjoint(archive.listFiles(), MOUNTED_MARKERS);
+  }
+
   private static List<String> listSegments(Disk directory) {
     return directory.listFiles().stream().filter(name -> name.endsWith(SEGMENT_SUFFIX)).toList();
   }
@@ -61,7 +66,14 @@ public final class TieredDirectory implements Disk {
     if (isArchiveUsed) {
       return;
     }
-    MOUNTED_MARKERS.forEach(name -> archive.open(name).close());
+    try {
+      MOUNTED_MARKERS.forEach(name -> archive.open(name).close());
+    } catch (UncheckedIOException e) {
+      // A read-only archive still serves reads, and any one of its files shows that it is mounted.
+      if (!isMounted()) {
+        throw e;
+      }
+    }
     archive.syncDirectory();
     local.delete(UNARCHIVED_MARKER);
     local.syncDirectory();

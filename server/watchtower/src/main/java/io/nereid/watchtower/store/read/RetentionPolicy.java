@@ -45,18 +45,20 @@ public final class RetentionPolicy {
   }
 
   /**
-   * Returns a copy of the block if all of it is needed, or else those of its entries that end a
-   * chain.
+   * Returns those of the block's entries that end a chain, or a copy of it if all of it is needed.
+   * A copy lacks the countersignatures of its debits, so the settled ones accompany it.
    */
   public List<LogNote> listRetainedNotes(SignedBlock block, Bytes payload) {
     long height = block.header().height();
-    if (height >= firstRetainedHeight || block.entries().stream().anyMatch(this::isUnconfirmed)) {
-      return List.of(new LogNote.Replacement(blocks.zone, height, payload));
-    }
+    boolean isCopied =
+        height >= firstRetainedHeight || block.entries().stream().anyMatch(this::isUnconfirmed);
     List<LogNote> notes = new ArrayList<>();
+    if (isCopied) {
+      notes.add(new LogNote.Replacement(blocks.zone, height, payload));
+    }
     for (int index = 0; index < block.entries().size(); index++) {
       Entry entry = block.entries().get(index);
-      IndexKey key = findChainKey(entry);
+      IndexKey key = isCopied && !isConfirmedDebit(entry) ? null : findChainKey(entry);
       if (key != null && isLast(key, height, index)) {
         IndexEntry last = findLast(key).orElseThrow();
         try {
@@ -66,6 +68,11 @@ public final class RetentionPolicy {
                   : new LogNote.LatestCredit(history.readCredit(last)));
         } catch (MalformedException | VerificationException e) {
           // Only a stolen key signs an entry with an invalid proof. It remains in the archive.
+        } catch (BlockReader.CorruptBlockException e) {
+          // No peer repairs a zone that has moved away, and nobody reads its evidence here.
+          if (storedZones.contains(blocks.zone)) {
+            throw e;
+          }
         }
       }
     }
@@ -110,6 +117,13 @@ public final class RetentionPolicy {
           keys.getChannelKey(Kind.CREDITS, credit.event().channel(), null);
       default -> null;
     };
+  }
+
+  private boolean isConfirmedDebit(Entry entry) {
+    return entry instanceof Entry.Debit debit
+        && debit.linkSequence() > 0
+        && !debit.transfer().terms().isWithdrawal()
+        && !isUnconfirmed(entry);
   }
 
   /** Whether the sender's zone lacks a credit is known only if this watchtower stores that zone. */

@@ -7,6 +7,7 @@ import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.index.RunBuilder;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.DecodedBlock;
+import io.nereid.watchtower.store.quorum.StoreContext;
 import io.nereid.watchtower.store.read.BlockReader;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,11 +27,13 @@ final class IndexRepair {
   private final EventLoop loop;
   private final BlockStore store;
   private final BlockFetcher fetcher;
+  private final List<Integer> assignedZones;
   private final int maxTableRecords;
 
-  IndexRepair(EventLoop loop, BlockStore store, BlockFetcher fetcher, int maxTableRecords) {
-    this.loop = loop;
-    this.store = store;
+  IndexRepair(StoreContext context, BlockFetcher fetcher, int maxTableRecords) {
+    this.loop = context.environment().loop();
+    this.store = context.store();
+    this.assignedZones = context.listAssignedZones();
     this.fetcher = fetcher;
     this.maxTableRecords = maxTableRecords;
   }
@@ -131,6 +134,14 @@ final class IndexRepair {
   }
 
   private void fetchGap(RunBuilder builder, RunScan scan, RunScan.Gap gap) {
+    if (!assignedZones.contains(gap.zone())) {
+      // No peer serves a zone that has moved away.
+      scan.skipZone(gap.zone());
+      loop.runBlocking(
+          () -> store.getIncompleteZones().addZone(gap.zone()),
+          () -> scanNext(builder, scan, List.of()));
+      return;
+    }
     fetcher.fetchBlocks(
         gap.zone(),
         gap.fromHeight(),

@@ -107,6 +107,11 @@ final class RunScan {
     }
   }
 
+  /** Indexes no further block of {@code zone}. */
+  void skipZone(int zone) {
+    zones.remove(zone);
+  }
+
   private void scanRecord() {
     long position = cursor.getPosition();
     byte[] record = cursor.readNext();

@@ -39,7 +39,7 @@ public final class StoreRepair {
             context.store(),
             (from, to) -> restorers.values().forEach(it -> it.addRange(from, to)));
 
-    this.indexRepair = new IndexRepair(loop, context.store(), fetcher, options.flushRecords());
+    this.indexRepair = new IndexRepair(context, fetcher, options.flushRecords());
     this.lastIntactNanos = loop.nanoTime();
     Metrics metrics = context.environment().metrics();
     for (int zone : context.topology().listAssignedZones(context.getNetwork().getLocalNode())) {

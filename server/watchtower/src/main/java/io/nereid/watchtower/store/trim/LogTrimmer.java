@@ -158,7 +158,10 @@ public final class LogTrimmer {
 
       this.zoneTasks =
           store.listZones().stream()
-              .map(zone -> new ZoneTrimTask(store, zone, endPosition))
+              .map(
+                  zone ->
+                      new ZoneTrimTask(
+                          store, zone, firstRetainedHeights.containsKey(zone), endPosition))
               .toList();
       this.queue = new ArrayDeque<>(zoneTasks);
       // First, since its sequential scan brings the segment into the page cache.

@@ -12,6 +12,7 @@ import io.nereid.watchtower.archive.BlockArchive;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.log.BlockStore;
+import io.nereid.watchtower.store.log.IncompleteZones;
 import io.nereid.watchtower.store.log.LogNote;
 import io.nereid.watchtower.store.read.BlockReader;
 import io.nereid.watchtower.store.read.RetentionPolicy;
@@ -30,10 +31,17 @@ final class ZoneTrimTask implements TrimTask {
   private final long endPosition;
   private final BlockArchive archive;
   private final BooksHasher booksHasher = new BooksHasher();
+  private final IncompleteZones incompleteZones;
+
+  /** The end of the chain if the zone has moved to other watchtowers, or else null. */
+  private final @Nullable ZoneHead movedHead;
+
   private @Nullable ZoneHead head;
   private boolean isComplete;
 
-  ZoneTrimTask(BlockStore store, int zone, long endPosition) {
+  ZoneTrimTask(BlockStore store, int zone, boolean isAssigned, long endPosition) {
+    this.incompleteZones = store.getIncompleteZones();
+    this.movedHead = isAssigned ? null : store.getChain(zone).getReleasedHead();
     this.zone = zone;
     this.emptyBooks = store.getEmptyBooks();
     this.endPosition = endPosition;
@@ -54,7 +62,23 @@ final class ZoneTrimTask implements TrimTask {
   @Override
   public List<LogNote> runStep(
       IntFunction<BlockReader> readers, IntFunction<RetentionPolicy> policies) {
-    BlockReader reader = readers.apply(zone);
+    if (movedHead == null || !incompleteZones.containsZone(zone)) {
+      try {
+        return archiveBlocks(readers.apply(zone), policies);
+      } catch (BlockReader.CorruptBlockException e) {
+        if (movedHead == null) {
+          throw e;
+        }
+        incompleteZones.addZone(zone);
+      }
+    }
+    // The remaining blocks count as archived and lost, so they are fetched if the zone returns.
+    head = movedHead;
+    isComplete = true;
+    return List.of();
+  }
+
+  private List<LogNote> archiveBlocks(BlockReader reader, IntFunction<RetentionPolicy> policies) {
     long firstHeight = head == null ? 1 : head.getHeight() + 1;
     long endHeight = reader.findFirstHeightAt(endPosition);
     List<Bytes> payloads = new ArrayList<>();

@@ -1,0 +1,312 @@
+package io.nereid.watchtower.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.nereid.peer.api.PageQuery;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.DiskFile;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedDrive;
+import io.nereid.simulator.Simulation;
+import io.nereid.simulator.Topologies;
+import io.nereid.watchtower.archive.DirectoryObjectStore;
+import io.nereid.watchtower.archive.ObjectStore;
+import io.nereid.watchtower.store.StoreFixture.Leader;
+import io.nereid.watchtower.store.log.TieredDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults after which a watchtower must go on archiving, or serve without its archive. */
+class ArchiveFaultTest {
+  private static final Duration TRIM_TIME = Duration.ofSeconds(5);
+  private static final int SEGMENT_BYTES = 32 << 10;
+  private static final int MAX_LOG_BYTES = 6 * SEGMENT_BYTES;
+  private static final StoreOptions OPTIONS =
+      new StoreOptions(48, 16 << 10, 0, SEGMENT_BYTES, 2, 0);
+
+  private final StoreFixture fixture = new StoreFixture(1, OPTIONS);
+  private final Simulation simulation = fixture.simulation;
+  private final Host host = fixture.watchtowers.getFirst();
+  private final Host bucketHost = simulation.addClient("bucket", _ -> {});
+  private final SimulatedDrive bucket = bucketHost.getDrive();
+  private final List<Leader> leaders =
+      fixture.zones.stream().map(zone -> fixture.new Leader(zone, 0, 0)).toList();
+  private Predicate<String> isUnreadable = _ -> false;
+
+  /** A bucket that fails the reads of some keys, as with status 500. */
+  private final ObjectStore objects =
+      new ObjectStore() {
+        private final ObjectStore store = new DirectoryObjectStore(bucketHost.getDisk());
+
+        @Override
+        public void putObject(String key, byte[] content) {
+          store.putObject(key, content);
+        }
+
+        @Override
+        public byte[] readRange(String key, long offset, int length) {
+          if (isUnreadable.test(key)) {
+            throw new UncheckedIOException("cannot read " + key, new IOException());
+          }
+          return store.readRange(key, offset, length);
+        }
+
+        @Override
+        public List<String> listNames(String directory) {
+          return store.listNames(directory);
+        }
+
+        @Override
+        public void deleteObject(String key) {
+          store.deleteObject(key);
+        }
+      };
+
+  ArchiveFaultTest() {
+    fixture.zones.forEach(zone -> zone.paysOtherZones = false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/index/watchtower-0/", "/zone-0/"})
+  void oneUnreadableObjectDoesNotDisableTheArchive(String pathPart) {
+    useBucket();
+    extendHistory(0);
+    extendHistory(1);
+    String path =
+        bucket.listPaths().stream().filter(it -> it.contains(pathPart)).findFirst().orElseThrow();
+    isUnreadable = path::endsWith;
+    host.restart();
+    simulation.runFor(Duration.ofSeconds(15));
+    extendHistory(1);
+
+    for (int sampleCount = 0; sampleCount < 10; sampleCount++) {
+      assertThat(getCheck("archive_failing")).isZero();
+      assertThat(fixture.read(0, 1, history -> history.readBlocks(1, 1))).isPresent();
+      simulation.runFor(Duration.ofMillis(300));
+    }
+    assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
+    assertThat(getMetric("rebuilt_index_runs_total") > 0).isEqualTo(pathPart.contains("index"));
+  }
+
+  @Test
+  void bucketThatListsButReadsNothingIsAnOutageAndNotDamage() {
+    useBucket();
+    extendHistory(0);
+    isUnreadable = _ -> true;
+    host.restart();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getCheck("data_damaged")).isZero();
+
+    isUnreadable = _ -> false;
+    simulation.runFor(TRIM_TIME);
+
+    assertThat(getMetric("rebuilt_index_runs_total")).isZero();
+    assertServesHistory(0);
+  }
+
+  @Test
+  void sealedZoneIsArchivedWithoutASnapshot() {
+    leaders.getFirst().releaseBlocks(400);
+    fixture.settleBooks(fixture.zones.getFirst());
+    fixture.retireKey();
+    simulation.runFor(StoreFixture.CHALLENGE_WINDOW.plus(TRIM_TIME));
+    assertThat(fixture.getStatus(0).sealed()).isTrue();
+
+    for (int round = 0; round < 3; round++) {
+      extendHistory(1);
+    }
+
+    assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
+  }
+
+  @Test
+  void replacedWatchtowerCopiesTheSnapshotOfAnIdleZone() {
+    extendHistory(0);
+    extendHistory(0);
+    host.crash();
+    host.getDrive().wipe();
+    host.start();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    for (int round = 0; round < 3; round++) {
+      extendHistory(1);
+    }
+
+    assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
+    assertServesHistory(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageInAMovedZoneStopsNothingAndIsRepairedIfTheZoneReturns(boolean losesIndex) {
+    leaders.getLast().releaseBlocks(15);
+    fixture.waitUntilConverged(fixture.zones.getLast());
+    leaders.getFirst().releaseBlocks(10);
+    simulation.runFor(Duration.ofSeconds(1));
+    Topology common = Topologies.create(2, 3);
+    List<NodeId> others = Stream.of(3, 1, 2).map(NodeId::ofWatchtower).toList();
+    fixture.topologies.put(
+        host.getNodeId(),
+        new Topology(Topologies.create(2, 4).nodes(), List.of(common.getWatchtowers(0), others)));
+    host.crash();
+    host.getDrive().corruptByte("/blocks/0000000000000000.log", 2_000);
+    host.start();
+
+    extendHistory(0);
+    if (losesIndex) {
+      host.crash();
+      SimulatedDrive drive = host.getDrive();
+      drive.listPaths().stream().filter(it -> it.startsWith("/index/")).forEach(drive::deleteFile);
+      host.start();
+    }
+    extendHistory(0);
+    extendHistory(0);
+
+    assertThat(getCheck("archive_failing") + getCheck("data_damaged")).isZero();
+    assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
+    assertServesHistory(0);
+
+    fixture.topologies.clear();
+    host.restart();
+    simulation.runFor(TRIM_TIME.multipliedBy(2));
+    assertServesHistory(1);
+    extendHistory(1);
+    assertThat(getCheck("archive_failing") + getCheck("data_damaged")).isZero();
+    assertServesHistory(1);
+  }
+
+  @Test
+  void restartsInAnOutageOfAnArchiveToWhichItHasNotWrittenYet() {
+    extendHistory(0);
+    host.crash();
+    host.getDrive()
+        .copyImage()
+        .files()
+        .forEach(
+            (path, content) -> {
+              if (path.startsWith("/archive/network-")) {
+                bucket.writeFile(path.substring("/archive".length()), content);
+              }
+            });
+    fixture.options =
+        new StoreOptions(48, 16 << 10, 0, SEGMENT_BYTES, 1_000, 0).withSharedArchive(objects);
+    host.start();
+    simulation.runFor(TRIM_TIME);
+
+    bucket.setOutOfDescriptors(true);
+    host.restart();
+
+    fixture.waitUntilConverged(fixture.zones.getFirst());
+    assertThat(host.isRunning()).isTrue();
+  }
+
+  @Test
+  void finalStateInARetainedBlockNeedsNoArchive() {
+    useBucket();
+    ScriptedZone zone = fixture.zones.getFirst();
+    ScriptedZone peer = fixture.zones.getLast();
+    peer.addPayment(0, "");
+    ProvenBlock sent = peer.signBlock();
+    leaders.getLast().releaser.append(sent.getBlock());
+    zone.addPayment(1, "");
+    // The peer never confirms this credit, so the whole block stays local.
+    zone.addArrival(Objects.requireNonNull(sent.extractDebitSegments().get(0)));
+    ProvenBlock confirmed = zone.signBlock();
+    Address sender = ((Entry.Debit) confirmed.getEntry(0)).transfer().terms().sender();
+    peer.addArrival(Objects.requireNonNull(confirmed.extractDebitSegments().get(1)));
+    ProvenBlock credited = peer.signBlock();
+    leaders.getLast().releaser.append(credited.getBlock());
+    zone.addEntry(
+        new Entry.Confirmation(Objects.requireNonNull(credited.extractCreditSegments().get(0))));
+    List.of(confirmed, zone.signBlock())
+        .forEach(block -> leaders.getFirst().releaser.append(block.getBlock()));
+    fixture.waitUntilConverged(zone);
+    leaders.getFirst().uploadSnapshot();
+    extendHistory(1);
+    extendHistory(1);
+
+    bucket.setOutOfDescriptors(true);
+    host.restart();
+
+    assertThat(fixture.read(0, 0, history -> history.readEvidence(sender).state().status()))
+        .contains(StateRecord.Status.FINAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void opensAReadOnlyArchiveDirectory(int markerCount) {
+    Disk archive = bucketHost.getDisk();
+    Stream.of("mounted", "mounted-copy")
+        .limit(markerCount)
+        .map(archive::open)
+        .forEach(DiskFile::close);
+    InvocationHandler rejectWrites =
+        (_, method, arguments) -> {
+          if (List.of("open", "delete", "rename").contains(method.getName())) {
+            throw new UncheckedIOException(new IOException("Read-only file system"));
+          }
+          return method.invoke(archive, arguments);
+        };
+    Disk readOnlyArchive =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, rejectWrites);
+
+    assertThatCode(() -> new TieredDirectory(archive.openDirectory("blocks"), readOnlyArchive))
+        .doesNotThrowAnyException();
+  }
+
+  private void useBucket() {
+    fixture.options = OPTIONS.withSharedArchive(objects);
+    fixture.watchtowers.forEach(Host::restart);
+  }
+
+  private void extendHistory(int zone) {
+    for (int round = 0; round < 10; round++) {
+      leaders.get(zone).releaseBlocks(20);
+      leaders.get(zone).uploadSnapshot();
+    }
+    simulation.runFor(TRIM_TIME);
+  }
+
+  private void assertServesHistory(int zoneIndex) {
+    ScriptedZone zone = fixture.zones.get(zoneIndex);
+    for (int index = 0; index < StoreFixture.CHANNEL_COUNT; index++) {
+      Address channel = ScriptedZone.getChannel(zoneIndex, index);
+      List<StateRecord> expected =
+          zone.listStates(channel, zone.getHeight()).stream().limit(10).toList();
+      PageQuery query = new PageQuery(channel, 1, 10, null);
+      assertThat(fixture.read(0, zoneIndex, history -> history.readStates(query).states()))
+          .contains(expected);
+    }
+  }
+
+  private long measureLogBytes() {
+    return getMetric("log_bytes") - getMetric("trimmed_log_bytes");
+  }
+
+  private long getMetric(String name) {
+    return host.getMetrics().getValue("nereid_watchtower_" + name);
+  }
+
+  private long getCheck(String name) {
+    return host.getMetrics().getValue("nereid_health_check_failed", "check", name);
+  }
+}
