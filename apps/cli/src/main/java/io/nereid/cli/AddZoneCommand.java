@@ -62,8 +62,10 @@ final class AddZoneCommand implements Callable<Integer> {
       return 0;
     }
     Topology next =
-        ZonePlanner.planZone(
-            topology, targets, watchtowers.stream().map(NodeId::parse).toList(), firstPort);
+        deployment.avoidRetiredUrls(
+            ZonePlanner.planZone(
+                topology, targets, watchtowers.stream().map(NodeId::parse).toList(), firstPort),
+            firstPort);
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
       List<Problem> blockers =
           client.assessNetwork().problems().stream()

@@ -53,7 +53,11 @@ final class MoveReplicaCommand implements Callable<Integer> {
       output.printResult(previous, replica + " is already on " + server + ".");
       return 0;
     }
-    Topology next = NodeReplacement.planMove(topology, replica, server, host, peerPort, httpPort);
+    Topology next =
+        deployment.avoidRetiredUrls(
+            NodeReplacement.planMove(topology, replica, server, host, peerPort, httpPort),
+            peerPort,
+            httpPort);
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
       NodeReplacement.requireRestartable(
           topology, client.assessNetwork(), List.of(previous.getProcessName(), server));

@@ -44,7 +44,9 @@ final class NodeAddition {
         return 0;
       }
     }
-    Topology next = placement.apply(topology, machine);
+    Topology next =
+        deployment.avoidRetiredUrls(
+            placement.apply(topology, machine), peerPort, httpPort, streamPort);
     Topology.Node added = next.nodes().getLast();
     if (options.isDryRun) {
       return options.printPlan(output, "issue " + added.name() + " at " + added.url());

@@ -26,10 +26,13 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,8 +138,9 @@ public record Deployment(Path path) {
   public List<IssuedCertificate> reissueProcess(
       String name, NetworkSpec.Machine machine, Placement.Isolation isolation) {
     ClientConfig previous = readNetwork();
+    Topology next = Placement.moveProcess(previous.topology(), name, machine, isolation);
     ClientConfig network =
-        previous.withTopology(Placement.moveProcess(previous.topology(), name, machine, isolation));
+        previous.withTopology(avoidRetiredUrls(next, machine.peerPort(), machine.httpPort()));
     List<NodeId> nodes =
         network.topology().getProcess(name).stream().map(Topology.Node::name).toList();
     List<IssuedCertificate> issued =
@@ -184,6 +188,27 @@ public record Deployment(Path path) {
         .issueCertificates(
             network, added, DEFAULT_CERTIFICATE_VALIDITY, getIssuer().readRegistry());
     publishChange(network);
+  }
+
+  /**
+   * Returns {@code next} without a URL that another node has had, unless the operator has chosen
+   * one of {@code requestedPorts}. A client looks for a newer topology only if its old URL is
+   * unreachable.
+   */
+  public Topology avoidRetiredUrls(Topology next, @Nullable Integer... requestedPorts) {
+    return Stream.of(requestedPorts).anyMatch(Objects::nonNull)
+        ? next
+        : Placement.avoidUrls(readNetwork().topology(), next, readRetiredNodes());
+  }
+
+  private List<Topology.Node> readRetiredNodes() {
+    return Files.exists(getRetiredNodesFile())
+        ? List.of(JsonFiles.read(getRetiredNodesFile(), Topology.Node[].class))
+        : List.of();
+  }
+
+  private Path getRetiredNodesFile() {
+    return path.resolve("operator/retired-nodes.json");
   }
 
   /** Changes to {@code next}, which lacks {@code node}, and revokes that node's certificates. */
@@ -420,6 +445,10 @@ public record Deployment(Path path) {
 
   /** Signs the topology as its next revision, which the nodes then pass on to wallets. */
   private void publishChange(ClientConfig network) {
+    List<Topology.Node> retiredNodes = new ArrayList<>(readNetwork().topology().listPeers());
+    retiredNodes.addAll(readRetiredNodes());
+    retiredNodes.removeAll(network.topology().listPeers());
+    JsonFiles.write(getRetiredNodesFile(), retiredNodes.stream().distinct().toList());
     publish(network.signTopology(readOperatorKey()));
   }
 

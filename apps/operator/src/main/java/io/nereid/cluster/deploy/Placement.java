@@ -107,6 +107,29 @@ public final class Placement {
     return replacePeers(topology, nodes, isolation);
   }
 
+  /**
+   * Returns {@code next} with other ports for each node that has just got the URL of another node
+   * in {@code retiredNodes}.
+   */
+  static Topology avoidUrls(Topology previous, Topology next, List<Topology.Node> retiredNodes) {
+    List<Topology.Node> nodes = new ArrayList<>(next.listPeers());
+    for (Topology.Node node : next.listPeers()) {
+      if (!previous.listPeers().contains(node)
+          && retiredNodes.stream()
+              .anyMatch(it -> it.url().equals(node.url()) && !it.name().equals(node.name()))) {
+        nodes.remove(node);
+        nodes.add(
+            createNode(
+                node.name(),
+                new NetworkSpec.Machine(node.host(), null, null, null),
+                node.server(),
+                Stream.concat(nodes.stream(), retiredNodes.stream()).toList(),
+                node.url().startsWith("https:")));
+      }
+    }
+    return replacePeers(next, nodes, Isolation.SHARED_HOST);
+  }
+
   public static void requireNode(Topology topology, NodeId.Role role, NodeId node) {
     List<NodeId> names = topology.listNames(role);
     if (!names.contains(node)) {
