@@ -7,8 +7,9 @@ no leader until an exit sealed it.
 
 **Cause.** `ReplicaChecks` looked at the key file, the ledger head and the node's own checks. None of those fails on a replica that hears no peer.
 
-**Fix.** Each replica must have caught up, and all three must name the same leader.
+**Fix.** Each replica must have caught up, must hear both of its peers, and must name the same leader as they do. Two followers that are cut off from each other
+stop a new log too, so `GET /v1/status` has the new field `reporting_peer_count`.
 
-**Test.** `ZoneOperatorTest.workingZoneKeepsItsKeyWhileAReplicaIsCutOffFromItsPeers`.
+**Test.** `ZoneOperatorTest.workingZoneKeepsItsKeyWhileAReplicaIsCutOffFromItsPeers` and `workingZoneKeepsItsKeyWhileItsFollowersAreCutOffFromEachOther`.
 
-**Cost.** None. A partition between the two followers alone, or one that begins after the check, still delays the new log until it heals.
+**Cost.** None. A partition that begins in the 5 s before the check, or after it, still delays the new log until it heals.

@@ -197,6 +197,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public int countReportingPeers() {
+    return comparison.countReportingPeers();
+  }
+
+  @Override
   public boolean isDivergent() {
     return comparison.isDivergent();
   }

@@ -71,6 +71,9 @@ public interface ReplicatedLog {
   /** Returns whether this replica's state differs from a peer's, and equals that of none. */
   boolean isDivergent();
 
+  /** Returns how many peers this replica has heard from in the last 5 s. */
+  int countReportingPeers();
+
   /**
    * Returns true once the start-up guard has passed, unless this replica lags or its sync hangs.
    */

@@ -71,6 +71,11 @@ final class StateComparison {
     results.remove(peer);
   }
 
+  int countReportingPeers() {
+    return (int)
+        reportTicks.values().stream().filter(it -> tickCount - it <= RESULT_TIMEOUT_TICKS).count();
+  }
+
   /** Returns whether this replica differs from a peer, and agrees with none. */
   boolean isDivergent() {
     return !results.isEmpty() && results.values().stream().noneMatch(Result::isEqual);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaChecks {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int PEER_COUNT = NodeId.REPLICAS_PER_ZONE - 1;
 
   private final NetworkClient network;
   private final int zone;
@@ -78,6 +79,10 @@ final class ReplicaChecks {
       ReplicaStatus status = statuses.get(replica);
       if (status == null || !status.caughtUp() || status.leaderUrl() == null) {
         found.add(replica + " has not caught up with a leader");
+      } else if (status.reportingPeerCount() != null && status.reportingPeerCount() < PEER_COUNT) {
+        found.add(
+            "%s hears %d of its %d peers"
+                .formatted(replica, status.reportingPeerCount(), PEER_COUNT));
       }
     }
     if (found.isEmpty()

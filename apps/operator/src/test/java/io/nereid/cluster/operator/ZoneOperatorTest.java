@@ -172,6 +172,18 @@ class ZoneOperatorTest {
     assertZoneServes(0);
   }
 
+  @Test
+  void workingZoneKeepsItsKeyWhileItsFollowersAreCutOffFromEachOther() {
+    List<Host> followers = new ArrayList<>(cluster.listReplicas(0));
+    followers.remove(simulation.getHost(cluster.waitForLeader(0)));
+    simulation.getNetwork().partition(followers.subList(0, 1), followers.subList(1, 2));
+    runBlocks(12);
+
+    assertThatThrownBy(() -> cluster.await(operator.rotateKey(this::prepareKey, null, TIMEOUT)))
+        .hasMessageContainingAll("hears 1 of its 2 peers", "No key was retired");
+    assertZoneServes(0);
+  }
+
   @ParameterizedTest
   @CsvSource({"ledger, false", "ledger, true", "peers, false", "all, false", "all, true"})
   void keyChangeEndsWithoutAWatchtowerThatIsCutOffAtTheRetirement(

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param releasedHeight the last block that it knows two watchtowers to hold
  * @param pendingTransfers debits whose countersignature is not in a block yet
  * @param debitCount all the debits that the zone has signed
+ * @param reportingPeerCount the other replicas that it has heard from in the last 5 s
  */
 public record ReplicaStatus(
     String node,
@@ -27,4 +28,5 @@ public record ReplicaStatus(
     int channelCount,
     long debitCount,
     long pendingTransfers,
-    Int128 titlesTotal) {}
+    Int128 titlesTotal,
+    @Nullable Integer reportingPeerCount) {}

@@ -127,7 +127,8 @@ final class StatusApi {
           0,
           0,
           0,
-          Int128.ZERO);
+          Int128.ZERO,
+          null);
     }
     ZoneState state = machine.getState();
     ChainHead head = state.getHead();
@@ -148,6 +149,7 @@ final class StatusApi {
         state.getChannelCount(),
         state.getDebitCount(),
         IntStream.range(0, context.getZoneCount()).mapToLong(state::getPendingCount).sum(),
-        state.getBooks().titlesTotal());
+        state.getBooks().titlesTotal(),
+        replica.getLog().countReportingPeers());
   }
 }
