@@ -13,6 +13,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked delegate reads nothing at any node, and other readers keep their access. */
 class RevocationTest extends ZoneFixture {
@@ -168,6 +170,22 @@ class RevocationTest extends ZoneFixture {
     HttpRequest read =
         unopened.createRead("", Map.of(), revokedKey, signDelegation(unopened, revokedKey));
     assertThat(getErrorCode(read)).isEqualTo(ErrorCode.UNAUTHORIZED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-no-revocation-after-seal.md",
+      withExceptions = AssertionError.class)
+  void worksInASealedZone() {
+    cluster.submitClaim(
+        new OperatorOrder(networkId, 0, new OperatorOrder.RetireKey(0))
+            .sign(cluster.getOperatorKey()));
+    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+
+    revokeDelegate(merchant, revokedKey);
+
+    HttpRequest read = createRead("/credits", Map.of(), revokedKey);
+    assertThat(cluster.fetch(watchtowers.getFirst().getNodeId(), read).status()).isEqualTo(401);
   }
 
   private void assertOnlyOtherKeyReads() {

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults after which a watchtower must go on archiving, or serve without its archive. */
 class ArchiveFaultTest {
@@ -49,6 +50,7 @@ class ArchiveFaultTest {
   private final List<Leader> leaders =
       fixture.zones.stream().map(zone -> fixture.new Leader(zone, 0, 0)).toList();
   private Predicate<String> isUnreadable = _ -> false;
+  private boolean canList = true;
 
   /** A bucket that fails the reads of some keys, as with status 500. */
   private final ObjectStore objects =
@@ -70,6 +72,9 @@ class ArchiveFaultTest {
 
         @Override
         public List<String> listNames(String directory) {
+          if (!canList) {
+            throw new UncheckedIOException("cannot list " + directory, new IOException());
+          }
           return store.listNames(directory);
         }
 
@@ -210,7 +215,7 @@ class ArchiveFaultTest {
     host.start();
     simulation.runFor(TRIM_TIME);
 
-    bucket.setOutOfDescriptors(true);
+    canList = false;
     host.restart();
 
     fixture.waitUntilConverged(fixture.zones.getFirst());
@@ -271,6 +276,23 @@ class ArchiveFaultTest {
 
     assertThatCode(() -> new TieredDirectory(archive.openDirectory("blocks"), readOnlyArchive))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-start-without-first-segment.md",
+      withExceptions = AssertionError.class)
+  void startsWithoutItsFirstSegmentAndItsMarker() {
+    fixture.options = StoreFixture.UNTRIMMED_OPTIONS;
+    host.restart();
+    extendHistory(0);
+    host.crash();
+    host.getDrive().deleteFile("/blocks/0000000000000000.log");
+    host.getDrive().deleteFile("/blocks/unarchived");
+
+    assertThatCode(host::start).doesNotThrowAnyException();
+    simulation.runFor(TRIM_TIME);
+    assertServesHistory(0);
   }
 
   private void useBucket() {
