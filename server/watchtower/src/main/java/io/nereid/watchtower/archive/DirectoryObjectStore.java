@@ -1,6 +1,7 @@
 package io.nereid.watchtower.archive;
 
 import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
@@ -11,17 +12,28 @@ public final class DirectoryObjectStore implements ObjectStore {
   private static final int MAX_OPEN_DIRECTORIES = 4_096;
 
   private final Disk root;
+  private final Runnable mountCheck;
 
   /** Opening a directory syncs its parent, which a read should not wait for. */
   private final LruCache<String, Disk> directories = new LruCache<>(MAX_OPEN_DIRECTORIES);
 
   public DirectoryObjectStore(Disk root) {
+    this(root, () -> {});
+  }
+
+  /**
+   * {@code mountCheck} throws if {@code root} is an empty mount point, in which objects would be
+   * missing, and later hidden.
+   */
+  public DirectoryObjectStore(Disk root, Runnable mountCheck) {
     this.root = root;
+    this.mountCheck = mountCheck;
   }
 
   @Override
   public void putObject(String key, byte[] content) {
     AtomicFile.replaceFile(openDirectory(getParent(key)), getName(key), content);
+    mountCheck.run();
   }
 
   @Override
@@ -32,6 +44,9 @@ public final class DirectoryObjectStore implements ObjectStore {
       byte[] bytes = new byte[length];
       file.read(offset, ByteBuffer.wrap(bytes));
       return bytes;
+    } catch (CorruptDataException e) {
+      mountCheck.run();
+      throw e;
     }
   }
 
@@ -49,6 +64,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   private Disk openDirectory(String path) {
+    mountCheck.run();
     Disk directory = root;
     for (String name : path.split("/", -1)) {
       directory = directory.openDirectory(name);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
@@ -25,7 +26,9 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -292,6 +295,28 @@ class ArchiveFaultTest {
 
     assertThatCode(host::start).doesNotThrowAnyException();
     simulation.runFor(TRIM_TIME);
+    assertServesHistory(0);
+  }
+
+  @Test
+  void unmountedArchiveDirectoryIsAnOutage() {
+    extendHistory(0);
+    SimulatedDrive drive = host.getDrive();
+    Map<String, Bytes> mountedFiles = new HashMap<>(drive.copyImage().files());
+    mountedFiles.keySet().removeIf(path -> !path.startsWith("/archive/"));
+    mountedFiles.keySet().forEach(drive::deleteFile);
+    long trimmedBytes = getMetric("trimmed_log_bytes");
+
+    extendHistory(0);
+
+    assertThat(getMetric("trimmed_log_bytes")).isEqualTo(trimmedBytes);
+    assertThat(drive.listPaths()).noneMatch(path -> path.startsWith("/archive/"));
+    assertThat(getCheck("archive_failing")).isOne();
+
+    mountedFiles.forEach(drive::writeFile);
+    extendHistory(0);
+    assertThat(getCheck("archive_failing") + getCheck("data_damaged")).isZero();
+    assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
     assertServesHistory(0);
   }
 

@@ -97,7 +97,10 @@ public final class BlockStore {
     ObjectStore bucket = options.sharedArchive();
     this.objects =
         new GuardedObjectStore(
-            bucket == null ? new DirectoryObjectStore(archiveDirectory) : bucket, networkId);
+            bucket == null
+                ? new DirectoryObjectStore(archiveDirectory, logDirectory::requireMounted)
+                : bucket,
+            networkId);
     this.archiveName = bucket == null ? "the archive directory" : bucket.toString();
     this.archive = new BlockArchive(objects, options.cacheBytes() / 4);
     FileIdentity identity = WatchtowerStore.getLogIdentity(networkId);

@@ -2,9 +2,9 @@ package io.nereid.watchtower.store.log;
 
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,7 +54,27 @@ public final class TieredDirectory implements Disk {
   }
 
   private boolean isMounted() {
-    return !archivedNames.isEmpty() || !Collections.disjoint(archive.listFiles(), MOUNTED_MARKERS);
+    return archive.listFiles().stream()
+        .anyMatch(name -> name.endsWith(SEGMENT_SUFFIX) || MOUNTED_MARKERS.contains(name));
+  }
+
+  /** Throws {@link UncheckedIOException} if the archive was unmounted after its first use. */
+  void requireMounted() {
+    // The listing is slow beside the first release's segments, so it comes last.
+    if (isArchiveUsed && !canOpenMarker() && !isMounted()) {
+      String message =
+          "%s lacks the file %s, so it is not mounted".formatted(archive, MOUNTED_MARKER);
+      throw new UncheckedIOException(message, new IOException(message));
+    }
+  }
+
+  private boolean canOpenMarker() {
+    try {
+      archive.openForReading(MOUNTED_MARKER).close();
+      return true;
+    } catch (UncheckedIOException e) {
+      return false;
+    }
   }
 
   private static List<String> listSegments(Disk directory) {
