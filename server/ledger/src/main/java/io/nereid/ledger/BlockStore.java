@@ -64,7 +64,7 @@ final class BlockStore {
   BlockStore(EventLoop loop, Disk disk, FileIdentity identity) {
     this.loop = loop;
     this.directory = disk.openDirectory("blocks");
-    this.log = RecordLog.open(loop, directory, identity.resolve("blocks"));
+    this.log = RecordLog.openIrreplaceable(loop, directory, identity.resolve("blocks"));
   }
 
   /**
@@ -128,7 +128,8 @@ final class BlockStore {
       return false;
     }
     readCount++;
-    LogCursor cursor = new LogCursor(index.floorEntry(fromHeight).getValue());
+    Location start = index.floorEntry(fromHeight).getValue();
+    LogCursor cursor = new LogCursor(start);
     loop.runBlocking(
         () -> {
           try {
@@ -141,9 +142,8 @@ final class BlockStore {
         () -> {
           readCount--;
           if (blocks.isEmpty()) {
-            unreadableHeight = fromHeight;
-          } else if (unreadableHeight >= fromHeight
-              && unreadableHeight < fromHeight + blocks.size()) {
+            unreadableHeight = cursor.next.height;
+          } else if (unreadableHeight >= start.height && unreadableHeight < cursor.next.height) {
             unreadableHeight = 0;
           }
           callback.accept(blocks);

@@ -4,6 +4,10 @@ package io.nereid.runtime.disk;
 enum LogMode {
   /** Nothing. */
   STANDALONE,
+  /**
+   * Nothing, and others rely on each record. The log is never truncated, and repairs from backups.
+   */
+  IRREPLACEABLE,
   /** The newest records, after every start, since it cannot tell an old disk from a current one. */
   REPLICATED,
   /**

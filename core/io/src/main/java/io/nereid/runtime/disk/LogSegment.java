@@ -2,11 +2,14 @@ package io.nereid.runtime.disk;
 
 import io.nereid.protocol.core.Backports;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One file of a {@link RecordLog}. One thread at a time writes; any thread reads.
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class LogSegment {
   static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
 
+  private static final Logger LOG = LoggerFactory.getLogger(LogSegment.class);
+  private static final String BACKUP_SUFFIX = ".backup";
   private static final int SEARCH_WINDOW_BYTES = 4 << 10;
 
   /** Bounds the checksum work at each offset of a damaged range. */
@@ -31,7 +36,7 @@ final class LogSegment {
   private static final byte[] ZEROS = new byte[WritePolicy.PAGE_BYTES];
 
   private final Disk directory;
-  private final DiskFile file;
+  private volatile DiskFile file;
   private final Envelope envelope;
   private final long startPosition;
   private SegmentHeader header;
@@ -146,9 +151,7 @@ final class LogSegment {
     for (byte[] record; (record = tryRead(endPosition, limit)) != null; ) {
       // After a failed sync, Linux keeps pages that it will not write again unless they are
       // dirtied.
-      ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + record.length);
-      encodeFrame(frame, endPosition, record);
-      file.write(toOffset(endPosition), frame.flip());
+      writeFrame(endPosition, record);
       endPosition = RecordLog.getNextPosition(endPosition, record);
     }
     removeBytesAfterEnd();
@@ -160,6 +163,92 @@ final class LogSegment {
       throw new CorruptDataException(this + " has no valid record at position " + position);
     }
     return record;
+  }
+
+  /**
+   * Copies the record at {@code position} from the backup beside this file, and returns it. Its
+   * checksum shows that it is this log's, and every other byte stays as it is.
+   */
+  synchronized byte[] repairRecord(long position, CorruptDataException failure) {
+    String backupName = formatName(startPosition) + BACKUP_SUFFIX;
+    byte[] record;
+    try (DiskFile backup = directory.openForReading(backupName)) {
+      record = tryRead(backup, position, endPosition);
+    } catch (CorruptDataException e) {
+      record = null;
+    }
+    if (record == null) {
+      throw new CorruptDataException(
+          "%s; keep that file, and put a backup that holds the record beside it as %s"
+              .formatted(failure.getMessage(), backupName));
+    }
+    writeFrame(position, record);
+    file.sync();
+    LOG.info("Repaired the record at position {} of {} from {}", position, this, backupName);
+    return record;
+  }
+
+  /** Throws if another process has written an older copy into the open file. */
+  void requireNotOverwritten() {
+    long watermark = storedWatermark;
+    try {
+      watermark = SegmentHeader.read(envelope, file, toString()).watermark();
+    } catch (CorruptDataException e) {
+      LOG.warn("The next append rewrites a damaged header: {}", e.getMessage());
+    }
+    if (watermark != storedWatermark || file.size() < toOffset(endPosition)) {
+      throw new CorruptDataException(this + " was overwritten while it was open");
+    }
+  }
+
+  /**
+   * Writes the open file back under its name, if an older copy has that name now. The open file is
+   * then the only copy of the later records. The older copy becomes the backup.
+   */
+  synchronized void restoreIfReplaced() {
+    String name = formatName(startPosition);
+    try (DiskFile named = directory.open(name)) {
+      if (Arrays.equals(readHeaderBytes(named), readHeaderBytes(file))) {
+        return;
+      }
+      AtomicFile.replaceFile(directory, name + BACKUP_SUFFIX, readContent(named));
+    }
+    AtomicFile.replaceFile(directory, name, readContent(file));
+    DiskFile unlinked = file;
+    file = directory.open(name);
+    unlinked.close();
+    LOG.warn("Restored {}, which was replaced or deleted while it was open", this);
+  }
+
+  private byte[] readHeaderBytes(DiskFile source) {
+    ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(header.getSize(), source.size()));
+    source.read(0, bytes);
+    return bytes.array();
+  }
+
+  /** An unreadable page becomes zeros, which the frames' checksums then report. */
+  private static byte[] readContent(DiskFile source) {
+    byte[] content = new byte[Math.toIntExact(source.size())];
+    for (int offset = 0; offset < content.length; offset += ZEROS.length) {
+      try {
+        source.read(
+            offset,
+            ByteBuffer.wrap(content, offset, Math.min(ZEROS.length, content.length - offset)));
+      } catch (CorruptDataException e) {
+        LOG.warn("Skipped a page: {}", e.getMessage());
+      }
+    }
+    return content;
+  }
+
+  private void writeFrame(long position, byte[] record) {
+    ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + record.length);
+    encodeFrame(frame, position, record);
+    file.write(toOffset(position), frame.flip());
+  }
+
+  void sync() {
+    file.sync();
   }
 
   byte[] readRange(long position, int offset, int length) {
@@ -226,11 +315,15 @@ final class LogSegment {
   }
 
   private byte @Nullable [] tryRead(long position, long limit) {
+    return tryRead(file, position, limit);
+  }
+
+  private byte @Nullable [] tryRead(DiskFile source, long position, long limit) {
     if (limit - position < FRAME_HEADER_BYTES) {
       return null;
     }
     ByteBuffer prefix = ByteBuffer.allocate(FRAME_HEADER_BYTES);
-    file.read(toOffset(position), prefix);
+    source.read(toOffset(position), prefix);
     int frameLength = prefix.getInt(0);
     if (frameLength < FRAME_HEADER_BYTES
         || frameLength
@@ -238,7 +331,7 @@ final class LogSegment {
       return null;
     }
     byte[] record = new byte[frameLength - FRAME_HEADER_BYTES];
-    file.read(toOffset(position) + FRAME_HEADER_BYTES, ByteBuffer.wrap(record));
+    source.read(toOffset(position) + FRAME_HEADER_BYTES, ByteBuffer.wrap(record));
     return prefix.getInt(Integer.BYTES) == computeChecksum(position, record) ? record : null;
   }
 

@@ -1,5 +1,6 @@
 package io.nereid.runtime.disk;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,10 +25,15 @@ final class LogSegments {
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
   private final WriteBuffer writeBuffer = new WriteBuffer();
   private final List<Long> damagedSegments = new ArrayList<>();
+
+  /** The segments that an operator may replace, since one of their records was unreadable. */
+  private final Set<LogSegment> suspectSegments = ConcurrentHashMap.newKeySet();
+
   private final Disk directory;
   private final Envelope envelope;
   private final int segmentBytes;
   private final boolean toleratesDamage;
+  private final boolean isIrreplaceable;
   private final WritePolicy writePolicy;
   private final long logId;
 
@@ -36,6 +44,7 @@ final class LogSegments {
     this.envelope = SegmentHeader.createEnvelope(identity);
     this.segmentBytes = segmentBytes;
     this.toleratesDamage = mode == LogMode.TOLERANT;
+    this.isIrreplaceable = mode == LogMode.IRREPLACEABLE;
     this.writePolicy = new WritePolicy(mode);
     try {
       // An earlier process may have been killed before it synced a creation or a deletion.
@@ -144,7 +153,36 @@ final class LogSegments {
     return entry.getValue();
   }
 
+  byte[] readRecord(LogSegment segment, long position) {
+    try {
+      return segment.read(position);
+    } catch (CorruptDataException e) {
+      if (!isIrreplaceable) {
+        throw e;
+      }
+      suspectSegments.add(segment);
+      return segment.repairRecord(position, e);
+    }
+  }
+
   void append(List<byte[]> records) {
+    if (!isIrreplaceable) {
+      appendRecords(records);
+      return;
+    }
+    getTail().requireNotOverwritten();
+    appendRecords(records);
+    getTail().sync();
+    try {
+      getTail().restoreIfReplaced();
+      suspectSegments.forEach(LogSegment::restoreIfReplaced);
+    } catch (UncheckedIOException e) {
+      // A halt would close the only copy of a replaced file. The next append tries again.
+      LOG.error("Cannot check the files of {}: {}", directory, e.getMessage());
+    }
+  }
+
+  private void appendRecords(List<byte[]> records) {
     for (int from = 0, to = 0; from < records.size(); from = to) {
       long usedBytes = getEndPosition() - getTail().getStartPosition();
       if (usedBytes >= segmentBytes) {

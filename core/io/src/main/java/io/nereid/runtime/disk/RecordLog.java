@@ -94,6 +94,16 @@ public final class RecordLog implements AutoCloseable {
     return new RecordLog(loop, directory, identity, segmentBytes, LogMode.REPLICATED);
   }
 
+  /**
+   * Like {@link #open}, for the only copy of records that others rely on. Each flush syncs the
+   * watermark too, so no damage is taken for a torn tail. A damaged record is repaired from the
+   * file {@code NAME.backup} beside its segment, and a segment that is replaced while it is open is
+   * written back.
+   */
+  public static RecordLog openIrreplaceable(EventLoop loop, Disk directory, FileIdentity identity) {
+    return new RecordLog(loop, directory, identity, DEFAULT_SEGMENT_BYTES, LogMode.IRREPLACEABLE);
+  }
+
   public static RecordLog open(EventLoop loop, Disk directory, FileIdentity identity) {
     return open(loop, directory, identity, DEFAULT_SEGMENT_BYTES);
   }
@@ -184,7 +194,7 @@ public final class RecordLog implements AutoCloseable {
    * @throws CorruptDataException if there is no record with a valid checksum at {@code position}
    */
   public byte[] read(long position) {
-    return readWith(position, byte[]::clone, segment -> segment.read(position));
+    return readWith(position, byte[]::clone, segment -> segments.readRecord(segment, position));
   }
 
   /**

@@ -17,7 +17,7 @@ final class WritePolicy {
   private int meanWriteBytes;
 
   WritePolicy(LogMode mode) {
-    this.isReplicated = mode != LogMode.STANDALONE;
+    this.isReplicated = mode == LogMode.REPLICATED || mode == LogMode.TOLERANT;
   }
 
   void recordWrite(int byteCount) {
