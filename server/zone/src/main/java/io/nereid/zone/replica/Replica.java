@@ -136,6 +136,11 @@ public final class Replica {
 
   void startTerm(GroupSequencer termSequencer) {
     sequencer = termSequencer;
+    // A ledger with an old log may lack this zone's key, and then no leader would ever report it.
+    SignedLedgerHeader stored = machine == null ? null : machine.getEpochHeader();
+    if (stored != null) {
+      context.ledger().reportStoredHeader(stored);
+    }
     updateAttempt();
   }
 
