@@ -22,6 +22,7 @@ import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneOptions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An attacker with zone 0's key signs a second successor of a state. Both zones share watchtowers.
@@ -58,6 +60,27 @@ class StateEquivocationTest {
     }
 
     storeBlock(List.of(rival));
+
+    assertRetiredBy(Claim.StateEquivocation.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-conflict-checks-skipped.md",
+      withExceptions = AssertionError.class)
+  void retiresAKeyThatHidesASecondSuccessorAmongManyDebitsAfterARestart() {
+    List<Submission> debits = new ArrayList<>();
+    for (int i = 0; i < 1_100; i++) {
+      debits.add(new Account(cluster, 0, 0).sign(carol, 1));
+    }
+    debits.add(alice.sign(carol, 9_000));
+    pay();
+    stopZone();
+    cluster.listWatchtowers(0).forEach(Host::restart);
+    ledger.runForBlocks(4);
+
+    storeBlock(debits);
+    simulation.runFor(Duration.ofSeconds(20));
 
     assertRetiredBy(Claim.StateEquivocation.class);
   }
