@@ -31,6 +31,9 @@ final class ClaimIntake {
   /** At most a second of one core, which is how long the other instance's claims can wait. */
   private static final int MAX_CLAIMS_IN_FLIGHT = 4_096;
 
+  /** A request is verified and offered in slices of this weight, between which other work runs. */
+  private static final int MAX_SLICE_WEIGHT = 64;
+
   private final EventLoop loop;
   private final Genesis genesis;
   private final int topologyZoneCount;
@@ -86,26 +89,48 @@ final class ClaimIntake {
 
   /** Passes the results to {@code callback}, once the state that they reflect is durable. */
   void submit(List<Claim> claims, Consumer<List<ClaimResult>> callback) {
+    claimsInFlight += claims.stream().mapToInt(ClaimIntake::getWeight).sum();
+    submitSlice(claims, new ArrayList<>(), callback);
+  }
+
+  /** Verifies and offers the next of the claims that lack a result. */
+  private void submitSlice(
+      List<Claim> claims, List<ClaimResult> results, Consumer<List<ClaimResult>> callback) {
+    if (results.size() == claims.size()) {
+      chain.runWhenDurable(() -> callback.accept(results));
+      return;
+    }
+    int end = results.size();
+    for (int weight = 0; end < claims.size() && weight < MAX_SLICE_WEIGHT; end++) {
+      weight += getWeight(claims.get(end));
+    }
+    List<Claim> slice = claims.subList(results.size(), end);
     ClaimVerifier currentVerifier = verifier;
-    int weight = claims.stream().mapToInt(ClaimIntake::getWeight).sum();
-    claimsInFlight += weight;
     loop.compute(
-        () -> claims.stream().map(claim -> verify(currentVerifier, claim)).toList(),
+        () -> slice.stream().map(claim -> verify(currentVerifier, claim)).toList(),
         offers -> {
-          claimsInFlight -= weight;
-          List<ClaimResult> results = new ArrayList<>();
+          claimsInFlight -= slice.stream().mapToInt(ClaimIntake::getWeight).sum();
           for (Function<Chain, ClaimResult> offer : offers) {
             results.add(offer.apply(chain));
             resultCounts.merge(results.getLast().status(), 1L, Long::sum);
           }
-          chain.runWhenDurable(() -> callback.accept(results));
+          submitSlice(claims, results, callback);
         });
   }
 
-  /** Validating a recipient's key costs about a quarter of verifying a signature. */
+  /**
+   * Returns the cost of {@code claim}, where one with a few signatures counts as 1. Validating a
+   * recipient's key costs about a quarter of that, and hashing and looking up an exit's totals a
+   * sixteenth.
+   */
   private static int getWeight(Claim claim) {
-    Object content = claim instanceof Claim.Expiring expiring ? expiring.claim() : claim;
-    return content instanceof Claim.Deposits deposits ? 1 + deposits.batch().items().size() / 4 : 1;
+    return switch (claim instanceof Claim.Expiring expiring ? expiring.claim() : claim) {
+      case Claim.Deposits deposits -> 1 + deposits.batch().items().size() / 4;
+      case Claim.Payments payments -> payments.debits().size() + payments.receipts().size();
+      case Claim.Closing closing -> 1 + closing.totals().exits().size() / 16;
+      case Claim.Attested attested -> 1 + attested.attestation().exits().size() / 16;
+      default -> 1;
+    };
   }
 
   /** Runs on a worker, and returns the step that remains for the event loop. */

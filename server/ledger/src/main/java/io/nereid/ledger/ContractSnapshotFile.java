@@ -18,7 +18,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +40,9 @@ final class ContractSnapshotFile {
   /** The first release's files. Both are derived from the log. */
   private static final List<String> OBSOLETE_NAMES = List.of("snapshot", "block-index");
 
-  private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class).withVersion(3);
+  private static final Codec<Header> HEADER_CODEC =
+      Codec.of(Header.class)
+          .withVersion(4, Map.of(3, in -> Codec.of(Header.class).read(in).addIncomeTables()));
   private static final Codec<BlobPages> BLOB_PAGES_CODEC = Codec.of(BlobPages.class).withVersion(1);
 
   /** Keeps a block's sync from waiting behind gigabytes of dirty pages. */
@@ -63,7 +67,18 @@ final class ContractSnapshotFile {
       List<BlockStore.Location> index,
       Contract.Snapshot contract,
       List<TableShape> rowTables,
-      List<Integer> blobCounts) {}
+      List<Integer> blobCounts) {
+    /** Format 3 has this layout, but lacks the first two tables of each type. They start empty. */
+    Header addIncomeTables() {
+      TableShape empty = new TableShape(0, 0);
+      return new Header(
+          head,
+          index,
+          contract,
+          Stream.concat(Stream.of(empty, empty), rowTables.stream()).toList(),
+          Stream.concat(Stream.of(0, 0), blobCounts.stream()).toList());
+    }
+  }
 
   private final Disk disk;
   private final Genesis genesis;

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * The ledger's HTTP API. Everything on the ledger is public, and each claim is its own authority.
  */
 final class LedgerApi {
-  /** The largest claim, the books of 256 zones in JSON, is below this. */
-  private static final int MAX_CLAIM_BYTES = 64 << 10;
+  /** The largest claim in JSON, of 64 receipts with the longest paths and references, is less. */
+  private static final int MAX_CLAIM_BYTES = 1 << 20;
 
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_OPEN_PAGES = 8;

@@ -2,11 +2,13 @@ package io.nereid.ledger;
 
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.peer.ledger.LedgerTopics.LinkTransfer;
 import io.nereid.peer.ledger.LedgerTopics.Response;
 import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -107,18 +109,47 @@ final class PeerService {
         }
       }
       case LedgerTopics.FetchExits fetch -> {
-        if (fetch.zone() < reader.getZoneCount()) {
+        if (hasZone(fetch.zone())) {
           ExitPage page = reader.listExits(fetch.zone(), fetch.fromIndex(), fetch.limit());
           chain.runWhenDurable(() -> send(sender, new LedgerTopics.Exits(fetch, page)));
         }
       }
+      case LedgerTopics.LookUpReceiptHeights(long requestId, List<Address> channels) -> {
+        if (channels.size() <= LedgerTopics.MAX_LOOKUP_ITEMS
+            && channels.stream().allMatch(channel -> hasZone(channel.zone()))) {
+          List<Long> heights = channels.stream().map(reader::findMinReceiptHeight).toList();
+          chain.runWhenDurable(
+              () -> send(sender, new LedgerTopics.ReceiptHeights(requestId, heights)));
+        }
+      }
+      case LedgerTopics.LookUpDeliveries(long requestId, List<LinkTransfer> transfers) -> {
+        if (transfers.size() <= LedgerTopics.MAX_LOOKUP_ITEMS) {
+          List<Boolean> delivered = transfers.stream().map(this::isDelivered).toList();
+          chain.runWhenDurable(
+              () -> send(sender, new LedgerTopics.Deliveries(requestId, delivered)));
+        }
+      }
       case LedgerTopics.FetchCursors fetch -> {
-        if (fetch.zone() < reader.getZoneCount()) {
+        if (hasZone(fetch.zone())) {
           CursorView cursors = reader.getCursors(fetch.zone());
           chain.runWhenDurable(() -> send(sender, new LedgerTopics.Cursors(fetch, cursors)));
         }
       }
     }
+  }
+
+  private boolean isDelivered(LinkTransfer transfer) {
+    return hasZone(transfer.senderZone())
+        && hasZone(transfer.recipientZone())
+        && reader.isDelivered(
+            transfer.id(),
+            transfer.senderZone(),
+            transfer.recipientZone(),
+            transfer.linkSequence());
+  }
+
+  private boolean hasZone(int zone) {
+    return zone >= 0 && zone < reader.getZoneCount();
   }
 
   /** Blocks hold channels' totals, which only the zone's own watchtowers may read. */

@@ -6,6 +6,7 @@ import static io.nereid.ledger.LedgerFixture.OPERATOR;
 import static io.nereid.ledger.LedgerFixture.toAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.ledger.queue.ExpiringOrders;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
@@ -14,6 +15,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.protocol.ledger.DepositBatch;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ExitOrder;
@@ -69,6 +71,34 @@ class ExpiringOrderTest {
     assertThat(cluster.post(rejected)).isEqualTo(ClaimResult.QUEUED);
     cluster.waitForBlocks(2);
     assertThat(cluster.post(rejected)).isEqualTo(ClaimResult.DONE);
+  }
+
+  @Test
+  void finalRejectionOfAVoidSignatureVoidsALaterOne() {
+    Claim first = deposit.signExpiring(ALICE, readHeight());
+    postRejected(first);
+    cluster.waitForBlocks(2);
+    Claim delayed = deposit.signExpiring(ALICE, readHeight());
+    assertThat(postRejected(first).outcomeKnown()).isTrue();
+    fundAll();
+
+    assertThat(cluster.post(delayed)).isEqualTo(ClaimResult.EXPIRED);
+  }
+
+  @Test
+  void floodOfRejectionsKeepsEveryRejectionFinal() {
+    ExpiringOrders orders = new ExpiringOrders(fixture.contract, fixture.genesis);
+    ClaimResult rejection = new ClaimResult(ClaimResult.Status.REJECTED, "no funds");
+    for (int index = 0; index < 150_000; index++) {
+      fixture.runBlocks(index % 10_000 == 0 ? 1 : 0);
+      DatedOrder order = new DatedOrder(new Hash(index, 0, 0, 0), fixture.contract.getHeight());
+      assertThat(orders.admit(order, () -> rejection, () -> ClaimResult.EXPIRED))
+          .isEqualTo(rejection);
+    }
+    assertThat(
+            orders.admit(
+                new DatedOrder(Hash.ZERO, 1), () -> ClaimResult.QUEUED, () -> ClaimResult.EXPIRED))
+        .isEqualTo(ClaimResult.EXPIRED);
   }
 
   @Test

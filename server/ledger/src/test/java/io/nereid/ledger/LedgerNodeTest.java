@@ -139,7 +139,11 @@ class LedgerNodeTest {
                 ErrorCode.MALFORMED,
                 "order"),
             new Case(
-                "POST", "/v1/claims", new byte[65_537], ErrorCode.REQUEST_TOO_LARGE, "65537 bytes"),
+                "POST",
+                "/v1/claims",
+                new byte[1_048_577],
+                ErrorCode.REQUEST_TOO_LARGE,
+                "1048577 bytes"),
             new Case(
                 "POST",
                 "/v1/claims",

@@ -85,6 +85,18 @@ final class ModelZone {
     return signDebit(sender, recipient, amount, linkSequence);
   }
 
+  /** Signs a debit whose state absorbs the channel's credits only up to {@code absorbed}. */
+  StateEvidence signDebit(
+      SigningKey sender, Address recipient, long amount, CreditEvidence absorbed) {
+    Channel channel = getChannel(getAddress(sender));
+    Totals actual = channel.totals;
+    Totals known = absorbed.state().opening().totals();
+    channel.totals = new Totals(actual.debitTotal(), known.creditTotal(), known.depositTotal());
+    StateEvidence state = signDebit(sender, recipient, amount);
+    channel.totals = actual.addDebit(amount);
+    return state;
+  }
+
   StateEvidence signDebit(SigningKey sender, Address recipient, long amount, long linkSequence) {
     Address address = getAddress(sender);
     Channel channel = getChannel(address);

@@ -31,7 +31,7 @@ import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Logs of version 1 of the rules, and what version 2 does with the state that they leave. */
+/** Logs of version 1 of the rules, and what the current rules do with the state that they leave. */
 class RulesUpgradeTest {
   private record LoggedBlock(ClaimQueue.Selection selection, Hash eventsHash, Hash summaryHash) {}
 
@@ -80,6 +80,33 @@ class RulesUpgradeTest {
 
     ledger.acknowledge(zone);
     assertThat(ledger.getBalance(ALICE)).isEqualTo(10);
+  }
+
+  @Test
+  void exitThatWasPaidInFullStartsNoCountdownUntilItIsOwedMore() {
+    LedgerFixture ledger =
+        upgrade(
+            (verifier, zones) -> {
+              ModelZone zone = zones.getFirst();
+              zone.ledgerHeight = 2;
+              return List.of(
+                  List.of(createExit(zone, null)), List.of(verifier.verify(zone.signBooks())));
+            },
+            2 * WINDOW);
+    ModelZone zone = ledger.zones.getFirst();
+    zone.getChannel(zone.getAddress(ALICE)).exiting = true;
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(100);
+    ledger.runBlocks(2 * WINDOW);
+    assertThat(ledger.getAccount(0).isSealed()).isFalse();
+    assertThat(ledger.getAccount(0).unacknowledgedSince()).isZero();
+
+    ledger.include(ledger.signDeposit(zone.getAddress(ALICE), 7));
+    ledger.runBlocks(WINDOW - 2);
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(100);
+    assertThat(ledger.getAccount(0).unacknowledgedSince()).isPositive();
+    ledger.acknowledge(zone);
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(107);
+    assertThat(ledger.getAccount(0).isSealed()).isFalse();
   }
 
   @Test

@@ -93,6 +93,11 @@ final class Approvals {
 
   void applySlotChange(Instruction.SetSlot change) {
     slots.set(change.slot(), change.value());
+    // A lost watchtower's key may be stolen, so its open attestations are void.
+    if (change.value().lost() && !zone.rules.isBeforeV3()) {
+      attestingSlots.remove(change.slot());
+      votes.values().forEach(exitVotes -> exitVotes.remove(change.slot()));
+    }
   }
 
   boolean checkClosing(Instruction.Closing closing) {
@@ -174,6 +179,21 @@ final class Approvals {
   void revokeApprovals(long height) {
     zone.exits.revokeApprovals();
     progressAt = height;
+  }
+
+  /** Like {@link #revokeApprovals}, except for the exits that version 1 paid in full. */
+  void requireApprovalsAfterV1(long height) {
+    zone.exits.requireApprovalsAfterV1();
+    progressAt = height;
+  }
+
+  /** Ends block {@code height}. A paid exit that is owed more later gets a whole countdown. */
+  void advanceTime(long height) {
+    if (zone.exits.getApprovedCount() < zone.exits.getCount()
+        && getUnapprovedSince() == 0
+        && getUnattestedSince() == 0) {
+      progressAt = height;
+    }
   }
 
   /** Returns since when the oldest unapproved exit has waited, or 0 if there is none. */

@@ -251,9 +251,13 @@ public final class ClaimVerifier {
       CreditOpening opening = credit.state().opening();
       requireChannel("credit", credit.state().channel(), channel);
       verifier.verifyCredit(credit);
-      observations.add(
-          Observation.of(
-              credit.inclusion(), signedByOwner, opening.stateSequence(), opening.totals()));
+      Observation observation =
+          Observation.of(credit.inclusion(), true, opening.stateSequence(), opening.totals());
+      // Only this form tells a credit from a state. The owner's signature adds the other.
+      observations.add(observation.withoutFixedDebits());
+      if (signedByOwner) {
+        observations.add(observation);
+      }
     }
     DebitEvidence unopened = claim.unopened();
     if (unopened != null) {

@@ -35,7 +35,7 @@ public final class Contract {
   public static final int MAX_PAYOUTS_PER_BLOCK = 2_000;
 
   /** The version of the rules for new blocks. A chain starts at 1, and its log raises that. */
-  public static final int RULES_VERSION = 2;
+  public static final int RULES_VERSION = 3;
 
   /**
    * With {@link #takeTables}, the state between two blocks. It is immutable, so any thread may
@@ -54,16 +54,17 @@ public final class Contract {
   final List<ZoneState> zones;
   private final Genesis genesis;
   private final TableSet tables;
-  private final Deliveries deliveries;
+  private final Rules rules;
+  private final Incomes incomes;
+  final Deliveries deliveries;
   private final List<LedgerEvent> events = new ArrayList<>();
 
   /** The height of the block that instructions now enter. */
   private long openHeight;
 
   private long pausedBlockCount;
-  private Instruction.ActivateRules rules;
 
-  /** Present until the log activates version 2 of the rules. */
+  /** Present until the log activates a later version of the rules. */
   private @Nullable RulesV1 rulesV1;
 
   public Contract(Genesis genesis) {
@@ -75,16 +76,17 @@ public final class Contract {
     this.genesis = genesis;
     this.openHeight = snapshot.height + 1;
     this.pausedBlockCount = snapshot.pausedBlockCount;
-    this.rules = snapshot.rules;
+    this.rules = new Rules(snapshot.rules);
     this.tables = new TableSet(storedTables);
+    this.incomes = new Incomes(tables);
     this.accounts = new Accounts(tables);
     this.pool = new Pool(snapshot.pool);
     this.zones =
         IntStream.range(0, snapshot.zones.size())
-            .mapToObj(zone -> new ZoneState(zone, snapshot.zones.get(zone), accounts, tables))
+            .mapToObj(zone -> createZone(zone, snapshot.zones.get(zone)))
             .collect(Collectors.toCollection(ArrayList::new));
-    this.deliveries = new Deliveries(zones, pool, events, snapshot.deliveries);
-    this.rulesV1 = rules.version() == 1 ? new RulesV1(zones, pool, events) : null;
+    this.deliveries = new Deliveries(rules, zones, pool, events, snapshot.deliveries);
+    this.rulesV1 = snapshot.rules.version() == 1 ? new RulesV1(zones, pool, events) : null;
   }
 
   private static Snapshot createInitialSnapshot(Genesis genesis) {
@@ -107,7 +109,7 @@ public final class Contract {
     return new Snapshot(
         getHeight(),
         pausedBlockCount,
-        rules,
+        rules.activation,
         pool.takeSnapshot(),
         zones.stream().map(ZoneState::takeSnapshot).toList(),
         deliveries.takeSnapshot());
@@ -127,7 +129,7 @@ public final class Contract {
   }
 
   public long getFallbackWindow() {
-    return rules.fallbackWindow();
+    return rules.activation.fallbackWindow();
   }
 
   /**
@@ -233,12 +235,15 @@ public final class Contract {
             .filter(zone -> zone.authority.isInFallback())
             .map(zone -> zone.zone)
             .toList();
-    deliveries.recordDeferredPayments();
+    boolean hasBacklog = deliveries.recordDeferredPayments();
     pool.settleDebts(fallbackZones);
     if (rulesV1 == null) {
       deliveries.deliverPayments(openHeight, genesis.challengeWindow());
     }
-    makePayouts(fallbackZones);
+    makePayouts(fallbackZones, hasBacklog);
+    if (!rules.isBeforeV3()) {
+      zones.forEach(zone -> zone.approvals.advanceTime(openHeight));
+    }
     openHeight++;
     List<LedgerEvent> blockEvents = List.copyOf(events);
     events.clear();
@@ -266,6 +271,19 @@ public final class Contract {
         dispute.debits().stream().filter(debit -> authority.isUsable(debit.provenance())).toList());
   }
 
+  /**
+   * Returns one claim with all that the channel's exit needs of {@code queued} and of {@code
+   * offered}.
+   */
+  public Dispute mergeDisputes(Dispute queued, Dispute offered) {
+    Dispute merged = retainUsable(queued).merge(retainUsable(offered));
+    return zones.get(merged.zone()).exits.retainUseful(merged);
+  }
+
+  private ZoneState createZone(int zone, ZoneState.Snapshot snapshot) {
+    return new ZoneState(zone, snapshot, rules, incomes, accounts, tables);
+  }
+
   private void advanceTime(ZoneState zone, boolean congested) {
     int window = genesis.challengeWindow();
     if (rulesV1 != null) {
@@ -276,7 +294,7 @@ public final class Contract {
       return;
     }
     zone.sealIfDue(openHeight, window);
-    zone.beginFallbackIfDue(openHeight, rules.fallbackWindow());
+    zone.beginFallbackIfDue(openHeight, getFallbackWindow());
     // Only in the fallback does a payout rest on the absence of a challenge.
     zone.exits.advanceWindows(congested && zone.authority.isInFallback(), window);
   }
@@ -289,25 +307,46 @@ public final class Contract {
               + ", expected at most "
               + RULES_VERSION);
     }
-    return !activation.equals(rules);
+    return !activation.equals(rules.activation);
+  }
+
+  private void activateRules(Instruction.ActivateRules activation) {
+    boolean wasBeforeV3 = rules.isBeforeV3();
+    rules.activation = activation;
+    if (rulesV1 != null) {
+      convertExitsOfV1(rulesV1.listUnopenedDebits());
+    } else if (wasBeforeV3 && !rules.isBeforeV3()) {
+      for (ZoneState zone : zones) {
+        extendFallbackIf(zone.exits.hasRevokedApproval(), zone);
+        zone.exits.revalueAfterV2();
+      }
+    }
   }
 
   /** Exits that version 1 had not paid need an approval like any other. */
-  private void activateRules(Instruction.ActivateRules activation) {
-    rules = activation;
-    if (rulesV1 != null) {
-      List<Debit> unopened = rulesV1.listUnopenedDebits();
-      rulesV1 = null;
-      unopened.forEach(debit -> zones.get(debit.sender().zone()).records.addDebit(debit));
+  private void convertExitsOfV1(List<Debit> unopened) {
+    rulesV1 = null;
+    unopened.forEach(debit -> zones.get(debit.sender().zone()).records.addDebit(debit));
+    if (rules.isBeforeV3()) {
       zones.forEach(this::revokeApprovals);
-      unopened.forEach(debit -> deliveries.addDebitIfUnsettled(debit, openHeight));
+    } else {
+      zones.forEach(zone -> zone.approvals.requireApprovalsAfterV1(openHeight));
     }
+    unopened.forEach(debit -> deliveries.addDebitIfUnsettled(debit, true, openHeight));
   }
 
   /** A retired key may have signed false closing totals, or evidence that they must override. */
   private void revokeApprovals(ZoneState zone) {
     if (rulesV1 == null) {
+      extendFallbackIf(!rules.isBeforeV3() && zone.exits.getApprovedCount() > 0, zone);
       zone.approvals.revokeApprovals(openHeight);
+    }
+  }
+
+  /** Nobody had to challenge a stale exit while its approval stood, so that takes a new window. */
+  private void extendFallbackIf(boolean losesApprovals, ZoneState zone) {
+    if (losesApprovals && zone.authority.isInFallback()) {
+      zone.exits.extendWindows(genesis.challengeWindow());
     }
   }
 
@@ -325,11 +364,8 @@ public final class Contract {
     zones.forEach(zone -> zone.links.add(new Link(Link.Snapshot.INITIAL)));
     List<ZoneKey> keys = List.of(new ZoneKey(addition.key(), 0, Hash.ZERO, false));
     zones.add(
-        new ZoneState(
-            addition.zone(),
-            ZoneState.Snapshot.createInitial(keys, zones.size() + 1, openHeight),
-            accounts,
-            tables));
+        createZone(
+            addition.zone(), ZoneState.Snapshot.createInitial(keys, zones.size() + 1, openHeight)));
   }
 
   private boolean checkAttestation(Attestation attestation) {
@@ -339,8 +375,10 @@ public final class Contract {
   }
 
   private void applyDispute(Dispute dispute) {
-    events.add(zones.get(dispute.zone()).exits.apply(dispute, openHeight));
-    dispute.debits().forEach(debit -> deliveries.addDebitIfUnsettled(debit, openHeight));
+    Exits exits = zones.get(dispute.zone()).exits;
+    boolean filesExit = !exits.contains(dispute.channel().key());
+    events.add(exits.apply(dispute, openHeight));
+    dispute.debits().forEach(debit -> deliveries.addDebitIfUnsettled(debit, filesExit, openHeight));
   }
 
   private boolean checkDeposit(Instruction.Deposit deposit) {
@@ -427,17 +465,25 @@ public final class Contract {
 
   /** A challenge has a deadline, so its usable part counts without the rest. An exit has none. */
   private boolean checkDispute(ZoneState zone, Dispute dispute) {
-    if (zone.exits.contains(dispute.channel().key()) && zone.exits.check(retainUsable(dispute))) {
-      return true;
+    if (zone.exits.contains(dispute.channel().key())) {
+      Dispute usable = retainUsable(dispute);
+      if (zone.exits.check(usable) || deliveries.checkUnsettledDebits(usable.debits())) {
+        return true;
+      }
     }
     dispute.observations().forEach(item -> zone.authority.requireUsable(item.provenance()));
     dispute.debits().forEach(debit -> zone.authority.requireUsable(debit.provenance()));
     return zone.exits.check(dispute);
   }
 
-  /** Pays round-robin by zone, so that one zone's mass exit delays no other zone's payouts. */
-  private void makePayouts(List<Integer> fallbackZones) {
+  /**
+   * Pays round-robin by zone, so that one zone's mass exit delays no other zone's payouts.
+   *
+   * @param hasBacklog true if proven debits, which lower payouts in the fallback, are not recorded
+   */
+  private void makePayouts(List<Integer> fallbackZones, boolean hasBacklog) {
     Deque<ZoneState> candidates = new ArrayDeque<>(zones);
+    candidates.removeIf(zone -> hasBacklog && zone.authority.isInFallback());
     int payoutCount = 0;
     while (!candidates.isEmpty() && payoutCount < MAX_PAYOUTS_PER_BLOCK) {
       ZoneState zone = candidates.removeFirst();

@@ -86,6 +86,52 @@ public final class ContractReader {
     return getZone(challenge.zone()).exits.hasDeadline(challenge);
   }
 
+  /**
+   * Returns whether {@code payment} lowers an exit that the fallback may pay when a window ends.
+   */
+  public boolean hasDeadline(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    return getZone(debit.sender().zone()).exits.hasDeadline(debit);
+  }
+
+  /** Returns whether the books of both zones cover {@code payment}, so that nothing delivers it. */
+  public boolean isSettled(Instruction.Payment payment) {
+    return contract.deliveries.isInBothBooks(payment.debit());
+  }
+
+  /** Returns the payments of {@code claim} that would take effect now. */
+  public List<Instruction.Payment> listEffective(Instruction.Payments claim) {
+    return claim.payments().stream().filter(contract.deliveries::checkPayment).toList();
+  }
+
+  /**
+   * Returns the lowest height of a countersignature whose receipt can raise the payout of {@code
+   * channel}. Without an exit it needs one receipt at most, which lets its owner file one.
+   */
+  public long findMinReceiptHeight(Address channel) {
+    ZoneState zone = getZone(channel.zone());
+    if (hasExit(channel)) {
+      return zone.exits.findMinReceiptHeight(channel.key());
+    }
+    return zone.readIncomes(channel.key()).hasReceipts() ? Long.MAX_VALUE : 0;
+  }
+
+  /**
+   * Returns whether the ledger has given a transfer to its payee, or the frozen books of the
+   * payee's zone hold it.
+   */
+  public boolean isDelivered(Hash id, int senderZone, int recipientZone, long linkSequence) {
+    ZoneState recipient = getZone(recipientZone);
+    Link link = getZone(senderZone).links.get(recipientZone);
+    if (linkSequence <= link.getTotals().receivedCount()) {
+      return recipient.authority.isFrozen();
+    }
+    // Version 1 of the rules returned transfers to their payers, but on no link that is closed.
+    return link.isClosed(recipient.authority.getBooks().ledgerHeight())
+        ? link.isFinished(linkSequence)
+        : recipient.incomes.isDelivered(id);
+  }
+
   public ExitPage listExits(int zone, long fromIndex, int limit) {
     Exits exits = getZone(zone).exits;
     int start = (int) Math.min(fromIndex, exits.getCount());

@@ -25,15 +25,22 @@ final class Deliveries {
 
   private static final int MAX_DEFERRED_PER_ZONE = 100_000;
 
+  /** For all zones together, about 60 MB. Every block scans them. */
+  private static final int MAX_DEFERRED = 200_000;
+
+  /** Bounds a block's work on deferred payments, after a seal and before one each. */
+  private static final int MAX_RECORDED_PER_BLOCK = 4_096;
+
   record Snapshot(List<Instruction.Payment> deferred, List<Instruction.Debit> sameZoneDebits) {
     static final Snapshot INITIAL = new Snapshot(List.of(), List.of());
   }
 
+  private final Rules rules;
   private final List<ZoneState> zones;
   private final Pool pool;
   private final List<LedgerEvent> events;
 
-  /** By sender zone and transfer id, the payments that wait for a seal or for a key to count. */
+  /** By sender zone and transfer id, the payments that wait for a seal, for books or for a key. */
   private final List<Map<Hash, Instruction.Payment>> deferred;
 
   /** By zone, the same-zone debits above its books, which wait for those to freeze. */
@@ -42,7 +49,9 @@ final class Deliveries {
   /** The channels whose payouts this block has changed. A merchant's is recomputed once. */
   private final Set<Address> changedChannels = new LinkedHashSet<>();
 
-  Deliveries(List<ZoneState> zones, Pool pool, List<LedgerEvent> events, Snapshot snapshot) {
+  Deliveries(
+      Rules rules, List<ZoneState> zones, Pool pool, List<LedgerEvent> events, Snapshot snapshot) {
+    this.rules = rules;
     this.zones = zones;
     this.pool = pool;
     this.events = events;
@@ -71,43 +80,67 @@ final class Deliveries {
       return true;
     }
     for (Instruction.Payment payment : payments) {
-      Instruction.Debit debit = payment.debit();
-      if (!isRecordable(payment)
-          && mayBeSealed(debit)
-          && getDeferred(debit).size() >= MAX_DEFERRED_PER_ZONE
-          && !getDeferred(debit).containsKey(debit.id())) {
+      if (checkPayment(payment, true)) {
         throw new ClaimRejectedException(
-            "%d payments of zone %d already wait for a seal; file this one after it",
-            MAX_DEFERRED_PER_ZONE, debit.sender().zone());
+            "%d payments of zone %d already wait for a seal, and the ledger has no room for more; file this one after the seal",
+            getDeferred(payment.debit()).size(), payment.debit().sender().zone());
       }
     }
     return false;
   }
 
+  /** Like {@link #checkPayments}, for the debits of an exit's evidence. */
+  boolean checkUnsettledDebits(List<Instruction.Debit> debits) {
+    return !rules.isBeforeV3()
+        && checkPayments(
+            debits.stream()
+                .filter(this::isUnsettled)
+                .map(debit -> new Instruction.Payment(debit, null, 0))
+                .toList());
+  }
+
   /** Returns whether {@link #addPayment} would change anything. */
-  private boolean checkPayment(Instruction.Payment payment) {
+  boolean checkPayment(Instruction.Payment payment) {
+    return checkPayment(payment, false);
+  }
+
+  private boolean checkPayment(Instruction.Payment payment, boolean ignoresLimit) {
     Instruction.Debit debit = payment.debit();
     Incomes.Income income = getRecipient(debit).incomes.find(debit);
-    if (income != null && (income.creditBlock() != null || payment.creditBlock() == null)) {
+    if (income != null
+        && (income.creditBlock() != null || removeFalseCredit(payment).creditBlock() == null)) {
       return false;
-    } else if (isRecordable(payment)) {
-      return true;
-    } else if (startsCountdown(debit)) {
+    } else if (isRecordable(payment) || isRecordableEarly(payment) || startsCountdown(debit)) {
       return true;
     }
     Instruction.Payment known = getDeferred(debit).get(debit.id());
     if (known != null) {
       return known.creditBlock() == null && payment.creditBlock() != null;
     }
-    return mayBeSealed(debit) && getDeferred(debit).size() < MAX_DEFERRED_PER_ZONE;
+    return needsDeferral(debit) && (ignoresLimit || hasRoom(debit));
   }
 
   void addPayment(Instruction.Payment payment, long height) {
-    if (!checkPayment(payment)) {
+    addPayment(payment, false, height);
+  }
+
+  /**
+   * Takes a debit of an exit's evidence, which its owner need not file again after a seal.
+   *
+   * @param filesExit true for a channel's first claim, whose debits no limit keeps out
+   */
+  void addDebitIfUnsettled(Instruction.Debit debit, boolean filesExit, long height) {
+    if (isUnsettled(debit)) {
+      addPayment(new Instruction.Payment(debit, null, 0), filesExit && !rules.isBeforeV3(), height);
+    }
+  }
+
+  private void addPayment(Instruction.Payment payment, boolean ignoresLimit, long height) {
+    if (!checkPayment(payment, ignoresLimit)) {
       return;
     }
     Instruction.Debit debit = payment.debit();
-    if (isRecordable(payment)) {
+    if (isRecordable(payment) || isRecordableEarly(payment)) {
       recordPayment(payment);
       return;
     }
@@ -118,11 +151,8 @@ final class Deliveries {
         .merge(debit.id(), payment, (known, _) -> known.creditBlock() == null ? payment : known);
   }
 
-  /** Takes a debit of an exit's evidence, which its owner need not file again after a seal. */
-  void addDebitIfUnsettled(Instruction.Debit debit, long height) {
-    if (!debit.recipient().isLedgerAccount() && !isInBothBooks(debit)) {
-      addPayment(new Instruction.Payment(debit, null, 0), height);
-    }
+  private boolean isUnsettled(Instruction.Debit debit) {
+    return !debit.recipient().isLedgerAccount() && !isInBothBooks(debit);
   }
 
   /** Rejects while the books of {@code zone} hold a credit that has not become a debt to it. */
@@ -137,22 +167,31 @@ final class Deliveries {
     }
   }
 
-  /** Records the deferred payments that count now, and drops those whose zones have answered. */
-  void recordDeferredPayments() {
+  /**
+   * Records the deferred payments that count now, and drops those that their zones have settled.
+   * Returns true if payments of a sealed zone are left for the next block.
+   */
+  boolean recordDeferredPayments() {
+    int limit = rules.isBeforeV3() ? Integer.MAX_VALUE : MAX_RECORDED_PER_BLOCK;
+    int sealedCount = 0;
+    int earlyCount = 0;
     for (Map<Hash, Instruction.Payment> payments : deferred) {
       Iterator<Instruction.Payment> iterator = payments.values().iterator();
       while (iterator.hasNext()) {
         Instruction.Payment payment = iterator.next();
-        if (isRecordable(payment)) {
+        if (isRecordable(payment)
+            ? sealedCount++ < limit
+            : isRecordableEarly(payment) && earlyCount++ < limit) {
           iterator.remove();
           if (checkPayment(payment)) {
             recordPayment(payment);
           }
-        } else if (!mayBeSealed(payment.debit())) {
+        } else if (!needsDeferral(payment.debit()) || (!rules.isBeforeV3() && isVoid(payment))) {
           iterator.remove();
         }
       }
     }
+    return sealedCount > limit;
   }
 
   /** Ends block {@code height}, after the debts have been settled and before the payouts. */
@@ -208,9 +247,7 @@ final class Deliveries {
       events.add(new LedgerEvent.LinkClosed(recipient.zone, sender.zone));
     }
     boolean frozen = recipient.authority.isFrozen();
-    boolean closed =
-        link.closeRequestedAt > 0
-            && recipient.authority.getBooks().ledgerHeight() >= link.closeRequestedAt;
+    boolean closed = link.isClosed(recipient.authority.getBooks().ledgerHeight());
     // A delivery that the sender's zone has not paid for would come out of the other payees' money.
     if (!(frozen || closed) || pool.getDebt(sender.zone, recipient.zone).signum() > 0) {
       return 0;
@@ -238,7 +275,8 @@ final class Deliveries {
     events.add(new LedgerEvent.PaymentDelivered(payee, debit.id(), debit.amount(), asDeposit));
   }
 
-  private void recordPayment(Instruction.Payment payment) {
+  private void recordPayment(Instruction.Payment offered) {
+    Instruction.Payment payment = removeFalseCredit(offered);
     Instruction.Debit debit = payment.debit();
     ZoneState sender = getSender(debit);
     ZoneState recipient = getRecipient(debit);
@@ -252,6 +290,59 @@ final class Deliveries {
     }
     changedChannels.add(debit.sender());
     changedChannels.add(debit.recipient());
+  }
+
+  /**
+   * A zone credits no transfer after it has closed the link. Its signature of such a transfer's id
+   * is that of a delivery's deposit, which the channel's deposit total holds already.
+   */
+  private Instruction.Payment removeFalseCredit(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    Link link = getLink(debit);
+    boolean isFalse =
+        !rules.isBeforeV3()
+            && link.isClosed(getRecipient(debit).authority.getBooks().ledgerHeight())
+            && debit.linkSequence() > link.getTotals().receivedCount();
+    return isFalse ? new Instruction.Payment(debit, null, 0) : payment;
+  }
+
+  /**
+   * One that both books cover is neither netted nor delivered, so it need not wait for the seal.
+   */
+  private boolean isRecordableEarly(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    Provenance credit = payment.creditBlock();
+    return !rules.isBeforeV3()
+        && isInBothBooks(debit)
+        && getSender(debit).authority.isSettled(debit.provenance())
+        && (credit == null || getRecipient(debit).authority.isSettled(credit))
+        && (mayBeSealed(debit)
+            || (credit != null && getRecipient(debit).exits.contains(debit.recipient().key())));
+  }
+
+  /**
+   * Returns whether a payout may come to depend on {@code debit}. A countdown can end without
+   * books, so that holds for an unsettled one whether or not a countdown runs.
+   */
+  private boolean needsDeferral(Instruction.Debit debit) {
+    return mayBeSealed(debit) || (!rules.isBeforeV3() && !isInBothBooks(debit));
+  }
+
+  private boolean isVoid(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    Provenance credit = payment.creditBlock();
+    return getSender(debit).authority.isVoid(debit.provenance())
+        || (credit != null && getRecipient(debit).authority.isVoid(credit));
+  }
+
+  /** Settled payments get only half of the room, so that old receipts keep no debit out. */
+  private boolean hasRoom(Instruction.Debit debit) {
+    if (rules.isBeforeV3()) {
+      return getDeferred(debit).size() < MAX_DEFERRED_PER_ZONE;
+    }
+    int divisor = isInBothBooks(debit) ? 2 : 1;
+    return getDeferred(debit).size() < MAX_DEFERRED_PER_ZONE / divisor
+        && deferred.stream().limit(zones.size()).mapToInt(Map::size).sum() < MAX_DEFERRED / divisor;
   }
 
   private boolean isRecordable(Instruction.Payment payment) {
@@ -289,7 +380,7 @@ final class Deliveries {
         : debit.linkSequence() <= getLink(debit).getTotals().sentCount();
   }
 
-  private boolean isInBothBooks(Instruction.Debit debit) {
+  boolean isInBothBooks(Instruction.Debit debit) {
     return isInSenderBooks(debit)
         && (debit.isSameZone()
             || debit.linkSequence() <= getLink(debit).getTotals().receivedCount());

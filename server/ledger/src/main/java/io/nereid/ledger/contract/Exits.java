@@ -11,9 +11,13 @@ import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,10 +106,7 @@ final class Exits {
   boolean check(Dispute dispute) {
     int index = zone.records.findExitIndex(dispute.channel().key());
     if (index != ChannelRecords.NO_EXIT) {
-      return provesLaterDebit(dispute)
-          || !evaluate(index, dispute.observations())
-              .listMaxima()
-              .equals(evaluate(index, List.of()).listMaxima());
+      return provesLaterDebit(dispute) || addsCreditEvidence(index, dispute.observations());
     }
     if (!dispute.signedByOwner()) {
       throw new ClaimRejectedException("channel %s has no exit to challenge", dispute.channel());
@@ -122,6 +123,31 @@ final class Exits {
     return new ExitValuation(zone, exit.channel().key(), exit.observations(), null, false);
   }
 
+  /** Returns {@code dispute} without the observations that its exit would not retain. */
+  Dispute retainUseful(Dispute dispute) {
+    int index = zone.records.findExitIndex(dispute.channel().key());
+    List<Observation> useful =
+        index == ChannelRecords.NO_EXIT
+            ? evaluateQueued(dispute).selectObservations()
+            : selectEvidence(index, dispute.observations(), ExitValuation::selectObservations);
+    return dispute.retainObservations(useful::contains);
+  }
+
+  /** Returns whether {@code debit} lowers an exit that the fallback may pay without an approval. */
+  boolean hasDeadline(Instruction.Debit debit) {
+    int index = zone.records.findExitIndex(debit.sender().key());
+    return zone.authority.isSealed()
+        && index >= approvedCount
+        && !isPayable(index)
+        && debit.sequence() > evaluate(index, List.of()).getDebits().sequence()
+        && !zone.records.hasDebit(debit);
+  }
+
+  /** Returns the lowest height of a countersignature that can raise the exit of {@code owner}. */
+  long findMinReceiptHeight(PublicKey owner) {
+    return evaluate(getIndex(owner), List.of()).findMinReceiptHeight();
+  }
+
   /** Returns whether {@code challenge} lowers a payout that is not due yet. */
   boolean hasDeadline(Dispute challenge) {
     return !isPayable(getIndex(challenge.channel().key())) && provesLaterDebit(challenge);
@@ -130,10 +156,15 @@ final class Exits {
   LedgerEvent apply(Dispute dispute, long height) {
     int index = addIfAbsent(dispute.channel().key(), height);
     Exit exit = exits.get(index);
-    ExitValuation merged = evaluate(index, dispute.observations());
-    listNewDebits(index, dispute, merged.getDebits()).forEach(zone.records::addDebit);
-    List<Observation> retained = new ArrayList<>(merged.selectObservations());
-    retained.remove(exit.approval);
+    Observation debits = evaluate(index, dispute.observations()).getDebits();
+    listNewDebits(index, dispute, debits).forEach(zone.records::addDebit);
+    List<Observation> retained;
+    if (zone.rules.isBeforeV3()) {
+      retained = new ArrayList<>(evaluate(index, dispute.observations()).selectObservationsV2());
+      retained.remove(exit.approval);
+    } else {
+      retained = selectEvidence(index, dispute.observations(), ExitValuation::selectObservations);
+    }
     exits.set(index, exit.withEvidence(List.copyOf(retained), exit.approval));
     updatePayout(index);
     return createEvent(index);
@@ -193,6 +224,26 @@ final class Exits {
     updatePayouts();
   }
 
+  /** Like {@link #revokeApprovals}, but an exit that version 1 paid in full stays paid. */
+  void requireApprovalsAfterV1() {
+    approvedCount = 0;
+    withheld.clear();
+    unpaid.stream().boxed().toList().forEach(this::updatePayout);
+  }
+
+  /** Recomputes the payouts that version 3 can change: those that wait, or lack an approval. */
+  void revalueAfterV2() {
+    unpaid.stream().boxed().toList().forEach(this::updatePayout);
+    IntStream.range(approvedCount, dueCount)
+        .filter(index -> exits.get(index).approval != null)
+        .forEach(this::updatePayout);
+  }
+
+  /** Returns whether a retirement has revoked an approval that has no successor. */
+  boolean hasRevokedApproval() {
+    return approvedCount < exits.size() && exits.get(approvedCount).approval != null;
+  }
+
   void updatePayouts() {
     IntStream.range(0, dueCount).forEach(this::updatePayout);
   }
@@ -204,9 +255,14 @@ final class Exits {
     }
   }
 
-  /** Returns the block of the oldest exit that is not approved, or 0. */
+  /** Returns the block of the oldest exit that waits for an approval, or 0. A paid one does not. */
   long findOldestUnapproved() {
-    return approvedCount < exits.size() ? exits.get(approvedCount).includedAt : 0;
+    int index = approvedCount;
+    if (!zone.rules.isBeforeV3() && index < dueCount) {
+      int unpaidIndex = unpaid.nextSetBit(index);
+      index = unpaidIndex < 0 ? dueCount : unpaidIndex;
+    }
+    return index < exits.size() ? exits.get(index).includedAt : 0;
   }
 
   /** Ends a block. A window of length {@code window} starts at the approval or at the seal. */
@@ -236,7 +292,8 @@ final class Exits {
     Int128 paidTotal = exit.paidTotal.add(amount);
     exits.set(index, exit.withProgress(exit.dueAt, paidTotal));
     updatePayout(index);
-    Int128 fromLedger = zone.records.getDepositTotal(owner).add(zone.incomes.sumDeliveries(owner));
+    Int128 fromLedger =
+        zone.records.getDepositTotal(owner).add(zone.readIncomes(owner).getDeliveredTotal());
     return new LedgerEvent.ExitPaid(
         new Address(zone.zone, owner), Int128.of(amount), paidTotal, fromLedger);
   }
@@ -289,7 +346,7 @@ final class Exits {
             valuation.getCreditTotal(),
             zone.records.getDepositTotal(exit.owner)),
         valuation.getDebits().sequence(),
-        zone.incomes.sumDeliveries(exit.owner),
+        zone.readIncomes(exit.owner).getDeliveredTotal(),
         valuation.computeBalance().max(Int128.ZERO),
         exit.includedAt,
         exit.dueAt == 0 ? null : (isOpen ? getDueAt(exit) - windowClock : 0),
@@ -316,6 +373,40 @@ final class Exits {
     return getIndex(owner);
   }
 
+  private boolean addsCreditEvidence(int index, List<Observation> offered) {
+    if (zone.rules.isBeforeV3()) {
+      return !evaluate(index, offered)
+          .listMaximaV2()
+          .equals(evaluate(index, List.of()).listMaximaV2());
+    }
+    List<Observation> selected =
+        selectEvidence(index, offered, ExitValuation::selectCreditEvidence);
+    return !exits.get(index).observations.containsAll(selected);
+  }
+
+  /**
+   * Returns what {@code selector} picks from an exit's evidence and {@code offered}. It picks
+   * without the approval too, since a retirement can revoke that.
+   */
+  private List<Observation> selectEvidence(
+      int index, List<Observation> offered, Function<ExitValuation, List<Observation>> selector) {
+    List<Observation> admissible =
+        offered.stream().filter(item -> isAdmissible(index, item.provenance())).toList();
+    Set<Observation> selected = new HashSet<>(selector.apply(evaluate(index, admissible, false)));
+    if (index < approvedCount) {
+      selected.addAll(selector.apply(evaluate(index, admissible)));
+    }
+    return Stream.concat(exits.get(index).observations.stream(), admissible.stream())
+        .distinct()
+        .filter(selected::contains)
+        .toList();
+  }
+
+  /** An approval overrides all that a retired key has signed. */
+  private boolean isAdmissible(int index, Provenance block) {
+    return index >= approvedCount || !zone.authority.isRetired(block.generation());
+  }
+
   private boolean provesLaterDebit(Dispute challenge) {
     int index = getIndex(challenge.channel().key());
     Observation known = evaluate(index, List.of()).getDebits();
@@ -329,18 +420,20 @@ final class Exits {
   private List<Instruction.Debit> listNewDebits(int index, Dispute dispute, Observation known) {
     return dispute.debits().stream()
         .filter(debit -> debit.sequence() > known.sequence() && !zone.records.hasDebit(debit))
-        .filter(
-            debit ->
-                index >= approvedCount
-                    || !zone.authority.isRetired(debit.provenance().generation()))
+        .filter(debit -> isAdmissible(index, debit.provenance()))
         .toList();
   }
 
   private ExitValuation evaluate(int index, List<Observation> additional) {
+    return evaluate(index, additional, true);
+  }
+
+  private ExitValuation evaluate(int index, List<Observation> additional, boolean usesApproval) {
     Exit exit = exits.get(index);
     List<Observation> observations = new ArrayList<>(exit.observations);
     observations.addAll(additional);
-    return new ExitValuation(zone, exit.owner, observations, exit.approval, index < approvedCount);
+    return new ExitValuation(
+        zone, exit.owner, observations, usesApproval ? exit.approval : null, index < approvedCount);
   }
 
   private long getDueAt(Exit exit) {

@@ -16,6 +16,7 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.WatchtowerSlot;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -182,22 +183,22 @@ public sealed interface Instruction {
       return channel.zone();
     }
 
-    /** Returns all of {@code later}, with those of this dispute's parts that hold a maximum. */
-    public Dispute merge(Dispute later) {
-      Stream<Observation> maxima =
-          Stream.of(
-                  Comparator.comparing(Observation::getFixedDebitTotal),
-                  Comparator.comparing(Observation::creditTotal))
-              .flatMap(order -> observations.stream().max(order).stream());
+    /** Returns the observations of both disputes, and their latest debits. */
+    Dispute merge(Dispute later) {
       return new Dispute(
           channel,
           signedByOwner || later.signedByOwner,
-          Stream.concat(maxima, later.observations.stream()).distinct().toList(),
+          Stream.concat(observations.stream(), later.observations.stream()).distinct().toList(),
           Stream.concat(debits.stream(), later.debits.stream())
               .distinct()
               .sorted(Comparator.comparingLong(Debit::sequence).reversed())
               .limit(MAX_MERGED_DEBITS)
               .toList());
+    }
+
+    Dispute retainObservations(Predicate<Observation> filter) {
+      return new Dispute(
+          channel, signedByOwner, observations.stream().filter(filter).toList(), debits);
     }
   }
 

@@ -117,6 +117,16 @@ final class Link {
     return !undelivered.isEmpty();
   }
 
+  /** Returns whether books that consumed {@code ledgerHeight} hold the final received cursor. */
+  boolean isClosed(long ledgerHeight) {
+    return closeRequestedAt > 0 && ledgerHeight >= closeRequestedAt;
+  }
+
+  /** Returns whether the transfer is received, reclaimed or delivered. */
+  boolean isFinished(long linkSequence) {
+    return proven.contains(linkSequence) && !undelivered.containsKey(linkSequence);
+  }
+
   boolean isNetted(long linkSequence) {
     return netted.contains(linkSequence);
   }

@@ -44,9 +44,16 @@ public record Observation(
         totals.creditTotal());
   }
 
-  boolean precedes(Provenance block, int index) {
-    return provenance.height() < block.height()
-        || (provenance.height() == block.height() && entryIndex < index);
+  Int128 getPosition() {
+    return provenance.toPosition(entryIndex);
+  }
+
+  boolean isApproval() {
+    return entryIndex == Integer.MAX_VALUE;
+  }
+
+  Observation withoutFixedDebits() {
+    return new Observation(provenance, entryIndex, false, sequence, debitTotal, creditTotal);
   }
 
   Int128 getFixedDebitTotal() {

@@ -90,6 +90,16 @@ final class ZoneAuthority {
     return !isStopped(signed.generation()) || signed.height() <= books.height;
   }
 
+  /** Returns whether a rebuild has cut the signed block off, so that it never becomes usable. */
+  boolean isVoid(Provenance signed) {
+    return signed.generation() < getGeneration() && !isUsable(signed);
+  }
+
+  /** Returns whether the books cover the signed block, and its key is not retired. */
+  boolean isSettled(Provenance signed) {
+    return signed.height() <= books.height && !isRetired(signed.generation());
+  }
+
   void requireUsable(Provenance signed) {
     if (!isUsable(signed)) {
       throw new ClaimRejectedException(

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 
 /** All that the contract records about one zone, except its money in the {@link Pool}. */
 final class ZoneState {
+  /** Only a snapshot of format 3 has {@code incomes}. Later ones hold them in tables. */
   record Snapshot(
       ZoneAuthority.Snapshot authority,
       List<Link.Snapshot> links,
@@ -42,6 +43,7 @@ final class ZoneState {
   }
 
   final int zone;
+  final Rules rules;
   final ZoneAuthority authority;
 
   /** The links from this zone, by recipient zone. */
@@ -57,13 +59,21 @@ final class ZoneState {
   private Int128 withdrawalsPaid;
   private Int128 exitPayoutsPaid;
 
-  ZoneState(int zone, Snapshot snapshot, Accounts accounts, TableSet tables) {
+  ZoneState(
+      int zone,
+      Snapshot snapshot,
+      Rules rules,
+      Incomes incomes,
+      Accounts accounts,
+      TableSet tables) {
     this.zone = zone;
+    this.rules = rules;
+    this.incomes = incomes;
     authority = new ZoneAuthority(zone, snapshot.authority);
     links = snapshot.links.stream().map(Link::new).collect(Collectors.toCollection(ArrayList::new));
     records = new ChannelRecords(accounts, tables);
     payouts = new PayoutQueue(snapshot.payouts);
-    incomes = new Incomes(snapshot.incomes);
+    snapshot.incomes.forEach(income -> incomes.replaceIncome(zone, null, income));
     approvals = new Approvals(this, snapshot.approvals);
     exits = new Exits(this, snapshot.exits, new ExitList(accounts, tables));
     withdrawals = new Withdrawals(snapshot.nextWithdrawalSequence, tables);
@@ -76,7 +86,7 @@ final class ZoneState {
     return new Snapshot(
         authority.takeSnapshot(),
         links.stream().map(Link::takeSnapshot).toList(),
-        incomes.takeSnapshot(),
+        List.of(),
         approvals.takeSnapshot(),
         exits.takeSnapshot(),
         withdrawals.getNextSequence(),
@@ -84,6 +94,10 @@ final class ZoneState {
         depositsTotal,
         withdrawalsPaid,
         exitPayoutsPaid);
+  }
+
+  Incomes.Sums readIncomes(PublicKey payee) {
+    return incomes.readSums(zone, payee);
   }
 
   /** Records money that counts in the deposit total of {@code owner}'s channel. */

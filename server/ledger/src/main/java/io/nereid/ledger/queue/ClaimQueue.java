@@ -41,6 +41,9 @@ public final class ClaimQueue {
   private static final int BOND_CAPACITY = 4_096;
   private static final int WITHDRAWAL_CAPACITY = 400_000;
 
+  /** Bounds a block's work on a lane whose instructions have ceased to take effect. */
+  private static final int MAX_DROPPED_PER_BLOCK = 8_192;
+
   /** The instructions that took effect in a block, in order. */
   public record Selection(List<Instruction> instructions, boolean windowsPaused) {}
 
@@ -62,8 +65,16 @@ public final class ClaimQueue {
       new FairLane<>(Instruction::zone, Instruction::getClass, BOOKS_CAPACITY);
   private final FairLane<Object, Instruction> approvals =
       new FairLane<>(Instruction::zone, ClaimQueue::getApprover, APPROVAL_CAPACITY);
-  private final FairLane<Instruction, Instruction> payments =
+  private final FairLane<Instruction, Instruction> unsettledPayments =
       new FairLane<>(Instruction::zone, claim -> claim, PAYMENT_CAPACITY);
+  private final FairLane<Instruction, Instruction> settledPayments =
+      new FairLane<>(Instruction::zone, claim -> claim, PAYMENT_CAPACITY);
+
+  /** The payments that challenge an exit, by the channel of the first. */
+  private final FairLane<Instruction, Instruction.Payments> urgentPayments =
+      new FairLane<>(
+          claim -> claim.payments().getFirst().debit().sender(), claim -> claim, PAYMENT_CAPACITY);
+
   private final FairLane<Instruction, Instruction> withdrawals =
       new FairLane<>(Instruction::zone, withdrawal -> withdrawal, WITHDRAWAL_CAPACITY);
   private final FairLane<Hash, Instruction.Deposit> deposits =
@@ -73,10 +84,14 @@ public final class ClaimQueue {
   private final FairLane<Hash, Instruction.TopUpBond> bonds =
       new FairLane<>(Instruction::zone, Instruction.TopUpBond::id, BOND_CAPACITY);
   private final FairLane<Address, Dispute> challenges;
+  private final Lane challengeLane;
   private final ExitLane exits;
   private final FairLane<Address, Dispute> topUps;
   private final List<Allocation> allocations;
   private final Map<Lane, Long> includedCounts = new HashMap<>();
+
+  /** For the open block. */
+  private final Map<Lane, Integer> droppedCounts = new HashMap<>();
 
   /** The instructions that are applied to the open block. */
   private final List<Instruction> openBlock = new ArrayList<>();
@@ -90,15 +105,20 @@ public final class ClaimQueue {
     this.contract = contract;
     this.reader = new ContractReader(contract);
     this.challenges = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
+    this.challengeLane = new AlternatingLane(challenges, urgentPayments);
     this.exits = new ExitLane(reader, disputeCapacity);
     this.topUps = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
     this.allocations =
         List.of(
             new Allocation("books", books, 10, Priority.SHARED),
             new Allocation("approvals", approvals, 10, Priority.SHARED),
-            new Allocation("payments", payments, 10, Priority.SHARED),
+            new Allocation(
+                "payments",
+                new AlternatingLane(unsettledPayments, settledPayments),
+                10,
+                Priority.SHARED),
             new Allocation("withdrawals", withdrawals, 10, Priority.SHARED),
-            new Allocation("challenges", challenges, 0, Priority.CHALLENGE),
+            new Allocation("challenges", challengeLane, 0, Priority.CHALLENGE),
             new Allocation("exits", exits, 16, Priority.EXIT),
             new Allocation("top_ups", topUps, 4, Priority.SHARED),
             new Allocation("deposits", deposits, 44, Priority.SHARED),
@@ -135,11 +155,12 @@ public final class ClaimQueue {
   public Selection fillBlock() {
     List<Instruction> block = new ArrayList<>(openBlock);
     openBlock.clear();
+    droppedCounts.clear();
     for (Allocation allocation : allocations) {
       takeFrom(allocation.lane, block, allocation.reservedRoom);
     }
     shareRoom(Priority.CHALLENGE, block);
-    boolean windowsPaused = block.size() == Genesis.CLAIMS_PER_BLOCK;
+    boolean windowsPaused = block.size() == Genesis.CLAIMS_PER_BLOCK || challengeLane.size() > 0;
     shareRoom(Priority.EXIT, block);
     shareRoom(Priority.SHARED, block);
     return new Selection(block, windowsPaused);
@@ -183,7 +204,7 @@ public final class ClaimQueue {
       case Instruction.Withdrawal _ -> withdrawals.offer(instruction);
       case Instruction.Closing _, Instruction.Attested _, Instruction.SetSlot _ ->
           approvals.offer(instruction);
-      case Instruction.Payments _ -> payments.offer(instruction);
+      case Instruction.Payments claim -> enqueuePayments(claim);
       case Instruction.ActivateRules _,
           Instruction.ReclaimV1 _,
           Instruction.ReceiptV1 _,
@@ -198,6 +219,15 @@ public final class ClaimQueue {
           Instruction.AddZone _ ->
           enqueueForZone(instruction);
     };
+  }
+
+  private boolean enqueuePayments(Instruction.Payments claim) {
+    Instruction.Payments effective = new Instruction.Payments(reader.listEffective(claim));
+    if (effective.payments().stream().anyMatch(reader::hasDeadline)) {
+      return urgentPayments.offer(effective);
+    }
+    boolean isSettled = effective.payments().stream().allMatch(reader::isSettled);
+    return (isSettled ? settledPayments : unsettledPayments).offer(effective);
   }
 
   private boolean enqueueForZone(Instruction instruction) {
@@ -259,8 +289,9 @@ public final class ClaimQueue {
   }
 
   private Dispute mergeUsable(@Nullable Dispute queued, Dispute offered) {
-    Dispute usable = contract.retainUsable(offered);
-    return queued == null ? usable : contract.retainUsable(queued).merge(usable);
+    return queued == null
+        ? contract.retainUsable(offered)
+        : contract.mergeDisputes(queued, offered);
   }
 
   /** Fills {@code block} from the lanes of {@code priority}, one claim of each in turn. */
@@ -279,7 +310,8 @@ public final class ClaimQueue {
   /** An instruction that no longer takes effect is dropped, and takes no room. */
   private void takeFrom(Lane lane, List<Instruction> block, int maxCount) {
     int maxBlockSize = Math.min(block.size() + maxCount, Genesis.CLAIMS_PER_BLOCK);
-    while (block.size() < maxBlockSize) {
+    while (block.size() < maxBlockSize
+        && droppedCounts.getOrDefault(lane, 0) < MAX_DROPPED_PER_BLOCK) {
       Instruction instruction = lane.poll();
       if (instruction == null) {
         return;
@@ -287,6 +319,8 @@ public final class ClaimQueue {
       if (contract.tryApply(instruction)) {
         block.add(instruction);
         includedCounts.merge(lane, 1L, Long::sum);
+      } else {
+        droppedCounts.merge(lane, 1, Integer::sum);
       }
     }
   }

@@ -6,23 +6,31 @@ import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Int128;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exits: silent and sealed zones before most live ones, round-robin by zone, largest balance first.
- * A full lane evicts the smallest exit of the zone that has the most, so dust cannot keep another
- * exit out.
+ * Exits: silent and sealed zones before most live ones, and round-robin by zone. A zone's largest
+ * balance and its oldest exit take turns, since stale evidence can show any balance.
+ *
+ * <p>A full lane evicts the smallest exit of the zone that has the most, so dust cannot keep
+ * another exit out. Half of the lane is exempt from that, and goes to the first exits that arrive.
  */
 final class ExitLane implements Lane {
-  private record QueuedExit(Dispute exit, Int128 balance, long arrivalIndex) {}
+  private record QueuedExit(Dispute exit, Int128 balance, long arrivalIndex, boolean evictable) {}
+
+  private static final class ZoneQueue {
+    final TreeSet<QueuedExit> byBalance = new TreeSet<>(ORDER);
+    final TreeSet<QueuedExit> byAge =
+        new TreeSet<>(Comparator.comparingLong(QueuedExit::arrivalIndex));
+    final TreeSet<QueuedExit> evictable = new TreeSet<>(ORDER);
+    long pollCount;
+  }
 
   private static final Comparator<QueuedExit> ORDER =
       Comparator.comparing(QueuedExit::balance)
@@ -35,16 +43,17 @@ final class ExitLane implements Lane {
   private final ContractReader reader;
   private final int capacity;
   private final Map<Address, QueuedExit> exits = new HashMap<>();
-  private final List<TreeSet<QueuedExit>> zones;
+  private final List<ZoneQueue> zones;
   private final RoundRobin silentRotation;
   private final RoundRobin liveRotation;
+  private int exemptCount;
   private long arrivalCount;
   private long pollCount;
 
   ExitLane(ContractReader reader, int capacity) {
     this.reader = reader;
     this.capacity = capacity;
-    this.zones = Stream.generate(() -> new TreeSet<>(ORDER)).limit(Genesis.MAX_ZONES).toList();
+    this.zones = Stream.generate(ZoneQueue::new).limit(Genesis.MAX_ZONES).toList();
     this.silentRotation = new RoundRobin(zones.size());
     this.liveRotation = new RoundRobin(zones.size());
   }
@@ -53,12 +62,25 @@ final class ExitLane implements Lane {
   boolean offer(Dispute exit) {
     QueuedExit prior = exits.get(exit.channel());
     long arrivalIndex = prior == null ? arrivalCount++ : prior.arrivalIndex;
+    boolean evictable = prior == null ? exemptCount >= capacity / 2 : prior.evictable;
     remove(exit.channel());
-    QueuedExit queued = new QueuedExit(exit, reader.computeBalance(exit), arrivalIndex);
+    QueuedExit queued = new QueuedExit(exit, reader.computeBalance(exit), arrivalIndex, evictable);
     exits.put(exit.channel(), queued);
-    zones.get(exit.zone()).add(queued);
+    ZoneQueue zone = zones.get(exit.zone());
+    zone.byBalance.add(queued);
+    zone.byAge.add(queued);
+    if (evictable) {
+      zone.evictable.add(queued);
+    } else {
+      exemptCount++;
+    }
     if (exits.size() > capacity) {
-      remove(Collections.max(zones, Comparator.comparingInt(Set::size)).last().exit.channel());
+      ZoneQueue largest =
+          zones.stream()
+              .filter(candidate -> !candidate.evictable.isEmpty())
+              .max(Comparator.comparingInt(candidate -> candidate.byAge.size()))
+              .orElseThrow();
+      remove(largest.evictable.last().exit.channel());
     }
     return exits.containsKey(exit.channel());
   }
@@ -71,7 +93,11 @@ final class ExitLane implements Lane {
   void remove(Address channel) {
     QueuedExit queued = exits.remove(channel);
     if (queued != null) {
-      zones.get(channel.zone()).remove(queued);
+      ZoneQueue zone = zones.get(channel.zone());
+      zone.byBalance.remove(queued);
+      zone.byAge.remove(queued);
+      zone.evictable.remove(queued);
+      exemptCount -= queued.evictable ? 0 : 1;
     }
   }
 
@@ -90,7 +116,8 @@ final class ExitLane implements Lane {
     if (zone < 0) {
       return null;
     }
-    Dispute exit = zones.get(zone).first().exit;
+    ZoneQueue queue = zones.get(zone);
+    Dispute exit = (queue.pollCount++ % 2 == 0 ? queue.byBalance : queue.byAge).first().exit;
     remove(exit.channel());
     return exit;
   }
@@ -101,6 +128,6 @@ final class ExitLane implements Lane {
   }
 
   private boolean hasExits(int zone) {
-    return !zones.get(zone).isEmpty();
+    return !zones.get(zone).byAge.isEmpty();
   }
 }

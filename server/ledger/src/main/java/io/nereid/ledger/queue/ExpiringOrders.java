@@ -18,19 +18,21 @@ public final class ExpiringOrders {
   private static final int MIN_LIFETIME_BLOCKS = 10;
   private static final int MIN_LIFETIME_MILLIS = 60_000;
 
-  /** About 10 MB. Beyond it an order that would be rejected is told to retry. */
+  /** About 10 MB. Beyond it the oldest rejection is forgotten, and signatures expire earlier. */
   private static final int MAX_REJECTIONS = 100_000;
 
   private final Contract contract;
-  private final long startHeight;
   private final long lifetimeBlocks;
+
+  /** Every signature at this height or below is void. */
+  private long voidHeight;
 
   /** The height of each order's last rejection, oldest first. */
   private final SequencedMap<Hash, Long> rejectionHeights = new LinkedHashMap<>();
 
   public ExpiringOrders(Contract contract, Genesis genesis) {
     this.contract = contract;
-    this.startHeight = contract.getHeight();
+    this.voidHeight = contract.getHeight();
     this.lifetimeBlocks =
         Math.max(MIN_LIFETIME_BLOCKS, MIN_LIFETIME_MILLIS / genesis.blockIntervalMillis());
   }
@@ -49,19 +51,18 @@ public final class ExpiringOrders {
           ClaimResult.Status.QUEUE_FULL,
           "signed_at is %d, but the newest block is %d".formatted(order.signedAt(), height));
     }
-    long voidHeight = Math.max(startHeight, height - lifetimeBlocks);
+    voidHeight = Math.max(voidHeight, height - lifetimeBlocks);
     while (!rejectionHeights.isEmpty() && rejectionHeights.firstEntry().getValue() <= voidHeight) {
       rejectionHeights.pollFirstEntry();
     }
-    if (order.signedAt() <= rejectionHeights.getOrDefault(order.orderId(), voidHeight)) {
-      return lookup.get();
-    }
-    ClaimResult result = offer.get();
+    boolean isVoid = order.signedAt() <= rejectionHeights.getOrDefault(order.orderId(), voidHeight);
+    ClaimResult result = (isVoid ? lookup : offer).get();
+    // The rejection of a void signature is final too, so it voids the later ones.
     if (result.status() == ClaimResult.Status.REJECTED) {
-      if (rejectionHeights.size() >= MAX_REJECTIONS) {
-        return new ClaimResult(ClaimResult.Status.QUEUE_FULL, result.message());
-      }
       rejectionHeights.putLast(order.orderId(), height);
+      if (rejectionHeights.size() > MAX_REJECTIONS) {
+        voidHeight = rejectionHeights.pollFirstEntry().getValue();
+      }
     }
     return result;
   }

@@ -4,6 +4,7 @@ import io.nereid.peer.ledger.LedgerTopics.Blocks;
 import io.nereid.peer.ledger.LedgerTopics.CheckHeader;
 import io.nereid.peer.ledger.LedgerTopics.ClaimResults;
 import io.nereid.peer.ledger.LedgerTopics.Cursors;
+import io.nereid.peer.ledger.LedgerTopics.Deliveries;
 import io.nereid.peer.ledger.LedgerTopics.Exits;
 import io.nereid.peer.ledger.LedgerTopics.FetchBlocks;
 import io.nereid.peer.ledger.LedgerTopics.FetchCursors;
@@ -13,7 +14,11 @@ import io.nereid.peer.ledger.LedgerTopics.FetchZoneBlocks;
 import io.nereid.peer.ledger.LedgerTopics.FreshHead;
 import io.nereid.peer.ledger.LedgerTopics.Freshness;
 import io.nereid.peer.ledger.LedgerTopics.HeaderConfirmed;
+import io.nereid.peer.ledger.LedgerTopics.LinkTransfer;
+import io.nereid.peer.ledger.LedgerTopics.LookUpDeliveries;
+import io.nereid.peer.ledger.LedgerTopics.LookUpReceiptHeights;
 import io.nereid.peer.ledger.LedgerTopics.NewHead;
+import io.nereid.peer.ledger.LedgerTopics.ReceiptHeights;
 import io.nereid.peer.ledger.LedgerTopics.Request;
 import io.nereid.peer.ledger.LedgerTopics.Response;
 import io.nereid.peer.ledger.LedgerTopics.StoreZoneBlocks;
@@ -26,6 +31,7 @@ import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -46,6 +52,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +77,7 @@ public final class LedgerClient {
   private final List<Call<StoreZoneBlocks, Hash>> storeCalls = new ArrayList<>();
   private final List<Call<FetchZoneBlocks, List<ZoneBlock>>> zoneBlockCalls = new ArrayList<>();
   private final List<Call<CheckHeader, CheckHeader>> checkCalls = new ArrayList<>();
-  private final Map<Long, Consumer<List<ClaimResult>>> submissions = new HashMap<>();
+  private final Map<Long, Consumer<@Nullable Response>> openRequests = new HashMap<>();
   private @Nullable LedgerHead head;
   private @Nullable SignedLedgerHeader storedHeader;
 
@@ -181,22 +188,60 @@ public final class LedgerClient {
    */
   public void submit(List<Claim> claims, Consumer<List<ClaimResult>> callback) {
     Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
-    // Random, so that a response to an earlier process matches nothing.
-    long requestId = loop.getRandom().nextLong(Long.MAX_VALUE);
-    Cancellable timeout = loop.schedule(SUBMIT_TIMEOUT, () -> finishSubmit(requestId, List.of()));
-    submissions.put(
-        requestId,
-        results -> {
-          timeout.cancel();
-          callback.accept(results);
-        });
-    sendRequest(new SubmitClaims(requestId, claims));
+    sendOnce(
+        requestId -> new SubmitClaims(requestId, claims),
+        response ->
+            callback.accept(response instanceof ClaimResults it ? it.results() : List.of()));
   }
 
-  private void finishSubmit(long requestId, List<ClaimResult> results) {
-    Consumer<List<ClaimResult>> callback = submissions.remove(requestId);
+  /**
+   * Passes to {@code callback}, for each channel, the height from which a countersignature can
+   * raise its payout; or null if the ledger does not answer.
+   */
+  public void lookUpReceiptHeights(
+      List<Address> channels, Consumer<@Nullable List<Long>> callback) {
+    lookUp(
+        requestId -> new LookUpReceiptHeights(requestId, channels),
+        response -> callback.accept(response instanceof ReceiptHeights it ? it.heights() : null));
+  }
+
+  /**
+   * Passes to {@code callback}, for each transfer, whether the ledger has finished it; or null if
+   * the ledger does not answer.
+   */
+  public void lookUpDeliveries(
+      List<LinkTransfer> transfers, Consumer<@Nullable List<Boolean>> callback) {
+    lookUp(
+        requestId -> new LookUpDeliveries(requestId, transfers),
+        response -> callback.accept(response instanceof Deliveries it ? it.delivered() : null));
+  }
+
+  private void lookUp(LongFunction<Request> request, Consumer<@Nullable Response> callback) {
+    if (network.getPeerVersion(NodeId.LEDGER) >= LedgerTopics.LOOKUP_VERSION) {
+      sendOnce(request, callback);
+    } else {
+      loop.execute(() -> callback.accept(null));
+    }
+  }
+
+  /** Runs {@code callback} exactly once: with the response, or with null after a timeout. */
+  private void sendOnce(LongFunction<Request> request, Consumer<@Nullable Response> callback) {
+    // Random, so that a response to an earlier process matches nothing.
+    long requestId = loop.getRandom().nextLong(Long.MAX_VALUE);
+    Cancellable timeout = loop.schedule(SUBMIT_TIMEOUT, () -> finishRequest(requestId, null));
+    openRequests.put(
+        requestId,
+        response -> {
+          timeout.cancel();
+          callback.accept(response);
+        });
+    sendRequest(request.apply(requestId));
+  }
+
+  private void finishRequest(long requestId, @Nullable Response response) {
+    Consumer<@Nullable Response> callback = openRequests.remove(requestId);
     if (callback != null) {
-      callback.accept(results);
+      callback.accept(response);
     }
   }
 
@@ -237,8 +282,9 @@ public final class LedgerClient {
               .forEach(call -> call.complete(nonce));
       case HeaderConfirmed(CheckHeader request) -> completeCalls(checkCalls, request, request);
       case FreshHead fresh -> receiveFreshHead(fresh);
-      case ClaimResults(long requestId, List<ClaimResult> results) ->
-          finishSubmit(requestId, results);
+      case ClaimResults results -> finishRequest(results.requestId(), response);
+      case ReceiptHeights heights -> finishRequest(heights.requestId(), response);
+      case Deliveries deliveries -> finishRequest(deliveries.requestId(), response);
     }
   }
 

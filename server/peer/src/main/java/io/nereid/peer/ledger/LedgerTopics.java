@@ -6,6 +6,7 @@ import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.ledger.Claim;
@@ -25,6 +26,11 @@ public final class LedgerTopics {
 
   /** How often a follower renews its subscription. */
   public static final Duration RENEWAL_PERIOD = Duration.ofMillis(500);
+
+  /** The peer version from which the ledger answers the two lookups. */
+  public static final int LOOKUP_VERSION = 3;
+
+  public static final int MAX_LOOKUP_ITEMS = 1_024;
 
   /** A message to the ledger. */
   public sealed interface Request {}
@@ -56,6 +62,16 @@ public final class LedgerTopics {
   /** From the zone's watchtower. The ledger stays silent if it lacks block {@code fromHeight}. */
   @Variant(8)
   public record FetchZoneBlocks(int zone, long fromHeight) implements Request {}
+
+  /** Asks, for each channel, from which height a countersignature can raise its payout. */
+  @Variant(9)
+  public record LookUpReceiptHeights(long requestId, List<Address> channels) implements Request {}
+
+  /** Asks, for each transfer, whether the ledger has finished it. */
+  @Variant(10)
+  public record LookUpDeliveries(long requestId, List<LinkTransfer> transfers) implements Request {}
+
+  public record LinkTransfer(Hash id, int senderZone, int recipientZone, long linkSequence) {}
 
   /** Asks whether the ledger's chain holds a header from the sender's disk. If not, it stops. */
   @Variant(20)
@@ -93,6 +109,13 @@ public final class LedgerTopics {
 
   @Variant(8)
   public record ZoneBlocks(FetchZoneBlocks request, List<ZoneBlock> blocks) implements Response {}
+
+  /** {@link Long#MAX_VALUE} for a channel that needs no receipt. */
+  @Variant(9)
+  public record ReceiptHeights(long requestId, List<Long> heights) implements Response {}
+
+  @Variant(10)
+  public record Deliveries(long requestId, List<Boolean> delivered) implements Response {}
 
   @Variant(20)
   public record HeaderConfirmed(CheckHeader request) implements Response {}

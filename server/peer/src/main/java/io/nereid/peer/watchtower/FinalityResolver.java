@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Asks the recipients' zones about pending debits. A transfer is final once its recipient's zone
@@ -17,9 +18,17 @@ import java.util.TreeMap;
  */
 public final class FinalityResolver {
   private final WatchtowerClient watchtowers;
+  private final BiConsumer<StatePage, Reply<StatePage>> nextResolver;
 
   public FinalityResolver(WatchtowerClient watchtowers) {
+    this(watchtowers, (page, reply) -> reply.succeed(page));
+  }
+
+  /** {@code nextResolver} gets each page afterwards, and answers it. */
+  public FinalityResolver(
+      WatchtowerClient watchtowers, BiConsumer<StatePage, Reply<StatePage>> nextResolver) {
     this.watchtowers = watchtowers;
+    this.nextResolver = nextResolver;
   }
 
   /**
@@ -59,7 +68,7 @@ public final class FinalityResolver {
                   }
                   awaitedZones.remove(zone);
                   if (awaitedZones.isEmpty()) {
-                    reply.succeed(new StatePage(records, page.headSequence()));
+                    nextResolver.accept(new StatePage(records, page.headSequence()), reply);
                   }
                 }));
   }

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.api;
 
 import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.ledger.DeliveryResolver;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.FinalityResolver;
 import io.nereid.protocol.api.SupportAgents;
@@ -39,7 +40,7 @@ public final class WatchtowerServices {
         new ArchiveHistory(
             store.listReaders(),
             topology.getZoneCount(),
-            new FinalityResolver(store.getWatchtowers()),
+            new FinalityResolver(store.getWatchtowers(), new DeliveryResolver(ledger)::resolvePage),
             false);
     new ChannelReads(env, genesis.computeNetworkId(), history);
     env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));

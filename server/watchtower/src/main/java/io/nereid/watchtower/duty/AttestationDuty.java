@@ -103,6 +103,13 @@ final class AttestationDuty {
     if (!holdsWholeChain(current.head(), disputes)) {
       return;
     }
+    // The ledger's answers may all be late, so its head confirms a claim too.
+    if (claim != null
+        && disputes.isFrozen()
+        && getEndIndex(claim) <= disputes.approvedExitCount()) {
+      claim = null;
+      headAttested = true;
+    }
     int firstIndex = Math.max(attestedCount, disputes.approvedExitCount());
     if (claim != null) {
       submitClaim(claim);
@@ -213,6 +220,10 @@ final class AttestationDuty {
     }
   }
 
+  private static int getEndIndex(Claim.Attested attested) {
+    return attested.attestation().firstExitIndex() + attested.attestation().exits().size();
+  }
+
   private void submitClaim(Claim.Attested attested) {
     busy = true;
     context
@@ -224,8 +235,7 @@ final class AttestationDuty {
               if (results.contains(ClaimResult.DONE)) {
                 claim = null;
                 headAttested = true;
-                attestedCount =
-                    attested.attestation().firstExitIndex() + attested.attestation().exits().size();
+                attestedCount = getEndIndex(attested);
                 checkDue();
               }
             });

@@ -61,8 +61,13 @@ final class ClaimQueue<K> {
     metrics.registerGauge(
         "nereid_watchtower_claims_pending",
         "Claims that wait to be checked, filed or included.",
-        () -> (long) waiting.size() + unconfirmed.size(),
+        this::countPending,
         labels);
+  }
+
+  /** Counts the keys that wait, except those of the batches in progress. */
+  long countPending() {
+    return (long) waiting.size() + unconfirmed.size();
   }
 
   /** Builds the claim of {@code key} after {@code delay}, unless that is already scheduled. */

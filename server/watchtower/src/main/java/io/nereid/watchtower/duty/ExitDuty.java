@@ -60,6 +60,10 @@ final class ExitDuty {
     return exits.isEmpty();
   }
 
+  boolean contains(Address channel) {
+    return exits.containsKey(channel);
+  }
+
   int getCount() {
     return exits.size();
   }
@@ -77,7 +81,7 @@ final class ExitDuty {
   void updateExit(Address channel, long openedSequence, Int128 creditTotal) {
     Knowledge known = new Knowledge(openedSequence, creditTotal);
     Knowledge prior = exits.put(channel, known);
-    // The ledger's totals fall when an approval overrides what a retired key signed.
+    // The ledger's totals fall when an approval is revoked, or overrides a retired key.
     if (prior == null || !known.merge(prior).equals(known)) {
       challenges.add(channel, getDelay(channel));
       addTopUp(channel);

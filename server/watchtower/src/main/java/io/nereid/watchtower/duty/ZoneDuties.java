@@ -10,6 +10,9 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
+import io.nereid.protocol.ledger.ZoneKey;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the ledger's state and events, and one zone's blocks, to each duty that needs them. */
@@ -21,12 +24,16 @@ final class ZoneDuties {
   private final BooksDuty books;
   private final WithdrawalDuty withdrawals;
   private final PaymentDuty payments;
+  private final ReceiptDuty receipts;
   private final TotalsTable totals;
   private final LateBlockDuty lateBlocks;
   private final AttestationDuty attestations;
   private final CloseDuty closeRequests;
   private final ConflictDetector conflicts;
   private boolean isStarted;
+
+  /** The sealed zone's keys when its exits were last read. */
+  private List<ZoneKey> reloadedKeys = List.of();
 
   ZoneDuties(DutyContext context, WatchtowerCredentials credentials) {
     this.context = context;
@@ -37,6 +44,7 @@ final class ZoneDuties {
     this.books = new BooksDuty(context);
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);
+    this.receipts = new ReceiptDuty(context);
     this.lateBlocks = new LateBlockDuty(context, exits);
     this.attestations = new AttestationDuty(context, credentials, totals, exits);
     this.closeRequests = new CloseDuty(context);
@@ -56,18 +64,45 @@ final class ZoneDuties {
     books.checkDue();
     attestations.checkDue();
     lateBlocks.checkDue();
+    receipts.checkDue();
+    reloadExitsIfRevoked();
   }
 
   /** The exits of a zone that is registered later all arrive as events. */
   void loadExits(Runnable callback) {
     if (context.isRegistered()) {
-      loadExits(0, callback);
+      loadExits(0, this::addExit, callback);
     } else {
       callback.run();
     }
   }
 
-  private void loadExits(long fromIndex, Runnable callback) {
+  /** A retirement revokes approvals without events. The fallback then needs challenges instead. */
+  private void reloadExitsIfRevoked() {
+    List<ZoneKey> keys = context.getAccount().keys();
+    if (context.getAccount().isSealed()
+        && keys.getFirst().retired()
+        && !keys.equals(reloadedKeys)) {
+      reloadedKeys = keys;
+      loadExits(
+          0,
+          exit -> {
+            if (exits.contains(exit.channel())) {
+              exits.updateExit(exit.channel(), exit.openedSequence(), exit.totals().creditTotal());
+            }
+          },
+          () -> {});
+    }
+  }
+
+  private void addExit(ExitView exit) {
+    Totals totals = exit.totals();
+    exits.updateExit(exit.channel(), exit.openedSequence(), totals.creditTotal());
+    payouts.addPayout(
+        exit.channel(), exit.paidTotal(), totals.depositTotal().add(exit.deliveredTotal()));
+  }
+
+  private void loadExits(long fromIndex, Consumer<ExitView> visitor, Runnable callback) {
     context
         .ledger()
         .fetchExits(
@@ -75,17 +110,10 @@ final class ZoneDuties {
             fromIndex,
             ExitPage.MAX_EXITS,
             page -> {
-              for (ExitView exit : page.exits()) {
-                Totals totals = exit.totals();
-                exits.updateExit(exit.channel(), exit.openedSequence(), totals.creditTotal());
-                payouts.addPayout(
-                    exit.channel(),
-                    exit.paidTotal(),
-                    totals.depositTotal().add(exit.deliveredTotal()));
-              }
+              page.exits().forEach(visitor);
               long nextIndex = fromIndex + page.exits().size();
               if (nextIndex < page.exitCount()) {
-                loadExits(nextIndex, callback);
+                loadExits(nextIndex, visitor, callback);
               } else {
                 callback.run();
               }

@@ -1,0 +1,15 @@
+# An offline payee of a lost zone was not paid a final payment
+
+**Found by** a model-run tester of the ledger.
+
+**How it showed.** A payee with 10.00 received 70.00 from another zone, and never read it. Its zone was lost with its watchtowers, and its exit paid 10.00, although the payer's zone held the receipt.
+
+**Cause.** Watchtowers filed only the transfers above the other zone's books. They left the rest to that zone's own watchtowers, which the fallback lacks.
+
+**Fix.** `ReceiptDuty` scans each link to a zone in the fallback, newest first, and asks the ledger from which height each payee needs receipts: that of its exit's newest covered credit. A payee without an exit gets a first receipt, since an exit needs a positive balance. Further exits start another scan.
+
+**Test.** `LostZoneTest.payersZoneFilesTheReceiptsThatAPayeeNeverRead`.
+
+**Rejected.** Filing a link's whole history, which the ledger would have to verify and keep.
+
+**Cost.** A peer message of version 3. No index finds a payee's transfers, so a scan reads the whole link, from the archive too, for at most a fifth of its time. It repeats after each restart of the watchtower. The payout follows as a top-up. A payment within the lost zone still needs its payer or payee.

@@ -1,0 +1,126 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.ClosingTotals;
+import io.nereid.protocol.ledger.ExitOrder;
+import io.nereid.protocol.ledger.ExitTotals;
+import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.simulator.Host;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the surviving watchtowers do for the owners of a destroyed zone and for their payees. */
+class LostZoneTest extends ZoneFixture {
+  @Test
+  void payersZoneFilesTheReceiptsThatAPayeeNeverRead() {
+    Account payer = new Account(cluster, 1, 1_000);
+    pay(payer, alice, 200);
+    Claim exit = ledger.signExit(alice);
+    IntStream.range(0, 70).forEach(_ -> pay(payer, alice, 1));
+    pay(payer, bob, 30);
+    IntStream.range(0, 70).forEach(_ -> pay(payer, bob, 1));
+    ledger.runForBlocks(10);
+    replicas.forEach(Host::crash);
+    watchtowers.forEach(Host::crash);
+
+    cluster.submitClaim(exit);
+    waitForFallback();
+    ledger.runForBlocks(WINDOW);
+    assertThat(ledger.readBalance(alice)).isEqualTo(10_270);
+
+    // Bob has neither a deposit nor any evidence, and exits after the first scan.
+    cluster.submitClaim(
+        new ExitOrder(cluster.getGenesis().computeNetworkId(), bob.address)
+            .sign(bob.key, null, null));
+    ledger.runForBlocks(2 * WINDOW);
+    assertThat(ledger.readBalance(bob)).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliveredTransferOfASealedZoneReadsAsDelivered(boolean recipientIsSealed) {
+    Claim exit = ledger.signExit(alice);
+    cluster.listReplicas(1).forEach(Host::crash);
+    assertThat(alice.submit(alice.sign(carol, 700))).isInstanceOf(Outcome.Pending.class);
+    ledger.runForBlocks(2);
+    replicas.forEach(Host::crash);
+    cluster.submitClaim(exit);
+    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+    assertThat(readStatusOfAlice()).isEqualTo(StateRecord.Status.PENDING);
+
+    if (!recipientIsSealed) {
+      cluster.listReplicas(1).forEach(Host::start);
+    }
+    ledger.waitUntil("the delivery", () -> !ledger.readZone(0).reclaimed().isEmpty());
+    assertThat(ledger.readZone(1).isSealed()).isEqualTo(recipientIsSealed);
+    assertThat(readStatusOfAlice()).isEqualTo(StateRecord.Status.DELIVERED);
+  }
+
+  @Test
+  void attestsLaterExitsAlthoughTheLedgersAnswersNeverArrive() {
+    pay(alice, bob, 700);
+    List<Claim> exits = List.of(ledger.signExit(alice), ledger.signExit(bob));
+    ledger.runForBlocks(10);
+    replicas.forEach(Host::crash);
+    network.dropMessages(
+        message ->
+            message.decode(LedgerTopics.RESPONSES).orElse(null)
+                instanceof LedgerTopics.ClaimResults);
+
+    cluster.submitClaim(exits.get(0));
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_300);
+    cluster.submitClaim(exits.get(1));
+    assertThat(ledger.waitForPayout(bob, 0)).isEqualTo(700);
+    assertThat(ledger.readHead().getDisputes(0).isInFallback()).isFalse();
+  }
+
+  @Test
+  void challengesAStaleExitWhoseApprovalIsRevoked() {
+    Claim staleExit = ledger.signExit(alice);
+    pay(alice, bob, 700);
+    ledger.runForBlocks(10);
+    replicas.forEach(Host::crash);
+    watchtowers.forEach(Host::crash);
+    cluster.submitClaim(staleExit);
+    ledger.runForBlocks(2);
+    ExitTotals totals = new ExitTotals(alice.address.key(), 1, Int128.of(700), Int128.ZERO);
+    cluster.submitClaim(
+        new ClosingTotals(cluster.getGenesis().computeNetworkId(), 0, 0, 1, 0, List.of(totals))
+            .sign(cluster.getZoneKey(0, 0)));
+    ledger.runForBlocks(2);
+    watchtowers.getFirst().start();
+    ledger.runForBlocks(10);
+
+    cluster.submitClaim(
+        new OperatorOrder(
+                cluster.getGenesis().computeNetworkId(), 0, new OperatorOrder.RetireKey(0))
+            .sign(cluster.getOperatorKey()));
+    waitForFallback();
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_300);
+  }
+
+  private void waitForFallback() {
+    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+    ledger.waitUntil("the fallback", () -> ledger.readHead().getDisputes(0).isInFallback());
+  }
+
+  private StateRecord.Status readStatusOfAlice() {
+    return alice
+        .readAt(cluster.getTopology().getWatchtowers(0).getFirst(), "/states", Map.of())
+        .decodeJson(StatePage.class)
+        .states()
+        .getLast()
+        .status();
+  }
+}
