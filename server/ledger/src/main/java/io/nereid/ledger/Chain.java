@@ -194,7 +194,6 @@ final class Chain {
 
   private LedgerHead signHead(List<Instruction> instructions, List<LedgerEvent> events) {
     LedgerHeader prior = head == null ? null : head.signedHeader().header();
-    long earliestTime = prior == null ? 0 : prior.time() + genesis.blockIntervalMillis();
     Hash[] leaves = instructions.stream().map(Instruction::computeHash).toArray(Hash[]::new);
     LedgerSummary summary = contract.summarize();
     LedgerHeader header =
@@ -202,7 +201,8 @@ final class Chain {
             networkId,
             contract.getHeight(),
             prior == null ? Hash.ZERO : prior.computeHash(),
-            Math.max(loop.currentTimeMillis(), earliestTime),
+            // It may fall. A floor would keep one jump of the clock in every later block.
+            loop.currentTimeMillis(),
             leaves.length,
             MerkleTree.fromLeaves(leaves).getRoot(),
             LedgerBlock.hashEvents(events),

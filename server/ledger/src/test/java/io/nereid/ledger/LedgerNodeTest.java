@@ -273,8 +273,24 @@ class LedgerNodeTest {
         cluster.readChain().stream()
             .map(block -> block.head().signedHeader().header().time())
             .toList();
-    assertThat(IntStream.range(1, times.size()))
-        .allMatch(index -> times.get(index) - times.get(index - 1) >= INTERVAL.toMillis());
+    // Only the clock's step back by an hour shows in a gap.
+    assertThat(IntStream.range(1, times.size()).mapToObj(it -> times.get(it) - times.get(it - 1)))
+        .filteredOn(gap -> gap < INTERVAL.toMillis())
+        .singleElement()
+        .matches(gap -> gap < 0 && gap + Duration.ofHours(1).toMillis() >= INTERVAL.toMillis());
+  }
+
+  @Test
+  void blockTimeReturnsWithTheClockAfterAJump() {
+    LedgerCluster cluster = new LedgerCluster(1);
+    long startTime = cluster.headers.lastEntry().getValue().time();
+    cluster.ledger.stepClock(Duration.ofDays(1));
+    cluster.waitForBlocks(2);
+    cluster.ledger.stepClock(Duration.ofDays(-1));
+    cluster.waitForBlocks(2);
+
+    assertThat(cluster.headers.lastEntry().getValue().time() - startTime)
+        .isBetween(4 * INTERVAL.toMillis(), 5 * INTERVAL.toMillis());
   }
 
   @Test
