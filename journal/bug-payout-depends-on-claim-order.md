@@ -12,4 +12,13 @@
 
 **Wrong guesses.** Changing only the tie is not enough: a lower total at an earlier position can overtake a higher state. The property test then found a second dependence: a receipt for an approved exit was recorded only while some other exit's countdown ran. Its first version also compared what was paid, which differs rightly when a debit arrives after the payout.
 
+**The property test's power.** Its first histories passed with this fix removed, until states absorbed fewer credits and the second order was the reverse of the first. Of its 50 cases, this many fail without each fix:
+
+| Fix removed | Failures |
+| --- | --- |
+| [Ignoring a delivery's deposit as a receipt](bug-delivery-paid-twice.md) | 26 |
+| This selection | 2 |
+| [Keeping a deferred payment](bug-exit-debit-forgotten.md) | 3 |
+| Taking a dispute's unsettled debit | 2 |
+
 **Cost.** A rules version, and a few bytes for each exit. Exact independence would need every state of a channel. With more than four totals and no covered credit at the highest, the order can still matter, and filing the dropped evidence again corrects it.
