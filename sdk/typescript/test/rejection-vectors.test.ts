@@ -27,7 +27,13 @@ const verifyByType = {
 
 const audits = readJson('test-vectors/audits.json') as {
   genesis: Json;
-  cases: { name: string; liabilities?: Record<string, string>; exit_payouts?: string[]; proof: Json }[];
+  cases: {
+    name: string;
+    liabilities?: Record<string, string>;
+    exit_payouts?: string[];
+    is_earlier_release?: boolean;
+    proof: Json;
+  }[];
 };
 
 for (const vector of evidence.cases) {
@@ -39,10 +45,11 @@ for (const vector of evidence.cases) {
   });
 }
 
-for (const { name, liabilities, exit_payouts, proof } of audits.cases) {
+for (const { name, liabilities, exit_payouts, is_earlier_release, proof } of audits.cases) {
   test(`the audit ${liabilities ? 'accepts' : 'rejects'}: ${name}`, async () => {
     const verification = new Verifier(Genesis.fromJson(audits.genesis)).verifyAudit(
       AuditProof.fromJson(proof),
+      { isEarlierRelease: is_earlier_release },
     );
     if (!liabilities) return assert.rejects(verification, VerificationError);
     const result = await verification;
@@ -116,6 +123,36 @@ test('parseInvoice rejects a merchant that is a ledger account, as Java does', a
     description: '',
   });
   await assert.rejects(parseInvoice(uri, networkId), /is a ledger account/);
+});
+
+/** Yields `value` without each of its fields in turn, and with each one changed so that it still parses. */
+function* listMutations(value: unknown, path = ''): Generator<[string, unknown]> {
+  if (typeof value === 'boolean') yield [path, !value];
+  if (typeof value === 'number') yield [path, value + 1];
+  if (typeof value === 'string') yield [path, value.slice(0, -1) + (value.endsWith('1') ? '2' : '1')];
+  if (typeof value !== 'object' || value === null) return;
+  const entries = Object.entries(value);
+  const rebuild = (kept: [string, unknown][]) =>
+    Array.isArray(value) ? kept.map(([, child]) => child) : Object.fromEntries(kept);
+  for (const [index, [name, child]] of entries.entries()) {
+    yield [`${path}/${name} removed`, rebuild(entries.filter((_, other) => other !== index))];
+    for (const [childPath, changed] of listMutations(child, `${path}/${name}`))
+      yield [childPath, rebuild(entries.with(index, [name, changed]))];
+  }
+}
+
+test('the audit of a zone that is down and one that is lost fails after a change of any field', async () => {
+  const proof = audits.cases.find(({ name }) => name === 'a zone that is down')?.proof;
+  const verifyJson = async (json: unknown) =>
+    new Verifier(Genesis.fromJson(audits.genesis)).verifyAudit(AuditProof.fromJson(json));
+  const { zones } = await verifyJson(proof);
+  assert.deepEqual(
+    zones.map(({ status }) => status),
+    ['proved', 'attested', 'sealed'],
+  );
+  const mutations = [...listMutations(proof)];
+  assert.ok(mutations.length > 500);
+  for (const [path, changed] of mutations) await assert.rejects(verifyJson(changed), path);
 });
 
 test('getAudit rejects a replayed cut, unless its epoch is named', async () => {

@@ -34,8 +34,11 @@ interface ExitPayouts {
 export interface ZoneAudit extends Liabilities, ExitPayouts {
   readonly slice: bigint;
   readonly hasCheckpoint: boolean;
-  /** Only `proved` is verified. A zone that is `unproved` has neither a checkpoint nor a seal. */
-  readonly status: 'proved' | 'sealed' | 'unproved';
+  /**
+   * A `proved` zone has a checkpoint. An `attested` one is down, and two of its watchtowers signed for its last
+   * books. An `unproved` one has neither, and no seal.
+   */
+  readonly status: 'proved' | 'attested' | 'sealed' | 'unproved';
 }
 
 export interface AuditResult extends Liabilities, ExitPayouts {
@@ -45,7 +48,7 @@ export interface AuditResult extends Liabilities, ExitPayouts {
   readonly ageBlocks: bigint;
   readonly pool: bigint;
   readonly zones: readonly ZoneAudit[];
-  /** The zones without a checkpoint in the cut, whose titles nothing proves. */
+  /** The zones without a checkpoint in the cut. */
   readonly unverifiedZones: readonly number[];
 }
 
@@ -54,6 +57,8 @@ export interface AuditExpectation {
   readonly epoch?: bigint;
   /** The time at which the proof was fetched, which reveals a replayed one. */
   readonly now?: Date;
+  /** Does without the signatures that earlier releases did not write. Anyone can remove those from a proof. */
+  readonly isEarlierRelease?: boolean;
 }
 
 type LinkTotals = Books['ledger'];
@@ -116,17 +121,28 @@ export function checkAuditTerms(proof: AuditProof, genesisZoneCount: number): Au
   };
 }
 
-/** Requires that every unsealed zone is proved, and that the cut is recent or the expected one. */
+/** Requires that every unsealed zone is proved or attested, and that the cut is recent or the expected one. */
 export function checkCompleteness(
+  proof: AuditProof,
   result: AuditResult,
   blockIntervalMillis: number,
-  { epoch, now }: AuditExpectation,
+  { epoch, now, isEarlierRelease }: AuditExpectation,
 ): void {
   const unproved = result.unverifiedZones.filter((zone) => result.zones[zone]?.status === 'unproved');
   requireEvidence(
     unproved.length === 0,
-    `zones [${unproved.join(', ')}] are unproved: they are not sealed, and the cut has no checkpoint of theirs`,
+    `zones [${unproved.join(', ')}] are unproved: they are not sealed, and the cut has neither their checkpoint nor two attestations of their last block`,
   );
+  // These forms are left if someone removes a signed overpayment or failing books.
+  proof.zones.forEach((statement, zone) => {
+    const isSigned = isAvailable(statement)
+      ? result.zones[zone]?.unverifiedExitPayouts === 0n
+      : !!statement.absenceSigner;
+    requireEvidence(
+      isSigned || isEarlierRelease === true,
+      `zone ${zone} lacks a watchtower's signature, so the proof was edited or is of an earlier release`,
+    );
+  });
   if (epoch !== undefined) {
     requireEqual('epoch', result.epoch, epoch);
     return;
@@ -208,7 +224,13 @@ function auditZone(zone: ZoneInCut, cut: readonly ZoneInCut[]): ZoneAudit {
   return {
     slice: account.slice,
     hasCheckpoint,
-    status: hasCheckpoint ? 'proved' : account.sealedAt > 0n ? 'sealed' : 'unproved',
+    status: hasCheckpoint
+      ? 'proved'
+      : statement.heads
+        ? 'attested'
+        : account.sealedAt > 0n
+          ? 'sealed'
+          : 'unproved',
     ...(isAvailable(statement) ? computeLiabilities(zone, cut) : computeRemainder(zone, cut)),
     provedExitPayouts,
     attestedExitPayouts: signer ? otherPayouts : 0n,

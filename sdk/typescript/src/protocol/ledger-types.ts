@@ -79,6 +79,8 @@ export type DepositOrder = ValueOf<typeof DepositOrder>;
 export const DepositClaim = struct({ order: DepositOrder, signature });
 export type DepositClaim = ValueOf<typeof DepositClaim>;
 
+const Signer = struct({ key: publicKey, signature });
+
 export const ZoneStatement = struct({
   position: union('type', {
     checkpoint: struct({ evidence: CheckpointEvidence }),
@@ -89,8 +91,10 @@ export const ZoneStatement = struct({
   exits: struct({
     comparedTotal: int128,
     overpaidTotal: int128,
-    signer: optional(struct({ key: publicKey, signature })),
+    signer: optional(Signer),
   }),
+  heads: optional(list(struct({ height: u64, signer: Signer }))),
+  absenceSigner: optional(Signer),
 });
 export type ZoneStatement = ValueOf<typeof ZoneStatement>;
 
@@ -102,6 +106,9 @@ export const ExitAttestation = struct({
   comparedTotal: int128,
   overpaidTotal: int128,
 });
+
+/** What a watchtower signs for an element of a `ZoneStatement`'s `heads`. */
+export const HeadAttestation = struct({ networkId: hash, zone: u32, epoch: u64, height: u64 });
 
 export const DisputeSummary = struct({
   headerHash: hash,

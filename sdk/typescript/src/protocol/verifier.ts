@@ -25,7 +25,7 @@ import {
   Transfer,
 } from './channel-types.js';
 import { verifySignature } from './ed25519.js';
-import { verifyExitAttestations } from './exit-attestations.js';
+import { verifyAttestations } from './exit-attestations.js';
 import {
   computeMerkleRoot,
   computeTitlesRoot,
@@ -172,11 +172,11 @@ export class Verifier {
 
   /**
    * Proves that the pool covers every title and every transfer in flight (docs/audit.md). Every zone
-   * that is not sealed must have a checkpoint, and the cut must be recent unless `epoch` names it.
+   * that is not sealed must be proved or attested, and the cut must be recent unless `epoch` names it.
    */
   async verifyAudit(proof: AuditProof, expected: AuditExpectation = {}): Promise<AuditResult> {
     const result = await this.verifyPartialAudit(proof);
-    checkCompleteness(result, this.#blockIntervalMillis, expected);
+    checkCompleteness(proof, result, this.#blockIntervalMillis, expected);
     return result;
   }
 
@@ -184,7 +184,7 @@ export class Verifier {
   async verifyPartialAudit(proof: AuditProof): Promise<AuditResult> {
     await Promise.all([this.verifyLedgerHead(proof.ledger), this.verifyLedgerHead(proof.latestLedger)]);
     const result = checkAuditTerms(proof, this.#genesisZoneCount);
-    await verifyExitAttestations(proof, this.#ledgerKey);
+    await verifyAttestations(proof, this.#ledgerKey);
     await Promise.all(
       proof.zones.map(async ({ position }, zone) => {
         if (position.type === 'checkpoint') await this.#verifyCheckpoint(zone, position.evidence);

@@ -47,7 +47,9 @@ function AuditReport({
         <>
           {zone}{' '}
           {status !== 'proved' && (
-            <Badge tone="warning">{status === 'sealed' ? 'Sealed, unverified' : 'Unverified'}</Badge>
+            <Badge tone="warning">
+              {{ sealed: 'Sealed, unverified', attested: 'Down, attested', unproved: 'Unverified' }[status]}
+            </Badge>
           )}
         </>
       ),

@@ -62,6 +62,12 @@ final class AuditCommand implements Callable<Integer> {
   @Option(names = "--fresh", description = "Wait for the first cut after this request.")
   boolean fresh;
 
+  @Option(
+      names = "--earlier-release",
+      description =
+          "Trust that the proof is unedited, if it lacks signatures that are now required.")
+  boolean isEarlierRelease;
+
   @Option(names = "--output", paramLabel = "FILE", description = "Save the proof, valid or not.")
   @Nullable Path outputFile;
 
@@ -87,7 +93,7 @@ final class AuditCommand implements Callable<Integer> {
     if (outputFile != null) {
       JsonFiles.write(outputFile, proof);
     }
-    AuditVerifier verifier = new AuditVerifier(genesis);
+    AuditVerifier verifier = new AuditVerifier(genesis, isEarlierRelease);
     AuditResult audit;
     try {
       audit = verifier.verifyPartial(proof);
@@ -164,11 +170,8 @@ final class AuditCommand implements Callable<Integer> {
     addRow.accept("= Pool", audit.pool());
     for (AuditResult.UnverifiedZone zone : audit.unverifiedZones()) {
       lines.add(
-          "Zone %d is unverified: it %s. Its slice is %s."
-              .formatted(
-                  zone.zone(),
-                  zone.sealed() ? "is sealed" : "has no checkpoint in the cut",
-                  amounts.format(zone.slice())));
+          "Zone %d is %s. Its slice is %s."
+              .formatted(zone.zone(), describeZone(zone), amounts.format(zone.slice())));
     }
     if (audit.attestedExitPayouts().signum() > 0) {
       lines.add(
@@ -182,5 +185,12 @@ final class AuditCommand implements Callable<Integer> {
     }
     missing.forEach(reason -> lines.add("The server reports: " + reason));
     return String.join("\n", lines);
+  }
+
+  private static String describeZone(AuditResult.UnverifiedZone zone) {
+    if (zone.attested()) {
+      return "down: two of its watchtowers attest its last books";
+    }
+    return "unverified: it " + (zone.sealed() ? "is sealed" : "has no checkpoint in the cut");
   }
 }

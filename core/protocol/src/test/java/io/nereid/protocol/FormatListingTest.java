@@ -13,6 +13,7 @@ import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
@@ -82,6 +83,7 @@ class FormatListingTest {
             Claim.class,
             DatedOrder.class,
             ExitAttestation.Message.class,
+            HeadAttestation.Message.class,
             LedgerBlock.class,
             ClaimResult.class,
             Invoice.class,

@@ -1,6 +1,7 @@
 package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.peer.ledger.LedgerTopics;
@@ -10,7 +11,11 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.AuditResult;
 import io.nereid.protocol.audit.AuditVerifier;
+import io.nereid.protocol.audit.ZonePosition;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.Claim;
@@ -26,9 +31,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The audit of three zones, on a pool of watchtowers of which none stores every zone. */
@@ -107,8 +115,53 @@ class AuditTest {
         .isEmpty();
 
     simulation.runFor(Duration.ofSeconds(12));
+    assertThat(ledger.verifyProof(ledger.fetchProof(0, Map.of())).unverifiedZones())
+        .containsExactly(new AuditResult.UnverifiedZone(1, false, Int128.of(DEPOSIT), true));
+
+    cluster.listWatchtowers(1).subList(0, 2).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(3));
     assertThatThrownBy(() -> ledger.verifyProof(ledger.fetchProof(0, Map.of())))
         .hasMessageContaining("zones [1] are unproved");
+  }
+
+  /** The zone dies at another point of a block's life in each run. */
+  @ParameterizedTest
+  @MethodSource("listOutages")
+  void provesSolvencyThroughoutAZonesOutage(int delayMillis, int lostWatchtowerIndex) {
+    startPayments();
+    ledger.runForBlocks(1);
+    simulation.runFor(Duration.ofMillis(delayMillis));
+    cluster.listReplicas(1).forEach(Host::losePower);
+    if (lostWatchtowerIndex >= 0) {
+      cluster.listWatchtowers(1).get(lostWatchtowerIndex).losePower();
+    }
+
+    for (int poll = 0; poll < 15; poll++) {
+      AuditProof proof = ledger.fetchProof(0, Map.of());
+      assertThatCode(() -> ledger.verifyProof(proof))
+          .as("%s", proof.missing())
+          .doesNotThrowAnyException();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(ledger.verifyNextCut(0).zonesWithoutCheckpoint()).containsExactly(1);
+  }
+
+  static Stream<Arguments> listOutages() {
+    return IntStream.range(0, 4).mapToObj(index -> Arguments.of(5 * index, index - 1));
+  }
+
+  @Test
+  void watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers() {
+    ledger.verifyNextCut(0);
+    simulation
+        .getNetwork()
+        .partition(
+            List.of(simulation.getHost(NodeId.ofWatchtower(0))),
+            List.of(simulation.getHost(NodeId.LEDGER)));
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(ledger.requestAudit(0, Map.of()).status()).isEqualTo(503);
+    assertThat(ledger.verifyProof(ledger.fetchProof(1, Map.of())).ageBlocks()).isBetween(1L, 2L);
   }
 
   @Test
@@ -215,6 +268,48 @@ class AuditTest {
     assertThat(
             watchtower.getMetrics().getValue("nereid_health_check_failed", "check", "audit_failed"))
         .isOne();
+  }
+
+  /** No watchtower can ever get the blocks of a stolen key's books. */
+  @Test
+  void reportsAnOverpaymentBesideForgedBooks() {
+    Account owner = accounts.getFirst();
+    Claim.Exit staleExit = ledger.signExit(owner);
+    owner.submit(owner.sign(new Account(cluster, 0, 1_000), 600));
+    Entry.Checkpoint last =
+        ((ZonePosition.Checkpoint)
+                ledger.fetchProof(0, Map.of("after", "now")).zones().getFirst().position())
+            .evidence()
+            .checkpoint();
+    cluster.listReplicas(0).forEach(Host::crash);
+    long height = ledger.readHead().getHeight();
+    BlockHeader forged =
+        new BlockHeader(
+            cluster.getGenesis().computeNetworkId(),
+            0,
+            0,
+            1_000_000,
+            Hash.ZERO,
+            height,
+            height,
+            0,
+            1,
+            last.computeLeaf(),
+            last.books().computeHash());
+    cluster.submitClaim(new Claim.Settlement(forged.sign(cluster.getZoneKey(0, 0)), last.books()));
+    simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                message.decode(LedgerTopics.REQUESTS).orElse(null)
+                        instanceof LedgerTopics.SubmitClaims submit
+                    && submit.claims().getFirst() instanceof Claim.Challenge);
+    cluster.submitClaim(staleExit);
+    ledger.runForBlocks(cluster.getFallbackWindow());
+    assertThat(ledger.waitForPayout(owner, 0)).isEqualTo(DEPOSIT);
+    ledger.runForBlocks(4);
+
+    assertThatThrownBy(() -> ledger.verifyNextCut(4)).hasMessageContaining("overpaid by 600");
   }
 
   @ParameterizedTest

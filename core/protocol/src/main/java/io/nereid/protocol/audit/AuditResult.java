@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param time the time of ledger block {@code epoch}, in Unix milliseconds
  * @param pool equal to the total of {@code liabilities}
- * @param unverifiedZones the zones without a checkpoint in the cut, whose titles nothing proves
+ * @param unverifiedZones the zones without a checkpoint in the cut
  * @param provedExitPayouts payouts that a signed checkpoint shows to have left no title negative
  * @param attestedExitPayouts other payouts, each of which a watchtower signed to be within its
  *     title
@@ -26,16 +26,27 @@ public record AuditResult(
     Int128 provedExitPayouts,
     Int128 attestedExitPayouts,
     Int128 unverifiedExitPayouts) {
-  /** What the ledger has signed about a zone that has no checkpoint in the cut. */
-  public record UnverifiedZone(int zone, boolean sealed, Int128 slice) {}
+  /**
+   * What the ledger has signed about a zone that has no checkpoint in the cut.
+   *
+   * @param attested two watchtowers signed that the zone is down at the books in the cut
+   */
+  public record UnverifiedZone(int zone, boolean sealed, Int128 slice, boolean attested) {
+    public UnverifiedZone(int zone, boolean sealed, Int128 slice) {
+      this(zone, sealed, slice, false);
+    }
+  }
 
   @JsonProperty("zones_without_checkpoint")
   public List<Integer> zonesWithoutCheckpoint() {
     return unverifiedZones.stream().map(UnverifiedZone::zone).toList();
   }
 
-  /** Returns the unverified zones that are not sealed, and so should have signed a checkpoint. */
+  /** Returns the unverified zones that are neither sealed nor attested to be down. */
   public List<Integer> listUnprovedZones() {
-    return unverifiedZones.stream().filter(it -> !it.sealed).map(UnverifiedZone::zone).toList();
+    return unverifiedZones.stream()
+        .filter(it -> !it.sealed && !it.attested)
+        .map(UnverifiedZone::zone)
+        .toList();
   }
 }

@@ -13,6 +13,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Verifies an {@link AuditProof} offline, from the genesis alone. Thread-safe. */
 public final class AuditVerifier {
@@ -24,9 +25,19 @@ public final class AuditVerifier {
   private static final long MAX_CLOCK_SKEW_MILLIS = 10_000;
 
   private final Genesis genesis;
+  private final boolean isEarlierRelease;
 
   public AuditVerifier(Genesis genesis) {
+    this(genesis, false);
+  }
+
+  /**
+   * With {@code isEarlierRelease}, it does without the signatures that earlier releases did not
+   * write. Anyone can remove those, so the proof must come from a source that the caller trusts.
+   */
+  public AuditVerifier(Genesis genesis, boolean isEarlierRelease) {
     this.genesis = genesis;
+    this.isEarlierRelease = isEarlierRelease;
   }
 
   /** Returns the age above which a cut is old. */
@@ -36,7 +47,7 @@ public final class AuditVerifier {
 
   /**
    * Returns what {@code proof} shows, or throws a {@link VerificationException}. Every zone that is
-   * not sealed must be proved, and the cut must have been recent when it was served.
+   * not sealed must be proved or attested, and the cut must have been recent when it was served.
    */
   public AuditResult verify(AuditProof proof) {
     AuditResult result = verifyEpoch(proof, proof.epoch());
@@ -69,9 +80,28 @@ public final class AuditVerifier {
     AuditResult result = verifyPartial(proof);
     require(
         result.listUnprovedZones().isEmpty(),
-        "zones %s are unproved: they are not sealed, and the cut has no checkpoint of theirs",
+        "zones %s are unproved: they are not sealed, and the cut has neither their checkpoint nor two attestations of their last block",
         result.listUnprovedZones());
+    if (!isEarlierRelease) {
+      IntStream.range(0, result.zoneCount()).forEach(zone -> requireNothingRemoved(zone, proof));
+    }
     return result;
+  }
+
+  /** Rejects each form that is left if someone removes a signed overpayment or failing books. */
+  private static void requireNothingRemoved(int zone, AuditProof proof) {
+    ZoneStatement statement = proof.zones().get(zone);
+    Int128 provedPayouts =
+        statement.position() instanceof ZonePosition.Checkpoint checkpoint
+            ? checkpoint.evidence().checkpoint().books().exitPayoutsSeen()
+            : Int128.ZERO;
+    require(
+        statement.position() instanceof ZonePosition.Unavailable
+            ? statement.absenceSigner() != null
+            : statement.exits().signer() != null
+                || provedPayouts.equals(proof.ledger().getZone(zone).exitPayoutsPaid()),
+        "zone %d lacks a watchtower's signature, so the proof was edited or is of an earlier release",
+        zone);
   }
 
   /**
@@ -108,6 +138,7 @@ public final class AuditVerifier {
           zoneCount);
       verifyBooks(zone, books, account);
       verifyExits(zone, proof);
+      verifyAttestations(zone, proof);
       paidExits = paidExits.add(account.exitPayoutsPaid());
       boolean hasCheckpoint = position instanceof ZonePosition.Checkpoint;
       Int128 proved = hasCheckpoint ? books.exitPayoutsSeen() : Int128.ZERO;
@@ -117,7 +148,11 @@ public final class AuditVerifier {
       }
       if (!hasCheckpoint) {
         unverifiedZones.add(
-            new AuditResult.UnverifiedZone(zone, account.isSealed(), account.slice()));
+            new AuditResult.UnverifiedZone(
+                zone,
+                account.isSealed(),
+                account.slice(),
+                proof.zones().get(zone).heads() != null));
       }
     }
     return new AuditResult(
@@ -225,6 +260,36 @@ public final class AuditVerifier {
         "exits of zone %d were overpaid by %s",
         zone,
         exits.overpaidTotal());
+  }
+
+  private static void verifyAttestations(int zone, AuditProof proof) {
+    ZoneStatement statement = proof.zones().get(zone);
+    ZonePosition position = statement.position();
+    require(
+        statement.absenceSigner() == null
+            || (position instanceof ZonePosition.Unavailable
+                && statement.isAbsenceSigned(zone, proof.ledger(), proof.latestLedger())),
+        "absence_signer of zone %d is not a watchtower's signature for epoch %d",
+        zone,
+        proof.epoch());
+    List<HeadAttestation> heads = statement.heads();
+    require(
+        heads == null
+            || ((position instanceof ZonePosition.LatestBlock
+                    || position instanceof ZonePosition.NoBlock)
+                && heads.size() == HeadAttestation.QUORUM
+                && heads.stream()
+                        .filter(head -> head.height() <= position.getHeight())
+                        .flatMapToInt(
+                            head ->
+                                head.findSlot(zone, proof.ledger(), proof.latestLedger()).stream())
+                        .distinct()
+                        .count()
+                    == HeadAttestation.QUORUM),
+        "heads of zone %d are not two of its slots' attestations of block %d for epoch %d",
+        zone,
+        position.getHeight(),
+        proof.epoch());
   }
 
   private static Liabilities verifyPoolEquation(LedgerHead ledger, List<ZonePosition> positions) {

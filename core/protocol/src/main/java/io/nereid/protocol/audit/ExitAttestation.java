@@ -7,6 +7,9 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.WatchtowerSlot;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,17 @@ public record ExitAttestation(Int128 comparedTotal, Int128 overpaidTotal, @Nulla
   public static final ExitAttestation NO_PAYOUTS = new ExitAttestation(Int128.ZERO, Int128.ZERO);
 
   /** The key of one of the zone's watchtower slots, and its signature of the {@link Message}. */
-  public record Signer(PublicKey key, Signature signature) {}
+  public record Signer(PublicKey key, Signature signature) {
+    /** Returns the slot of {@code zone} that the key holds in either block. */
+    OptionalInt findSlot(int zone, LedgerHead ledger, LedgerHead latestLedger) {
+      return IntStream.range(0, WatchtowerSlot.SLOTS_PER_ZONE)
+          .filter(
+              slot ->
+                  Stream.of(ledger, latestLedger)
+                      .anyMatch(head -> key.equals(head.getDisputes(zone).slots().get(slot).key())))
+          .findFirst();
+    }
+  }
 
   /** What a watchtower signs. */
   public record Message(
@@ -47,14 +60,13 @@ public record ExitAttestation(Int128 comparedTotal, Int128 overpaidTotal, @Nulla
    */
   public boolean isSigned(int zone, LedgerHead ledger, LedgerHead latestLedger) {
     Signer claimed = signer;
-    Hash networkId = ledger.signedHeader().header().networkId();
     return claimed != null
-        && Stream.of(ledger, latestLedger)
-            .flatMap(head -> head.getDisputes(zone).slots().stream())
-            .anyMatch(slot -> claimed.key.equals(slot.key()))
-        && claimed.key.verify(
-            Domain.EXIT_ATTESTATION,
-            new Message(networkId, zone, ledger.getHeight(), comparedTotal, overpaidTotal),
-            claimed.signature);
+        && claimed.findSlot(zone, ledger, latestLedger).isPresent()
+        && claimed.key.verify(Domain.EXIT_ATTESTATION, toMessage(zone, ledger), claimed.signature);
+  }
+
+  Message toMessage(int zone, LedgerHead ledger) {
+    Hash networkId = ledger.signedHeader().header().networkId();
+    return new Message(networkId, zone, ledger.getHeight(), comparedTotal, overpaidTotal);
   }
 }

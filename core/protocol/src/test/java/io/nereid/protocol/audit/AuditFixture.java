@@ -24,6 +24,7 @@ import io.nereid.protocol.merkle.SumNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -67,6 +68,9 @@ final class AuditFixture {
     long attestedEpoch = EPOCH;
     int attestingZone;
     PositionType position = PositionType.CHECKPOINT;
+    List<Integer> headSlots = List.of();
+    long attestedHeight = 90;
+    UnaryOperator<ZoneStatement> editStatement = statement -> statement;
 
     Zone(SigningKey key) {
       this.key = key;
@@ -118,9 +122,30 @@ final class AuditFixture {
   }
 
   AuditProof sign() {
+    LedgerHead ledger = signLedger(EPOCH);
     List<ZoneStatement> statements =
-        IntStream.range(0, zones.size()).mapToObj(this::signStatement).toList();
-    return AuditProof.of(signLedger(EPOCH), signLedger(EPOCH + ageBlocks), statements, List.of());
+        IntStream.range(0, zones.size())
+            .mapToObj(index -> addAttestations(index, signStatement(index), ledger))
+            .toList();
+    return AuditProof.of(ledger, signLedger(EPOCH + ageBlocks), statements, List.of());
+  }
+
+  private ZoneStatement addAttestations(int index, ZoneStatement statement, LedgerHead ledger) {
+    Zone zone = zones.get(index);
+    HeadAttestation.Message message =
+        new HeadAttestation.Message(
+            genesis.computeNetworkId(), index, zone.attestedEpoch, zone.attestedHeight);
+    List<HeadAttestation> heads =
+        zone.headSlots.stream()
+            .map(slot -> HeadAttestation.sign(getWatchtowerKey(index, slot), message))
+            .toList();
+    ZoneStatement attested =
+        new ZoneStatement(
+            statement.position(), statement.exits(), heads.isEmpty() ? null : heads, null);
+    return zone.editStatement.apply(
+        zone.sealed && zone.position == PositionType.UNAVAILABLE && !isFirstRelease
+            ? attested.signAbsence(getWatchtowerKey(0, 1), index, ledger)
+            : attested);
   }
 
   private ZoneStatement signStatement(int index) {
@@ -162,20 +187,21 @@ final class AuditFixture {
             new ExitAttestation(
                     Int128.of(zone.paidExits - zone.uncomparedExits), Int128.of(zone.overpaidExits))
                 .sign(
-                    getWatchtowerKey(zone.attestingZone),
+                    getWatchtowerKey(zone.attestingZone, 1),
                     genesis.computeNetworkId(),
                     index,
                     zone.attestedEpoch)));
   }
 
-  private static SigningKey getWatchtowerKey(int zone) {
-    return new SigningKey(new Hash(0, 0, 0, zone));
+  private static SigningKey getWatchtowerKey(int zone, int slot) {
+    return new SigningKey(new Hash(0, 0, slot, zone));
   }
 
   private static ZoneDisputes createDisputes(int zone) {
-    WatchtowerSlot slot = new WatchtowerSlot(1, getWatchtowerKey(zone).getPublicKey(), false);
+    IntFunction<WatchtowerSlot> createSlot =
+        slot -> new WatchtowerSlot(1, getWatchtowerKey(zone, slot).getPublicKey(), false);
     return new ZoneDisputes(
-        List.of(WatchtowerSlot.UNREGISTERED, slot, WatchtowerSlot.UNREGISTERED),
+        List.of(WatchtowerSlot.UNREGISTERED, createSlot.apply(1), createSlot.apply(2)),
         Hash.ZERO,
         0,
         0,

@@ -1,6 +1,7 @@
 package io.nereid.protocol.audit;
 
 import static io.nereid.protocol.audit.AuditFixture.EPOCH;
+import static io.nereid.protocol.audit.AuditFixture.PositionType.UNAVAILABLE;
 import static io.nereid.protocol.audit.AuditFixture.createLink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -121,6 +123,35 @@ class AuditVerifierTest {
             1,
             "zones [1] are unproved",
             zone -> zone.position = AuditFixture.PositionType.UNAVAILABLE),
+        inDownZone("heads of zone 1 are not two", zone -> zone.headSlots = List.of(1)),
+        inDownZone("heads of zone 1 are not two of", zone -> zone.headSlots = List.of(1, 1)),
+        inDownZone("not two of its slots", zone -> zone.headSlots = List.of(0, 1)),
+        inDownZone("attestations of block 90", zone -> zone.attestedHeight = 91),
+        inDownZone("attestations of block 0", zone -> zone.position = UNAVAILABLE),
+        inDownZone("zone 1 were overpaid", zone -> zone.overpaidExits = 1),
+        inZone(
+            2,
+            "zone 2 lacks a watchtower's signature",
+            zone -> {
+              zone.overpaidExits = 1;
+              zone.editStatement =
+                  _ ->
+                      new ZoneStatement(new ZonePosition.Unavailable(), ExitAttestation.NO_PAYOUTS);
+            }),
+        inZone(
+            2,
+            "absence_signer of zone 2",
+            zone -> {
+              zone.overpaidExits = 1;
+              zone.position = UNAVAILABLE;
+              zone.editStatement =
+                  it ->
+                      new ZoneStatement(
+                          it.position(), ExitAttestation.NO_PAYOUTS, null, it.absenceSigner());
+            }),
+        arguments(
+            "zone 0 lacks a watchtower's signature",
+            (Consumer<AuditFixture>) AuditVerifierTest::removeDisputesAndSigners),
         inZone(0, "a link to itself", zone -> zone.peers.set(0, createLink(0, 1_000, 0, 0))),
         inZone(
             0,
@@ -143,6 +174,21 @@ class AuditVerifierTest {
 
   private static ExitAttestation removeSigner(ExitAttestation exits) {
     return new ExitAttestation(exits.comparedTotal(), exits.overpaidTotal());
+  }
+
+  private static void removeDisputesAndSigners(AuditFixture cut) {
+    cut.isFirstRelease = true;
+    cut.zones.forEach(zone -> zone.editExits = AuditVerifierTest::removeSigner);
+  }
+
+  private static void stopZone(AuditFixture.Zone zone) {
+    zone.position = AuditFixture.PositionType.LATEST_BLOCK;
+    zone.headSlots = List.of(1, 2);
+  }
+
+  private static Arguments inDownZone(String message, Consumer<AuditFixture.Zone> defect) {
+    Consumer<AuditFixture.Zone> stop = AuditVerifierTest::stopZone;
+    return inZone(1, message, stop.andThen(defect));
   }
 
   private static Arguments inZone(int zone, String message, Consumer<AuditFixture.Zone> defect) {
@@ -195,19 +241,21 @@ class AuditVerifierTest {
         String name,
         @Nullable Liabilities liabilities,
         @Nullable List<Int128> exitPayouts,
+        @Nullable Boolean isEarlierRelease,
         AuditProof proof) {}
     List<Case> cases = new ArrayList<>();
     BiConsumer<String, Long> addValidCase =
         (name, unverifiedPayouts) -> {
           AuditProof proof = fixture.sign();
-          AuditResult result = verifier.verify(proof);
+          AuditResult result =
+              new AuditVerifier(fixture.genesis, fixture.isFirstRelease).verify(proof);
           assertThat(result.unverifiedExitPayouts()).isEqualTo(Int128.of(unverifiedPayouts));
           List<Int128> payouts =
               List.of(
                   result.provedExitPayouts(),
                   result.attestedExitPayouts(),
                   result.unverifiedExitPayouts());
-          cases.add(new Case(name, result.liabilities(), payouts, proof));
+          cases.add(new Case(name, result.liabilities(), payouts, fixture.isFirstRelease, proof));
         };
     for (AuditFixture.PositionType position : AuditFixture.PositionType.values()) {
       fixture.zones.getLast().position = position;
@@ -215,13 +263,16 @@ class AuditVerifierTest {
     }
     fixture.zones.getLast().editExits = _ -> ExitAttestation.NO_PAYOUTS;
     addValidCase.accept("a zone lost with its watchtowers", 70L);
-    fixture.isFirstRelease = true;
-    fixture.zones.forEach(zone -> zone.editExits = AuditVerifierTest::removeSigner);
+    stopZone(fixture.zones.get(1));
+    addValidCase.accept("a zone that is down", 70L);
+    fixture.zones.get(1).position = AuditFixture.PositionType.CHECKPOINT;
+    fixture.zones.get(1).headSlots = List.of();
+    removeDisputesAndSigners(fixture);
     addValidCase.accept("a proof of the first release", 2 * 30 + 70L);
     for (Arguments defect : listSignedDefects().toList()) {
       AuditFixture defective = new AuditFixture(3);
       ((Consumer<AuditFixture>) defect.get()[1]).accept(defective);
-      cases.add(new Case((String) defect.get()[0], null, null, defective.sign()));
+      cases.add(new Case((String) defect.get()[0], null, null, null, defective.sign()));
     }
     PinnedFiles.assertCasesMatch(
         "test-vectors/audits.json", Map.of("genesis", fixture.genesis), cases);
@@ -242,8 +293,15 @@ class AuditVerifierTest {
     }
   }
 
-  @Test
-  void changingOrRemovingAnyFieldFails() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changingOrRemovingAnyFieldFails(boolean hasOutages) {
+    if (hasOutages) {
+      stopZone(fixture.zones.get(1));
+      fixture.zones.getLast().position = UNAVAILABLE;
+      fixture.zones.getLast().editExits = _ -> ExitAttestation.NO_PAYOUTS;
+    }
+    verifier.verify(fixture.sign());
     JsonNode original = Json.MAPPER.valueToTree(fixture.sign());
     List<JsonPointer> pointers = new ArrayList<>();
     collectPointers(original, JsonPointer.empty(), pointers);

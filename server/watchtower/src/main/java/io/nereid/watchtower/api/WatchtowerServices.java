@@ -33,7 +33,15 @@ public final class WatchtowerServices {
     Duties duties = new Duties(env, genesis, topology, ledger, archives, credentials);
     AuditService audit =
         new AuditService(
-            env, genesis, topology, ledger, new ReportSource(store.listReaders(), duties));
+            env,
+            genesis,
+            topology,
+            ledger,
+            new ReportSource(
+                store.listReaders(),
+                duties,
+                genesis.computeNetworkId(),
+                credentials.toSigningKey()));
     env.router().addRoute("GET", "/v1/audit", new AuditRoute(env.loop(), audit));
     new StatusRoutes(env, ledger, archives, duties).addRoutes();
     ArchiveHistory history =

@@ -6,6 +6,8 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.AuditVerifier;
+import io.nereid.protocol.audit.ZonePosition;
+import io.nereid.protocol.audit.ZoneStatement;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.VerificationException;
@@ -29,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +58,7 @@ public final class AuditService {
   private final EventLoop loop;
   private final LedgerClient ledger;
   private final AuditVerifier verifier;
+  private final ReportSource source;
   private final ReportExchange exchange;
   private final long graceBlocks;
   private final Duration nextCutTimeout;
@@ -79,6 +83,7 @@ public final class AuditService {
     this.ledger = ledger;
     this.verifier = new AuditVerifier(genesis);
     this.provedAtNanos = loop.nanoTime();
+    this.source = source;
     this.exchange = new ReportExchange(env, topology, source);
     this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
     this.nextCutTimeout = Duration.ofMillis(3L * genesis.blockIntervalMillis()).plusSeconds(5);
@@ -195,7 +200,13 @@ public final class AuditService {
 
   private void sendNewest(Reply<AuditProof> reply) {
     Complete cut = awaitsProvedCut() ? newestProved : newest;
-    if (cut == null) {
+    long missedBlockCount = source.getHighestEpoch() - getLedgerHeight();
+    if (missedBlockCount > graceBlocks + MAX_RECENT_AGE_BLOCKS) {
+      // The cut would look recent beside this node's own head, and another node has a newer one.
+      reply.fail(
+          createUnavailable(
+              List.of("this watchtower is " + missedBlockCount + " blocks behind the ledger")));
+    } else if (cut == null) {
       reply.fail(createUnavailable(missing));
     } else {
       reply.succeed(createProof(cut, missing));
@@ -287,7 +298,20 @@ public final class AuditService {
   }
 
   private AuditProof createProof(Complete cut, List<String> reasons) {
-    return AuditProof.of(cut.ledger(), getLatestHead(), cut.zones(), reasons);
+    List<ZoneStatement> statements =
+        IntStream.range(0, cut.zones().size()).mapToObj(zone -> signAbsence(cut, zone)).toList();
+    return AuditProof.of(cut.ledger(), getLatestHead(), statements, reasons);
+  }
+
+  private ZoneStatement signAbsence(Complete cut, int zone) {
+    ZoneStatement statement = cut.zones().get(zone);
+    if (!(statement.position() instanceof ZonePosition.Unavailable)
+        || !cut.ledger().isSealed(zone)) {
+      return statement;
+    }
+    ZoneStatement signed = source.signAbsence(statement, zone, cut.ledger());
+    // This watchtower's key may hold no slot.
+    return signed.isAbsenceSigned(zone, cut.ledger(), getLatestHead()) ? signed : statement;
   }
 
   private static ApiError createUnavailable(List<String> reasons) {

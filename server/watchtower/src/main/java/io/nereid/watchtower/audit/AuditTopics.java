@@ -1,17 +1,26 @@
 package io.nereid.watchtower.audit;
 
+import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.runtime.net.Topic;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages with which watchtowers exchange the parts of a cut. */
 final class AuditTopics {
   static final Topic<Request> REQUESTS = Topic.of(45, Request.class);
   static final Topic<Response> RESPONSES = Topic.of(46, Response.class);
+  static final Topic<AttestedResponse> ATTESTED_RESPONSES = Topic.of(47, AttestedResponse.class);
+
+  /** The first version of the peer protocol with {@link #ATTESTED_RESPONSES}. */
+  static final int ATTESTED_VERSION = 3;
 
   /** Asks for one {@link Response} about each of {@code zones}. */
   record Request(long requestId, long epoch, List<Integer> zones) {}
 
   record Response(long requestId, int zone, ZoneReport report) {}
+
+  /** {@code head} is present if the zone has stopped closing epochs. */
+  record AttestedResponse(Response response, @Nullable HeadAttestation head) {}
 
   private AuditTopics() {}
 }

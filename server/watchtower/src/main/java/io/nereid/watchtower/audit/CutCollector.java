@@ -2,6 +2,7 @@ package io.nereid.watchtower.audit;
 
 import io.nereid.protocol.audit.Cut;
 import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.audit.ZoneStatement;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -85,8 +86,9 @@ final class CutCollector {
         exchange.requestReports(
             ledger.getHeight(),
             requestedZones,
-            (sender, response) -> {
-              zones.get(response.zone()).addReport(sender, response.report());
+            (sender, attested) -> {
+              AuditTopics.Response response = attested.response();
+              zones.get(response.zone()).addReport(sender, response.report(), attested.head());
               if (requestedZones.stream().allMatch(zone -> zones.get(zone).isAnswered())) {
                 finishRound();
               }
@@ -121,7 +123,8 @@ final class CutCollector {
         missing.add("zone " + zone + " has blocks above its frozen books");
         statements.add(new ZoneStatement(new ZonePosition.Unavailable(), exits));
       } else {
-        statements.add(new ZoneStatement(position, exits));
+        List<HeadAttestation> heads = ledger.isSealed(zone) ? null : zones.get(zone).findHeads();
+        statements.add(new ZoneStatement(position, exits, heads, null));
       }
     }
     if (awaitsComparison) {

@@ -32,6 +32,15 @@ final class RecentCheckpoints {
     return !byNextEpoch.isEmpty() && epoch >= byNextEpoch.firstKey();
   }
 
+  /** Returns false if the last checkpoint fails an audit, which the zone's outage must not hide. */
+  boolean isLastConsistent() {
+    if (byNextEpoch.isEmpty()) {
+      return true;
+    }
+    Entry.Checkpoint last = byNextEpoch.lastEntry().getValue().checkpoint();
+    return last.titlesRoot().sum().equals(last.books().titlesTotal());
+  }
+
   @Nullable CheckpointEvidence findCheckpoint(long epoch) {
     Map.Entry<Long, CheckpointEvidence> entry = byNextEpoch.higherEntry(epoch);
     return entry == null ? null : entry.getValue();

@@ -4,6 +4,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.audit.AuditTopics.AttestedResponse;
 import io.nereid.watchtower.audit.AuditTopics.Request;
 import io.nereid.watchtower.audit.AuditTopics.Response;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ final class ReportExchange {
   private final Environment env;
   private final Topology topology;
   private final ReportSource source;
-  private final Map<Long, BiConsumer<NodeId, Response>> receivers = new HashMap<>();
+  private final Map<Long, BiConsumer<NodeId, AttestedResponse>> receivers = new HashMap<>();
   private int openReadCount;
 
   ReportExchange(Environment env, Topology topology, ReportSource source) {
@@ -33,15 +34,19 @@ final class ReportExchange {
             AuditTopics.REQUESTS,
             (sender, request) -> {
               if (sender.role() == NodeId.Role.WATCHTOWER) {
-                answerRequest(request, it -> env.network().send(sender, AuditTopics.RESPONSES, it));
+                answerRequest(request, it -> sendResponse(sender, it));
               }
             });
-    env.network().subscribe(AuditTopics.RESPONSES, this::receiveResponse);
+    env.network()
+        .subscribe(
+            AuditTopics.RESPONSES,
+            (sender, response) -> receiveResponse(sender, new AttestedResponse(response, null)));
+    env.network().subscribe(AuditTopics.ATTESTED_RESPONSES, this::receiveResponse);
   }
 
   /** Asks every watchtower of {@code zones} once, and passes on responses until cancelled. */
   Cancellable requestReports(
-      long epoch, List<Integer> zones, BiConsumer<NodeId, Response> receiver) {
+      long epoch, List<Integer> zones, BiConsumer<NodeId, AttestedResponse> receiver) {
     long requestId = env.loop().getRandom().nextLong(Long.MAX_VALUE);
     receivers.put(requestId, receiver);
     Map<NodeId, List<Integer>> zonesByWatchtower = new LinkedHashMap<>();
@@ -62,7 +67,7 @@ final class ReportExchange {
     return () -> receivers.remove(requestId);
   }
 
-  private void answerRequest(Request request, Consumer<Response> sender) {
+  private void answerRequest(Request request, Consumer<AttestedResponse> sender) {
     for (int zone : request.zones()) {
       if (source.hasZone(zone) && openReadCount < MAX_OPEN_READS) {
         openReadCount++;
@@ -71,18 +76,30 @@ final class ReportExchange {
             request.epoch(),
             report -> {
               openReadCount--;
-              sender.accept(new Response(request.requestId(), zone, report));
+              sender.accept(
+                  new AttestedResponse(
+                      new Response(request.requestId(), zone, report),
+                      source.attestHead(zone, request.epoch(), report)));
             });
       }
     }
   }
 
-  private void receiveResponse(NodeId sender, Response response) {
-    BiConsumer<NodeId, Response> receiver = receivers.get(response.requestId());
+  private void sendResponse(NodeId peer, AttestedResponse attested) {
+    if (env.network().getPeerVersion(peer) >= AuditTopics.ATTESTED_VERSION) {
+      env.network().send(peer, AuditTopics.ATTESTED_RESPONSES, attested);
+    } else {
+      env.network().send(peer, AuditTopics.RESPONSES, attested.response());
+    }
+  }
+
+  private void receiveResponse(NodeId sender, AttestedResponse attested) {
+    Response response = attested.response();
+    BiConsumer<NodeId, AttestedResponse> receiver = receivers.get(response.requestId());
     if (receiver != null
         && response.zone() < topology.zoneWatchtowers().size()
         && topology.getWatchtowers(response.zone()).contains(sender)) {
-      receiver.accept(sender, response);
+      receiver.accept(sender, attested);
     }
   }
 }

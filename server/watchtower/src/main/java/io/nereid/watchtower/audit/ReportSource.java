@@ -1,8 +1,13 @@
 package io.nereid.watchtower.audit;
 
 import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.audit.ZonePosition;
+import io.nereid.protocol.audit.ZoneStatement;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CheckpointEvidence;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.watchtower.duty.Duties;
 import io.nereid.watchtower.store.ZoneArchive;
 import io.nereid.watchtower.store.ZoneHead;
@@ -18,11 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** This watchtower's own knowledge of the zones that are assigned to it. */
 public final class ReportSource {
+  /** A zone that is less far behind may be about to close the epoch with a failing checkpoint. */
+  private static final int MIN_MISSED_EPOCHS = 2;
+
   private final Map<Integer, PublicReader> readers = new HashMap<>();
   private final Map<Integer, RecentCheckpoints> recentCheckpoints = new HashMap<>();
   private final Duties duties;
+  private final Hash networkId;
+  private final SigningKey key;
 
-  public ReportSource(List<PublicReader> readers, Duties duties) {
+  public ReportSource(List<PublicReader> readers, Duties duties, Hash networkId, SigningKey key) {
     for (PublicReader reader : readers) {
       RecentCheckpoints recent = new RecentCheckpoints();
       reader.getArchive().addBlockListener(recent::addBlock);
@@ -30,10 +40,38 @@ public final class ReportSource {
       this.readers.put(reader.getArchive().getZone(), reader);
     }
     this.duties = duties;
+    this.networkId = networkId;
+    this.key = key;
   }
 
   boolean hasZone(int zone) {
     return readers.containsKey(zone);
+  }
+
+  /** Returns the highest ledger block that any of the zones has seen. */
+  long getHighestEpoch() {
+    return readers.values().stream()
+        .map(reader -> reader.getArchive().getHead())
+        .filter(Objects::nonNull)
+        .mapToLong(head -> head.block().header().epoch())
+        .max()
+        .orElse(0);
+  }
+
+  ZoneStatement signAbsence(ZoneStatement statement, int zone, LedgerHead ledger) {
+    return statement.signAbsence(key, zone, ledger);
+  }
+
+  /** Attests the position of {@code report} if the zone is down, and else returns null. */
+  @Nullable HeadAttestation attestHead(int zone, long epoch, ZoneReport report) {
+    ZonePosition position = report.position();
+    return (position instanceof ZonePosition.LatestBlock
+                || position instanceof ZonePosition.NoBlock)
+            && epoch - report.closedEpoch() >= MIN_MISSED_EPOCHS
+            && Objects.requireNonNull(recentCheckpoints.get(zone)).isLastConsistent()
+        ? HeadAttestation.sign(
+            key, new HeadAttestation.Message(networkId, zone, epoch, position.getHeight()))
+        : null;
   }
 
   void readReport(int zone, long epoch, Consumer<ZoneReport> callback) {

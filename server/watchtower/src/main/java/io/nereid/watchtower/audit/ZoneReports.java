@@ -1,6 +1,7 @@
 package io.nereid.watchtower.audit;
 
 import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Int128;
@@ -11,8 +12,12 @@ import io.nereid.runtime.net.NodeId;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,8 @@ final class ZoneReports {
   private final ZoneAccount latestAccount;
   private final Predicate<ExitAttestation> isSigned;
   private final Map<NodeId, ExitAttestation> attestations = new LinkedHashMap<>();
+  private final Function<HeadAttestation, OptionalInt> findSlot;
+  private final Map<Integer, HeadAttestation> headsBySlot = new TreeMap<>();
   private final Set<NodeId> responders = new HashSet<>();
   private final Set<NodeId> positionSenders = new HashSet<>();
   private @Nullable ZonePosition position;
@@ -33,6 +40,7 @@ final class ZoneReports {
     this.paidExits = ledger.getZone(zone).exitPayoutsPaid();
     this.latestAccount = latestLedger.getZone(zone);
     this.isSigned = exits -> exits.isSigned(zone, ledger, latestLedger);
+    this.findSlot = head -> head.findSlot(zone, ledger, latestLedger);
   }
 
   void startRound() {
@@ -40,7 +48,7 @@ final class ZoneReports {
     positionSenders.clear();
   }
 
-  void addReport(NodeId sender, ZoneReport report) {
+  void addReport(NodeId sender, ZoneReport report, @Nullable HeadAttestation head) {
     responders.add(sender);
     if (report.exits() != null && isSigned.test(report.exits())) {
       attestations.put(sender, report.exits());
@@ -48,6 +56,9 @@ final class ZoneReports {
     ZonePosition reported = report.position();
     if (reported != null && hasKnownKey(reported)) {
       positionSenders.add(sender);
+      if (head != null) {
+        findSlot.apply(head).ifPresent(slot -> headsBySlot.put(slot, head));
+      }
       if (!hasCheckpoint() && (position == null || reported.getHeight() >= position.getHeight())) {
         position = reported;
         closedEpoch = report.closedEpoch();
@@ -59,13 +70,22 @@ final class ZoneReports {
   boolean isAnswered() {
     ExitAttestation exits = findAttestation();
     return responders.size() == Topology.WATCHTOWERS_PER_ZONE
-        || ((hasCheckpoint() || positionSenders.size() >= Topology.WATCHTOWER_QUORUM)
+        || ((hasCheckpoint()
+                || (positionSenders.size() >= Topology.WATCHTOWER_QUORUM
+                    && (headsBySlot.isEmpty() || findHeads() != null)))
             && exits != null
             && exits.overpaidTotal().signum() == 0);
   }
 
   boolean hasCheckpoint() {
     return position instanceof ZonePosition.Checkpoint;
+  }
+
+  /** Returns the attestations that the zone is down, if there are enough. */
+  @Nullable List<HeadAttestation> findHeads() {
+    return hasCheckpoint() || headsBySlot.size() < HeadAttestation.QUORUM
+        ? null
+        : headsBySlot.values().stream().limit(HeadAttestation.QUORUM).toList();
   }
 
   long getClosedEpoch() {

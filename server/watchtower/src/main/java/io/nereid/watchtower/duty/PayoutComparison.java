@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ final class PayoutComparison {
   private final EventLoop loop;
   private final ZoneArchive archive;
   private final TotalsSource table;
+  private final BooleanSupplier isInFallback;
   private final Map<Address, Payout> payouts = new HashMap<>();
   private final Deque<Task> queue = new ArrayDeque<>();
   private List<Comparison> batch = List.of();
@@ -68,8 +70,10 @@ final class PayoutComparison {
   private Int128 comparedTotal = Int128.ZERO;
   private Int128 overpaidTotal = Int128.ZERO;
 
-  PayoutComparison(EventLoop loop, ZoneArchive archive, TotalsSource table) {
+  PayoutComparison(
+      EventLoop loop, ZoneArchive archive, TotalsSource table, BooleanSupplier isInFallback) {
     this.table = table;
+    this.isInFallback = isInFallback;
     this.loop = loop;
     this.archive = archive;
   }
@@ -132,9 +136,12 @@ final class PayoutComparison {
     }
     List<Address> channels = batch.stream().map(comparison -> comparison.task.channel).toList();
     ArchiveStatus status = archive.getStatus();
+    // Books that nobody has backed with blocks by the fallback may be a stolen key's.
+    boolean awaitsBooks = !isInFallback.getAsBoolean() || status.outdated();
     boolean omitsBlocks =
         status.actionableHeight()
-            < Math.max(booksHeight, Math.min(syncedHeight, status.stored().height()));
+            < Math.max(
+                awaitsBooks ? booksHeight : 0, Math.min(syncedHeight, status.stored().height()));
     readTotals(
         channels,
         totals -> {

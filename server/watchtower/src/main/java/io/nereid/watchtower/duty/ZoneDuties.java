@@ -40,7 +40,12 @@ final class ZoneDuties {
     this.key = credentials.toSigningKey();
     this.exits = new ExitDuty(context);
     this.totals = new TotalsTable(context);
-    this.payouts = new PayoutComparison(context.env().loop(), context.archive(), totals);
+    this.payouts =
+        new PayoutComparison(
+            context.env().loop(),
+            context.archive(),
+            totals,
+            () -> context.getDisputes().isInFallback());
     this.books = new BooksDuty(context);
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);

@@ -42,7 +42,7 @@ class PayoutComparisonTest {
   private final Address channel =
       new Address(0, SigningKey.generate(simulation.getRandom()).getPublicKey());
   private final PayoutComparison comparison =
-      new PayoutComparison(loop, new CreditArchive(), new CreditTable());
+      new PayoutComparison(loop, new CreditArchive(), new CreditTable(), () -> false);
   private boolean isTableComplete = true;
   private int historyReadCount;
   private long syncedHeight = 2;

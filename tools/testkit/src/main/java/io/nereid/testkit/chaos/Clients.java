@@ -158,11 +158,6 @@ public final class Clients implements AutoCloseable {
     call(_ -> ledger.readNextAudit(TIMEOUT));
   }
 
-  /** Like {@link #readNextAudit}, between a zone's destruction and its seal. */
-  public void readAuditBeforeSeal() {
-    call(_ -> ledger.readAuditBeforeSeal(TIMEOUT));
-  }
-
   /** Records the ledger's blocks and every channel's head. */
   public void readEverything() {
     call(_ -> finalReads.readEverything());

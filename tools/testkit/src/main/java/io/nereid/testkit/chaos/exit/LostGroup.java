@@ -90,7 +90,7 @@ final class LostGroup extends CrowdScenario {
     var _ = run.beginFault("destroy-servers", "zones " + zones);
     Zones.destroyReplicas(run, ZONE);
     zones.forEach(this::silenceZone);
-    run.getClients().readAuditBeforeSeal();
+    run.getClients().readNextAudit();
     Owners owners = new Owners(run);
     for (int zone : zones) {
       List<Address> channels = owners.listChannels(zone, getCrowd().channelCount());

@@ -70,7 +70,7 @@ class MassExit extends CrowdScenario {
     var _ = run.beginFault("destroy-zone", "zone " + ZONE);
     Zones.destroyReplicas(run, ZONE);
     silenceZone(ZONE);
-    run.getClients().readAuditBeforeSeal();
+    run.getClients().readNextAudit();
 
     List<Claim> claims = new ArrayList<>(owners.prepareStaleExits(staleChannels, true));
     claims.addAll(

@@ -55,11 +55,6 @@ public final class LedgerProbe {
         .thenRun(() -> auditCount++);
   }
 
-  /** Like {@link #readNextAudit}, while a lost zone is unproved because it is not sealed yet. */
-  public CompletableFuture<Void> readAuditBeforeSeal(Duration timeout) {
-    return new AuditClient(context.network()).fetchNext(timeout).thenAccept(this::recordAudit);
-  }
-
   public long getAuditCount() {
     return auditCount;
   }
