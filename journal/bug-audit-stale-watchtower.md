@@ -7,6 +7,6 @@
 **Cause.** The watchtower measured the cut's age against its own last ledger block.
 
 **Fix.** It answers 503 once its zones' blocks have an epoch more than 2 s and two blocks beyond that, so gateways and clients move on. A limit by the local
-clock would also have refused the last cut whenever the ledger itself is down. A watchtower that lacks only its peers still answers with unproved zones.
+clock would also have refused the last cut whenever the ledger itself is down. A watchtower that no peer answers does the same instead of serving unproved zones.
 
-**Test.** `AuditTest.watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers`.
+**Tests.** `AuditTest.watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers`, and the same without its peers.

@@ -151,6 +151,22 @@ class AuditTest {
   }
 
   @Test
+  void watchtowerWithoutItsPeersLeavesTheAuditToTheOthers() {
+    ledger.verifyNextCut(0);
+    List<Host> watchtowers =
+        IntStream.range(0, WATCHTOWER_COUNT)
+            .mapToObj(index -> simulation.getHost(NodeId.ofWatchtower(index)))
+            .toList();
+    simulation
+        .getNetwork()
+        .partition(watchtowers.subList(0, 1), watchtowers.subList(1, WATCHTOWER_COUNT));
+    simulation.runFor(Duration.ofSeconds(12));
+
+    assertThat(ledger.requestAudit(0, Map.of()).status()).isEqualTo(503);
+    assertThat(ledger.verifyProof(ledger.fetchProof(1, Map.of())).ageBlocks()).isBetween(1L, 2L);
+  }
+
+  @Test
   void watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers() {
     ledger.verifyNextCut(0);
     simulation

@@ -206,7 +206,7 @@ public final class AuditService {
       reply.fail(
           createUnavailable(
               List.of("this watchtower is " + missedBlockCount + " blocks behind the ledger")));
-    } else if (cut == null) {
+    } else if (cut == null || (!cut.isProved() && exchange.isIsolated())) {
       reply.fail(createUnavailable(missing));
     } else {
       reply.succeed(createProof(cut, missing));

@@ -18,12 +18,16 @@ import java.util.function.Consumer;
 /** Asks the watchtowers of zones for reports, and answers theirs. Owned by the event loop. */
 final class ReportExchange {
   private static final int MAX_OPEN_READS = 1_024;
+  private static final int MAX_UNANSWERED_REQUESTS = 3;
 
   private final Environment env;
   private final Topology topology;
   private final ReportSource source;
   private final Map<Long, BiConsumer<NodeId, AttestedResponse>> receivers = new HashMap<>();
   private int openReadCount;
+
+  /** Since the last response of another watchtower. */
+  private int unansweredRequestCount;
 
   ReportExchange(Environment env, Topology topology, ReportSource source) {
     this.env = env;
@@ -49,6 +53,7 @@ final class ReportExchange {
       long epoch, List<Integer> zones, BiConsumer<NodeId, AttestedResponse> receiver) {
     long requestId = env.loop().getRandom().nextLong(Long.MAX_VALUE);
     receivers.put(requestId, receiver);
+    unansweredRequestCount++;
     Map<NodeId, List<Integer>> zonesByWatchtower = new LinkedHashMap<>();
     for (int zone : zones) {
       for (NodeId watchtower : topology.getWatchtowers(zone)) {
@@ -65,6 +70,11 @@ final class ReportExchange {
           }
         });
     return () -> receivers.remove(requestId);
+  }
+
+  /** Returns whether no other watchtower has answered the last requests. */
+  boolean isIsolated() {
+    return unansweredRequestCount > MAX_UNANSWERED_REQUESTS;
   }
 
   private void answerRequest(Request request, Consumer<AttestedResponse> sender) {
@@ -94,6 +104,9 @@ final class ReportExchange {
   }
 
   private void receiveResponse(NodeId sender, AttestedResponse attested) {
+    if (!sender.equals(env.network().getLocalNode())) {
+      unansweredRequestCount = 0;
+    }
     Response response = attested.response();
     BiConsumer<NodeId, AttestedResponse> receiver = receivers.get(response.requestId());
     if (receiver != null
