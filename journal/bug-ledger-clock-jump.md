@@ -6,7 +6,7 @@
 
 **Cause.** Each block's time was at least the prior one plus a whole interval.
 
-**Fix.** A block's time is the clock's reading. The monotonic clock alone spaces the blocks.
+**Fix.** A block's time is the clock's reading. The monotonic clock alone spaces the blocks. Both audit verifiers also reject a fetched cut that is dated over 30 s ahead of their clock.
 
 **Test.** `LedgerNodeTest.blockTimeReturnsWithTheClockAfterAJump`. `blocksKeepTheirIntervalAcrossPausesRestartsAndClockSteps` checked the spacing in the stamped times, where the floor made it true by construction. It now checks it in the clock's readings.
 

@@ -171,6 +171,10 @@ test('getAudit rejects a replayed cut, unless its epoch is named', async () => {
   );
 
   await assert.rejects(nereid.getAudit(), /s old by this device's clock/);
+  await assert.rejects(
+    nereid.verifier.verifyAudit(AuditProof.fromJson(proof), { now: new Date(0) }),
+    /40 s ahead/,
+  );
   await assert.rejects(nereid.getAudit({ epoch: 'next' }), /the ledger was at block 21 before/);
   await assert.rejects(nereid.getAudit({ epoch: 19n }), /epoch is 20, expected 19/);
   assert.deepEqual((await nereid.getAudit({ epoch: 20n })).unverifiedZones, [2]);

@@ -159,6 +159,11 @@ export function checkCompleteness(
     ageMillis <= limitMillis,
     `the cut of epoch ${result.epoch} is ${Math.floor(ageMillis / 1000)} s old by this device's clock, expected at most ${limitMillis / 1000} s`,
   );
+  // A cut that the ledger dated with a wrong clock would otherwise stay recent.
+  requireEvidence(
+    -ageMillis <= limitMillis,
+    `the cut of epoch ${result.epoch} is ${Math.floor(-ageMillis / 1000)} s ahead of this device's clock, expected at most ${limitMillis / 1000} s`,
+  );
 }
 
 /** The tree counts a negative title as zero, so an overpaid exit raises its sum above the books. */

@@ -71,6 +71,13 @@ public final class AuditVerifier {
         result.epoch(),
         (nowMillis - result.time()) / 1_000,
         limit / 1_000);
+    // A cut that the ledger dated with a wrong clock would otherwise stay recent.
+    require(
+        result.time() - nowMillis <= limit,
+        "the cut of epoch %d is %d s ahead of this machine's clock, expected at most %d s",
+        result.epoch(),
+        (result.time() - nowMillis) / 1_000,
+        limit / 1_000);
     return result;
   }
 

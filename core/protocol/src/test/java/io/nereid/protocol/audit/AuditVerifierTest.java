@@ -226,6 +226,8 @@ class AuditVerifierTest {
     verifier.verifyCurrent(replayed, EPOCH * 2_000 + 30_000);
     assertThatThrownBy(() -> verifier.verifyCurrent(replayed, EPOCH * 2_000 + 31_000))
         .hasMessageContaining("31 s old");
+    assertThatThrownBy(() -> verifier.verifyCurrent(replayed, EPOCH * 2_000 - 31_000))
+        .hasMessageContaining("31 s ahead");
 
     fixture.ageBlocks = 52;
     assertThat(verifier.verifyEpoch(fixture.sign(), EPOCH).ageBlocks()).isEqualTo(52);
