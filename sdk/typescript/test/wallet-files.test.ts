@@ -45,8 +45,8 @@ test('a store of version 1 opens with its evidence and its unresolved payment', 
 
 test('a store of a later version is refused', async () => {
   await assert.rejects(
-    openStoredWallet(released.document.replace('"version":1', '"version":3')),
-    /store\.version: expected 1 to 2, got 3/,
+    openStoredWallet(released.document.replace('"version":1', '"version":4')),
+    /store\.version: expected 1 to 3, got 4/,
   );
 });
 

@@ -1,16 +1,19 @@
 import { type Address, address, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
-import { checkField, type Codec } from '../encoding/codec.js';
+import { checkField, type Codec, encodeVersioned, list } from '../encoding/codec.js';
 import { hash, type Hex, publicKey } from '../encoding/primitives.js';
-import { InputError } from '../errors.js';
+import { InputError, requireEqual } from '../errors.js';
 import { AccountView, ClaimResult, DepositView, WithdrawalView } from '../protocol/api-types.js';
 import type { DebitEvidence } from '../protocol/channel-types.js';
-import { Claim, ExitView, type OrderClaim } from '../protocol/claims.js';
+import { Claim, ExitView, type OrderClaim, Proof } from '../protocol/claims.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import type { LedgerHead } from '../protocol/ledger-types.js';
 import { signDatedOrder } from '../protocol/signing.js';
 import { type CallOptions, sleep } from './deadline.js';
-import { hasErrorCode } from './http.js';
+import { BINARY_MEDIA_TYPE, hasErrorCode } from './http.js';
 import type { Network } from './network.js';
+
+/** This many claims of 64 receipts each fit in one request. */
+const MAX_PROOFS_PER_REQUEST = 4;
 
 /** Reads the ledger and submits claims. Only its heads are signed. */
 export class Ledger {
@@ -42,32 +45,45 @@ export class Ledger {
     return (await this.#findView(DepositView, path, options)) !== undefined;
   }
 
-  /** Resolves once the ledger has paid the withdrawal whose evidence is `debit`. */
-  async waitForWithdrawal(debit: DebitEvidence, options: CallOptions = {}): Promise<void> {
+  /** Returns whether the ledger has paid the withdrawal whose evidence is `debit`. */
+  async isWithdrawalPaid(debit: DebitEvidence, options: CallOptions = {}): Promise<boolean> {
     const { sender, recipient } = debit.transfer.terms;
     if (parseAddress(recipient).zone !== LEDGER_ZONE) {
       throw new InputError(`the recipient ${recipient} is not a ledger account`, 'debit');
     }
     const path = `/v1/withdrawals/${parseAddress(sender).zone}/${debit.linkSequence}`;
+    const isPaid = (await this.#findView(WithdrawalView, path, options))?.paid ?? false;
+    if (isPaid) this.network.paidWithdrawals.add(debit);
+    return isPaid;
+  }
+
+  /** Files the withdrawal of `debit`, as watchtowers also do, and resolves once the ledger has paid it. */
+  async waitForWithdrawal(debit: DebitEvidence, options: CallOptions = {}): Promise<void> {
+    await pollLedger(this.network, options, 'the withdrawal is not paid yet', async (pollOptions) => {
+      if (await this.isWithdrawalPaid(debit, pollOptions)) return true;
+      await this.#postProofs([{ type: 'withdrawal', debit }], pollOptions.signal);
+      return false;
+    });
+  }
+
+  /** Submits each of `proofs` until a block includes it or the ledger rejects it. Its queue is not durable. */
+  async submitProofs(proofs: readonly Proof[], options: CallOptions = {}): Promise<void> {
+    let undecided = [...proofs];
     await pollLedger(
       this.network,
       options,
-      'the withdrawal is not paid yet',
-      async (callOptions) => (await this.#findView(WithdrawalView, path, callOptions))?.paid,
+      'the proofs are not in a ledger block yet',
+      async ({ signal }) => {
+        const remaining: Proof[] = [];
+        while (undecided.length > 0)
+          remaining.push(...(await this.#postProofs(undecided.splice(0, MAX_PROOFS_PER_REQUEST), signal)));
+        undecided = remaining;
+        return undecided.length === 0;
+      },
     );
   }
 
-  /** Submits `claim` until a block includes it, since the ledger's queue is not durable. */
-  async submitClaim(claim: Claim, options: CallOptions = {}): Promise<void> {
-    await pollLedger(
-      this.network,
-      options,
-      `the ${claim.type} is not in a ledger block yet`,
-      async ({ signal }) => (await this.#postClaim(claim, signal)) === 'done',
-    );
-  }
-
-  /** Like `submitClaim`, with a signature of `key` that nobody can replay after a rejection. */
+  /** Submits an order until a block includes it, with a signature that nobody can replay after a rejection. */
   async submitOrder(
     key: SigningKey,
     orderId: Hex,
@@ -99,6 +115,18 @@ export class Ledger {
       signal,
     });
     return status;
+  }
+
+  /** Returns those of `proofs` that the ledger has neither included nor rejected. */
+  async #postProofs(proofs: readonly Proof[], signal: AbortSignal | undefined): Promise<Proof[]> {
+    const results = await this.network.ledger.fetchBinary(list(ClaimResult), {
+      path: '/v1/claims/batch',
+      headers: { 'content-type': BINARY_MEDIA_TYPE },
+      body: encodeVersioned(list(Proof), proofs),
+      signal,
+    });
+    requireEqual('the number of claim results', results.length, proofs.length);
+    return proofs.filter((_, index) => !['done', 'rejected'].includes(results[index]?.status ?? ''));
   }
 
   async #findView<T>(codec: Codec<T>, path: string, options: CallOptions): Promise<T | undefined> {

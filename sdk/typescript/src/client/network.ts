@@ -1,4 +1,5 @@
 import { InputError, ZoneSealedError } from '../errors.js';
+import type { DebitEvidence } from '../protocol/channel-types.js';
 import { type Genesis, LedgerHead } from '../protocol/ledger-types.js';
 import { Verifier } from '../protocol/verifier.js';
 import type { FetchLedgerHead } from '../protocol/zone-keys.js';
@@ -52,6 +53,8 @@ export class Network {
   readonly topology: TopologyFollower;
   readonly ledger: NodeGroup;
   readonly watchtowers: NodeGroup;
+  /** Tells a wallet of the payouts that its caller has waited for. */
+  readonly paidWithdrawals = new WeakSet<DebitEvidence>();
   readonly #headSources: NodeGroup;
   readonly #fetch: Fetch;
   readonly #zones: (ZoneNodes | undefined)[] = [];

@@ -183,9 +183,29 @@ export function enumeration<const N extends string>(names: readonly N[]): Codec<
   };
 }
 
-/** Variant bytes count from 1 in declaration order. `property` holds the member's name. */
-export function union<P extends string, M extends Fields>(property: P, members: M): Codec<Union<P, M>> {
-  const variants = Object.entries(members).map(([name, codec], index) => ({ name, codec, byte: index + 1 }));
+/** Converts each value to JSON only once, for a large document that is often written. */
+export function cacheJson<T extends object>(codec: Codec<T>): Codec<T> {
+  const cache = new WeakMap<T, Json>();
+  return {
+    ...codec,
+    toJson(value) {
+      if (!cache.has(value)) cache.set(value, codec.toJson(value));
+      return cache.get(value) as Json;
+    },
+  };
+}
+
+/** Without `bytes`, variant bytes count from 1 in declaration order. `property` holds the member's name. */
+export function union<P extends string, M extends Fields>(
+  property: P,
+  members: M,
+  bytes?: Record<keyof M, number>,
+): Codec<Union<P, M>> {
+  const variants = Object.entries(members).map(([name, codec], index) => ({
+    name,
+    codec,
+    byte: bytes?.[name] ?? index + 1,
+  }));
 
   function findVariant(value: unknown) {
     const name = checkObject(value)[property];
@@ -205,7 +225,9 @@ export function union<P extends string, M extends Fields>(property: P, members: 
     },
     read(reader) {
       const byte = reader.readByte();
-      const { name, codec } = variants[byte - 1] ?? rejectValue(`a variant of 1 to ${variants.length}`, byte);
+      const { name, codec } =
+        variants.find((variant) => variant.byte === byte) ??
+        rejectValue(`one of ${variants.length} variants`, byte);
       return addName(name, codec.read(reader)) as Union<P, M>;
     },
     toJson(value) {

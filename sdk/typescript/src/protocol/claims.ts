@@ -1,4 +1,4 @@
-// The claims that a wallet files on the ledger, and the ledger's view of an exit. They travel as JSON.
+// The claims that a wallet files on the ledger, and the ledger's view of an exit.
 import { address } from '../encoding/address.js';
 import { list, optional, struct, union, type ValueOf } from '../encoding/codec.js';
 import { hash, int128, signature, text, u64 } from '../encoding/primitives.js';
@@ -18,12 +18,28 @@ const OrderClaim = union('type', {
 });
 export type OrderClaim = ValueOf<typeof OrderClaim>;
 
-export const Claim = union('type', {
-  expiring: struct({ signedAt: u64, claim: OrderClaim }),
-  challenge: struct({ channel: address, credit: CreditEvidence }),
-  payments: struct({ debits: list(DebitEvidence), receipts: list(Receipt) }),
-});
+/** It travels as JSON. */
+export const Claim = union('type', { expiring: struct({ signedAt: u64, claim: OrderClaim }) });
 export type Claim = ValueOf<typeof Claim>;
+
+export const MAX_CLAIM_PAYMENT_COUNT = 64;
+
+/** A claim that needs no signature. It travels in binary, since 64 receipts in JSON exceed a ledger's limit. */
+export const Proof = union(
+  'type',
+  {
+    withdrawal: struct({ debit: DebitEvidence }),
+    challenge: struct({
+      channel: address,
+      state: optional(StateEvidence),
+      credit: optional(CreditEvidence),
+      unopened: optional(DebitEvidence),
+    }),
+    payments: struct({ debits: list(DebitEvidence), receipts: list(Receipt) }),
+  },
+  { withdrawal: 3, challenge: 5, payments: 15 },
+);
+export type Proof = ValueOf<typeof Proof>;
 
 export const ExitView = struct({
   channel: address,

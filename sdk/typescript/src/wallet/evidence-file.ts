@@ -4,22 +4,28 @@ import { address } from '../encoding/address.js';
 import { list, optional, parseJson, struct } from '../encoding/codec.js';
 import { hash, u32 } from '../encoding/primitives.js';
 import { InputError, prefixField } from '../errors.js';
-import { ChannelEvidence, CreditRecord } from '../protocol/channel-types.js';
+import { ChannelEvidence, CreditRecord, StateRecord } from '../protocol/channel-types.js';
 import type { Verifier } from '../protocol/verifier.js';
 import type { WalletState } from './wallet-state.js';
 
-const VERSION = 1;
+/** Version 1 has no `debits`. */
+const VERSION = 2;
 const EvidenceFile = struct({
   version: u32,
   networkId: hash,
   address,
   evidence: ChannelEvidence,
   credits: optional(list(CreditRecord)),
+  debits: optional(list(StateRecord)),
 });
 
-export function formatEvidenceFile({ networkId, address, evidence, earlierCredits }: WalletState): string {
+/** Only a file with debits has version 2, so that no earlier release can ignore them. */
+export function formatEvidenceFile(state: WalletState): string {
+  const { networkId, address, evidence } = state;
+  const file = { version: 1, networkId, address, evidence, credits: state.listEarlierCredits() };
+  const debits = state.listPendingRecords();
   return JSON.stringify(
-    EvidenceFile.toJson({ version: VERSION, networkId, address, evidence, credits: earlierCredits }),
+    EvidenceFile.toJson(debits.length > 0 ? { ...file, version: VERSION, debits } : file),
     null,
     2,
   );
@@ -28,7 +34,8 @@ export function formatEvidenceFile({ networkId, address, evidence, earlierCredit
 export function parseEvidenceFile(content: string) {
   try {
     const file = parseJson(EvidenceFile, content);
-    if (file.version !== VERSION) throw new InputError(`expected ${VERSION}, got ${file.version}`, 'version');
+    if (file.version < 1 || file.version > VERSION)
+      throw new InputError(`expected 1 to ${VERSION}, got ${file.version}`, 'version');
     return file;
   } catch (error) {
     throw prefixField(error, 'evidence');
@@ -47,10 +54,13 @@ export async function importEvidenceFile(
       throw new InputError(`expected ${state[name]}, got ${file[name]}`, `evidence.${name}`);
   }
   const parts = await Promise.all(
-    [...(file.credits ?? []).map((credit) => ({ credit })), file.evidence].map((evidence) =>
-      verifyEvidence(verifier, state.address, evidence),
-    ),
+    [
+      ...(file.credits ?? []).map((credit) => ({ credit })),
+      ...(file.debits ?? []).map((record) => ({ state: record })),
+      file.evidence,
+    ].map((evidence) => verifyEvidence(verifier, state.address, evidence)),
   );
+  state.addPendingRecords(file.debits ?? []);
   await state.acceptEntries(
     parts.flatMap(({ debits }) => debits),
     parts.flatMap(({ credits }) => credits),

@@ -6,14 +6,13 @@ import { Ledger, pollLedger } from '../client/ledger.js';
 import type { Network } from '../client/network.js';
 import { parseAddress } from '../encoding/address.js';
 import { NereidError } from '../errors.js';
-import { type Claim, ExitOrder, type ExitView } from '../protocol/claims.js';
+import { ExitOrder, type ExitView, MAX_CLAIM_PAYMENT_COUNT, type Proof } from '../protocol/claims.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { hashMessage, Tag } from '../protocol/messages.js';
+import { type CreditSource, fetchMissingCredits } from './credit-fetcher.js';
 import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
-import { splitAtBooks } from './recent-credits.js';
 import type { WalletState } from './wallet-state.js';
-
-const MAX_CLAIM_ITEM_COUNT = 64;
+import { checkUnpaidWithdrawals } from './withdrawals.js';
 
 export interface ExitParts {
   readonly network: Network;
@@ -31,24 +30,46 @@ export class ChannelExit {
     this.#ledger = new Ledger(parts.network);
   }
 
-  /** Stores the newest evidence that the zone or any watchtower still serves. */
-  async refreshEvidence(options: CallOptions): Promise<void> {
+  /** Stores all that an exit from a lost zone needs, as far as any server still serves it. */
+  refreshEvidence(options: CallOptions): Promise<void> {
+    const { network, state } = this.parts;
+    return network.runCall(options, async (signal) => {
+      const source = await this.#refreshLatestEvidence({ ...options, signal });
+      await Promise.all([
+        source && fetchMissingCredits(network, state, source, signal),
+        checkUnpaidWithdrawals(network, state, signal),
+      ]);
+    });
+  }
+
+  /** Stores the newest evidence that the zone or any watchtower still serves, and returns who served it. */
+  #refreshLatestEvidence(options: CallOptions): Promise<CreditSource | undefined> {
     const { network, channel, state, keyChannels } = this.parts;
+    const { zone } = parseAddress(state.address);
     const timeoutMillis = Math.min(
       WATCHTOWER_TIMEOUT_MILLIS,
       (options.timeoutMillis ?? network.timeoutMillis) / 2,
     );
-    await network.runCall({ ...options, timeoutMillis }, async (signal) => {
-      const watchtowers = keyChannels.listStaleChannels(parseAddress(state.address).zone, state);
+    return network.runCall({ ...options, timeoutMillis }, async (signal) => {
+      const nodes = network.getZone(zone);
+      const watchtowers = keyChannels.listStaleChannels(zone, state);
       const fromWatchtowers = Promise.allSettled(watchtowers.map((source) => source.getEvidence({ signal })));
-      // The zone's answer is the newest. No failure of a server may prevent an exit.
-      await channel.getEvidence({ signal }).catch(() => fromWatchtowers);
+      try {
+        // The zone's answer is the newest.
+        await channel.getEvidence({ signal });
+        return { channel, nodes: nodes.replicas };
+      } catch {
+        // No failure of a server may prevent an exit.
+        const watchtower =
+          watchtowers[(await fromWatchtowers).findIndex(({ status }) => status === 'fulfilled')];
+        return watchtower && { channel: watchtower, nodes: nodes.watchtowers };
+      }
     });
   }
 
   async fileExit(options: CallOptions): Promise<ExitView> {
     const { network, state, key } = this.parts;
-    await this.refreshEvidence(options);
+    await this.#refreshLatestEvidence(options);
     const order = { networkId: state.networkId, channel: state.address };
     const { evidence } = state;
     const submitExit = () =>
@@ -66,7 +87,8 @@ export class ChannelExit {
       );
     await submitExit().catch(async (error: unknown) => {
       if (!hasErrorCode(error, 'claim_rejected')) throw error;
-      // An exit needs a balance, which the ledger may know only from these claims.
+      // An exit needs a balance, which the ledger may know only from these claims. Without a balance,
+      // the payees and the withdrawals still need them.
       await this.#fileSupportingClaims(options);
       await submitExit();
     });
@@ -79,8 +101,8 @@ export class ChannelExit {
 
   async findExit(options: CallOptions): Promise<ExitView | undefined> {
     const exit = await this.#ledger.findExit(this.parts.state.address, options);
-    // The exit is on the ledger, so a store that cannot record it must not hide it.
-    if (exit) await this.parts.state.acceptExit().catch(() => undefined);
+    // The ledger's queue is not durable. A store that cannot record an exit must not hide it.
+    if (exit && exit.phase !== 'queued') await this.parts.state.acceptExit().catch(() => undefined);
     return exit;
   }
 
@@ -92,25 +114,25 @@ export class ChannelExit {
     });
   }
 
-  /** Files the payments that a lost zone's books may lack. The ledger rejects them while the zone is live. */
+  /** Files the payments and withdrawals that a lost zone's books may lack. */
   async #fileSupportingClaims(options: CallOptions): Promise<void> {
-    const { state } = this.parts;
-    const { zones } = (await this.#ledger.getHead(options)).summary;
-    const booksHeight = zones[parseAddress(state.address).zone]?.booksHeight ?? 0n;
-    const { covered, later } = splitAtBooks(state.listCredits(), booksHeight);
+    const { network, state } = this.parts;
+    await this.#ledger.getHead(options);
+    const { covered, later } = state.getCredits().splitAtBooks();
     const receipts = later.flatMap((record) => buildReceipt(record) ?? []);
-    const debits = state.listPendingRecords().map((record) => record.state.debit);
-    const claims: Claim[] = receipts.length > 0 ? [{ type: 'payments', debits: [], receipts }] : [];
+    const listDebits = (expectedStatus: string) =>
+      state
+        .listUnsettledRecords()
+        .flatMap((record) => (record.status === expectedStatus ? record.state.debit : []));
+    const debits = listDebits('pending');
+    const proofs = listDebits('withdrawal').map((debit): Proof => ({ type: 'withdrawal', debit }));
     if (covered && later.length > 0)
-      claims.push({ type: 'challenge', channel: state.address, credit: covered.credit });
+      proofs.push({ type: 'challenge', channel: state.address, credit: covered.credit });
     while (debits.length > 0)
-      claims.push({ type: 'payments', debits: debits.splice(0, MAX_CLAIM_ITEM_COUNT), receipts: [] });
-    await Promise.all(
-      claims.map((claim) =>
-        this.#ledger.submitClaim(claim, options).catch((error: unknown) => {
-          if (!hasErrorCode(error, 'claim_rejected')) throw error;
-        }),
-      ),
-    );
+      proofs.push({ type: 'payments', debits: debits.splice(0, MAX_CLAIM_PAYMENT_COUNT), receipts: [] });
+    while (receipts.length > 0)
+      proofs.push({ type: 'payments', debits: [], receipts: receipts.splice(0, MAX_CLAIM_PAYMENT_COUNT) });
+    await this.#ledger.submitProofs(proofs, options);
+    await checkUnpaidWithdrawals(network, state, options.signal);
   }
 }

@@ -1,7 +1,8 @@
 import type { ChannelObserver } from '../client/channel.js';
 import type { Credit, Debit } from '../client/entries.js';
+import type { Network } from '../client/network.js';
 import { type Address, address, parseAddress } from '../encoding/address.js';
-import { list, optional, parseJson, struct } from '../encoding/codec.js';
+import { cacheJson, list, optional, parseJson, struct } from '../encoding/codec.js';
 import { bool, hash, type Hex, u32, u64 } from '../encoding/primitives.js';
 import { InputError, prefixField, StoreError } from '../errors.js';
 import {
@@ -14,19 +15,25 @@ import {
 import { LedgerHead } from '../protocol/ledger-types.js';
 import { Attempt, Attempts } from './attempts.js';
 import type { UnresolvedPayment } from './payment.js';
-import { retainCredits } from './recent-credits.js';
+import { RecentCredits } from './recent-credits.js';
 import { canonicalizeReference, formatPaymentKey } from './references.js';
 import type { WalletStore } from './store.js';
 
-const VERSION = 2;
+const VERSION = 3;
 const MAX_INVOICE_COUNT = 256;
+/** With more stored credits, newer ledger heads are read to discard the covered ones. */
+const PRUNING_CREDIT_COUNT = 64;
+/** A zone files its books this often. */
+const BOOKS_INTERVAL_BLOCKS = 5;
+const HEAD_TIMEOUT_MILLIS = 10_000;
 const Identity = struct({ version: u32, networkId: hash, address });
 /** Version 1 has none of the optional fields. */
 const Content = struct({
   evidence: ChannelEvidence,
   unresolved: list(Submission),
-  pending: optional(list(StateRecord)),
-  credits: optional(list(CreditRecord)),
+  pending: optional(list(cacheJson(StateRecord))),
+  credits: optional(list(cacheJson(CreditRecord))),
+  booksHeight: optional(u64),
   hasExit: optional(bool),
   keysHead: optional(LedgerHead),
   earlierZones: optional(list(u32)),
@@ -35,6 +42,7 @@ const Content = struct({
 
 export const getSequence = (record: StateRecord | undefined): bigint =>
   record?.state.debit.transfer.terms.sequence ?? 0n;
+const isUnsettled = ({ status }: StateRecord): boolean => status === 'pending' || status === 'withdrawal';
 const countKeys = (head: LedgerHead | undefined): number =>
   head?.summary.zones.reduce((count, { keys }) => count + keys.length, 0) ?? 0;
 
@@ -43,14 +51,13 @@ export class WalletState implements ChannelObserver {
   /** The newest verified head of each chain. */
   evidence: ChannelEvidence = {};
   readonly attempts = new Attempts();
-  /** The credits before the newest one that an exit may need, in order. */
-  earlierCredits: readonly CreditRecord[] = [];
   hasExit = false;
   /** A ledger head with the zones' replaced keys, which saves a cold start from fetching one. */
   keysHead: LedgerHead | undefined;
   /** The other zones in which the key has a channel, or undefined until they have been searched. */
   earlierZones: readonly number[] | undefined;
-  /** This wallet's debits whose arrival is not confirmed, by sequence. */
+  readonly #credits = new RecentCredits();
+  /** The pending payments and unpaid withdrawals, by sequence. An exit subtracts them, and must file them. */
   readonly #pending = new Map<bigint, StateRecord>();
   /** The expiries of the newest invoices, by reference, oldest first. */
   readonly #invoiceExpiries = new Map<string, bigint>();
@@ -58,13 +65,14 @@ export class WalletState implements ChannelObserver {
   #lastWrite: Promise<unknown> = Promise.resolve();
   #nextWrite: Promise<void> | undefined;
   #isClosed = false;
+  #nextHeadReadAt = -Infinity;
+  readonly #headReads = new AbortController();
 
   constructor(
     private readonly store: WalletStore,
     readonly networkId: Hex,
     readonly address: Address,
-    private readonly getKnownHead: () => LedgerHead | undefined,
-    private readonly genesisKeyCount: number,
+    private readonly network: Network,
   ) {}
 
   get sequence(): bigint {
@@ -98,6 +106,7 @@ export class WalletState implements ChannelObserver {
       await this.save();
     } finally {
       this.#isClosed = true;
+      this.#headReads.abort();
       await this.#lastWrite;
       await this.store.close?.();
     }
@@ -106,21 +115,40 @@ export class WalletState implements ChannelObserver {
   acceptEntries(debits: readonly Debit[], credits: readonly Credit[]): Promise<void> {
     for (const { record } of debits) this.acceptRecord(record);
     if (credits.length > 0) {
-      const records = [...this.listCredits(), ...credits.map(({ record }) => record)];
-      const account = this.getKnownHead()?.summary.zones[parseAddress(this.address).zone];
-      const retained = retainCredits(records, account?.booksHeight ?? 0n);
-      this.evidence = { ...this.evidence, credit: retained.pop() };
-      this.earlierCredits = retained;
+      this.getCredits().addRecords(credits.map(({ record }) => record));
+      this.evidence = { ...this.evidence, credit: this.#credits.records.at(-1) };
     }
     return this.save();
   }
 
-  listCredits(): CreditRecord[] {
-    return this.evidence.credit ? [...this.earlierCredits, this.evidence.credit] : [];
+  /** Takes the verified, unsettled debits of an evidence file. The caller saves. */
+  addPendingRecords(records: readonly StateRecord[]): void {
+    for (const record of records) if (isUnsettled(record)) this.#pending.set(getSequence(record), record);
+  }
+
+  /** Returns the credits that an exit needs, by the newest known ledger head. */
+  getCredits(): RecentCredits {
+    const account = this.network.getKnownHead()?.summary.zones[parseAddress(this.address).zone];
+    this.#credits.raiseBooksHeight(account?.booksHeight ?? 0n);
+    return this.#credits;
+  }
+
+  /** Returns the stored credits before the newest one. */
+  listEarlierCredits(): CreditRecord[] {
+    return this.#credits.records.slice(0, -1);
   }
 
   listPendingRecords(): StateRecord[] {
+    for (const [sequence, { state }] of this.#pending)
+      if (this.network.paidWithdrawals.has(state.debit)) this.#pending.delete(sequence);
     return [...this.#pending.values()];
+  }
+
+  /** Also returns the latest state if it is unsettled, which another device may have signed. */
+  listUnsettledRecords(): StateRecord[] {
+    const records = this.listPendingRecords();
+    const { state } = this.evidence;
+    return state && isUnsettled(state) && !this.#pending.has(this.sequence) ? [...records, state] : records;
   }
 
   acceptExit(): Promise<void> {
@@ -137,8 +165,9 @@ export class WalletState implements ChannelObserver {
   acceptRecord(record: StateRecord): void {
     const sequence = getSequence(record);
     const key = formatPaymentKey(record.state.debit.transfer.terms);
-    if (record.status !== 'pending') this.#pending.delete(sequence);
-    else if (this.attempts.listSent(key).some((attempt) => attempt.isTransferOf(record)))
+    const isOwn = this.attempts.listSent(key).some((attempt) => attempt.isTransferOf(record));
+    if (!isUnsettled(record)) this.#pending.delete(sequence);
+    else if (isOwn || (record.status === 'withdrawal' && sequence > this.sequence))
       this.#pending.set(sequence, record);
     this.attempts.acceptRecord(record);
     const isNewer = sequence === this.sequence ? record.status !== 'pending' : sequence > this.sequence;
@@ -160,7 +189,7 @@ export class WalletState implements ChannelObserver {
     ) => payments.set(formatPaymentKey({ recipient, reference }), { recipient, amount, reference, status });
     for (const { state, submission } of this.attempts.list())
       if (state === 'sent') addPayment('unknown', submission.transfer);
-    for (const { state } of this.#pending.values()) addPayment('pending', state.debit.transfer);
+    for (const { state } of this.listPendingRecords()) addPayment('pending', state.debit.transfer);
     return [...payments.values()];
   }
 
@@ -179,8 +208,10 @@ export class WalletState implements ChannelObserver {
   }
 
   async #writeDocument(): Promise<void> {
-    const head = this.getKnownHead();
-    if (countKeys(head) > Math.max(this.genesisKeyCount, countKeys(this.keysHead))) this.keysHead = head;
+    const head = this.network.getKnownHead();
+    if (countKeys(head) > Math.max(this.network.genesis.zones.length, countKeys(this.keysHead)))
+      this.keysHead = head;
+    if (!this.#isClosed && this.#credits.records.length > PRUNING_CREDIT_COUNT) this.#pruneCredits();
     const document = this.#formatDocument();
     if (document === this.#savedDocument) return;
     if (this.#isClosed) throw new StoreError('the wallet is closed');
@@ -195,13 +226,25 @@ export class WalletState implements ChannelObserver {
     this.#savedDocument = document;
   }
 
+  /** Discards by the known head, and reads a newer one in the background for a later write. */
+  #pruneCredits(): void {
+    if (this.getCredits().records.length <= PRUNING_CREDIT_COUNT) return;
+    if (performance.now() < this.#nextHeadReadAt) return;
+    const { network } = this;
+    this.#nextHeadReadAt = performance.now() + BOOKS_INTERVAL_BLOCKS * network.genesis.blockIntervalMillis;
+    const options = { signal: this.#headReads.signal, timeoutMillis: HEAD_TIMEOUT_MILLIS };
+    network.fetchHead(options).catch(() => undefined);
+  }
+
   #formatDocument(): string {
     const identity = Identity.toJson({ version: VERSION, networkId: this.networkId, address: this.address });
     const content = Content.toJson({
       evidence: this.evidence,
       unresolved: this.attempts.list().map(({ submission }) => submission),
       pending: this.listPendingRecords(),
-      credits: this.earlierCredits,
+      credits: this.listEarlierCredits(),
+      // It only marks the first credit as covered, so a later height would cause needless writes.
+      booksHeight: this.#credits.splitAtBooks().covered?.credit.inclusion.block.header.height,
       hasExit: this.hasExit,
       keysHead: this.keysHead,
       earlierZones: this.earlierZones,
@@ -220,12 +263,17 @@ export class WalletState implements ChannelObserver {
     }
     const content = parseJson(Content, document);
     this.evidence = content.evidence;
-    this.earlierCredits = content.credits ?? [];
+    this.#credits.raiseBooksHeight(content.booksHeight ?? 0n);
+    if (content.evidence.credit)
+      this.#credits.addRecords([...(content.credits ?? []), content.evidence.credit]);
     this.hasExit = content.hasExit ?? false;
     this.keysHead = content.keysHead;
     this.earlierZones = content.earlierZones;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
-    for (const record of content.pending ?? []) this.#pending.set(getSequence(record), record);
+    this.addPendingRecords(content.pending ?? []);
+    // Earlier versions kept a withdrawal only while it was the latest state.
+    if (identity.version < 3 && content.evidence.state?.status === 'withdrawal')
+      this.addPendingRecords([content.evidence.state]);
     for (const { reference, expiresAt } of content.invoices ?? []) this.addInvoice(reference, expiresAt);
   }
 }

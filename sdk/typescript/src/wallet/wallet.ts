@@ -17,6 +17,7 @@ import {
   signDelegation,
   signRevocation,
 } from '../protocol/signing.js';
+import { fetchMissingCredits } from './credit-fetcher.js';
 import { depositOnce, type DepositParams, type DepositResult } from './deposit.js';
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
 import { ChannelExit } from './exit.js';
@@ -35,6 +36,7 @@ import {
 } from './references.js';
 import type { WalletStore } from './store.js';
 import { WalletState } from './wallet-state.js';
+import { checkUnpaidWithdrawals } from './withdrawals.js';
 
 const HOUR_MILLIS = 3_600_000;
 /** What `refund:ID:` leaves of a reference's 128 bytes. */
@@ -111,8 +113,7 @@ export class Wallet extends Channel {
         store,
         network.verifier.networkId,
         formatAddress(zone, key.publicKey),
-        () => network.getKnownHead(),
-        network.genesis.zones.length,
+        network,
       );
       await state.load();
       if (state.keysHead) await network.answerVerifier.verifyLedgerHead(state.keysHead);
@@ -151,6 +152,8 @@ export class Wallet extends Channel {
 
   /** Moves money to `ledgerAccount`. On success the status is `withdrawal`. */
   withdraw(params: WithdrawalParams, options: CallOptions = {}): Promise<PaymentResult> {
+    // Keeps the store small if the caller never waits for a payout.
+    void checkUnpaidWithdrawals(this.network, this.#state, options.signal);
     return this.pay({ ...params, recipient: this.ledgerAccount }, options);
   }
 
@@ -186,6 +189,8 @@ export class Wallet extends Channel {
     };
     const key = formatPaymentKey(payment);
     const stored = await this.#lookup.findFinalPayment(key);
+    if (stored?.status === 'withdrawal')
+      await checkUnpaidWithdrawals(this.network, this.#state, options.signal);
     if (stored) return stored;
     const wasPaying = this.#queue.isPaying(key);
     const status = await this.network.runCall(options, (signal) => this.#lookup.getPayment(payment, signal));
@@ -201,7 +206,15 @@ export class Wallet extends Channel {
 
   override async getBalance(options: CallOptions = {}): Promise<bigint> {
     try {
-      return await super.getBalance(options);
+      return await this.network.runCall(options, async (signal) => {
+        const balance = await super.getBalance({ ...options, signal });
+        const source = { channel: this, nodes: this.network.getZone(this.zone).replicas };
+        await Promise.all([
+          fetchMissingCredits(this.network, this.#state, source, signal),
+          checkUnpaidWithdrawals(this.network, this.#state, signal),
+        ]);
+        return balance;
+      });
     } catch (error) {
       // Keeps the stored balance right, since a sealed zone reports no exit.
       if (error instanceof ZoneSealedError) await this.#exit.findExit(options).catch(() => undefined);

@@ -17,6 +17,7 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
@@ -28,6 +29,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A wallet with blocking calls. Thread-safe: payments from several threads are pipelined. Amounts
@@ -244,8 +247,19 @@ public final class Wallet implements AutoCloseable {
     connection.await(() -> core.importEvidence(backup, timeout));
   }
 
+  /** An invalid file in {@code received/} is skipped with a warning, and stops no exit. */
   public ExitResult exit() {
-    importReceivedCredits();
+    Logger log = LoggerFactory.getLogger(Wallet.class);
+    List<CreditRecord> credits =
+        receivedCredits
+            .listBackups((file, failure) -> log.warn("Skipped {}: {}", file, failure.getMessage()))
+            .stream()
+            .flatMap(backup -> backup.listAllCredits().stream())
+            .toList();
+    int invalidCount = connection.await(() -> core.importValidCredits(credits, timeout));
+    if (invalidCount > 0) {
+      log.warn("Skipped {} received credits that the zone's keys do not confirm", invalidCount);
+    }
     return connection.await(() -> core.exit(timeout));
   }
 

@@ -108,6 +108,18 @@ public final class NetworkClient {
             });
   }
 
+  /** Returns the ledger head that the servers of {@code zone} know, which may be an older one. */
+  public CompletableFuture<LedgerHead> fetchHeadFromZone(int zone, Duration timeout) {
+    return getZone(zone)
+        .getServers()
+        .getJson("/v1/ledger/head", Map.of(), LedgerHead.class, timeout)
+        .thenApply(
+            head -> {
+              verifier.acceptHead(head);
+              return head;
+            });
+  }
+
   public Hash getNetworkId() {
     return networkId;
   }

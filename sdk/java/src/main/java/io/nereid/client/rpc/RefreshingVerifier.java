@@ -116,6 +116,28 @@ public final class RefreshingVerifier {
             });
   }
 
+  /** Like {@link #verifyAll}, but returns the items that pass instead of failing for the others. */
+  public <T> CompletableFuture<List<T>> selectValid(
+      int zone, List<T> items, BiConsumer<EvidenceVerifier, T> check, Deadline deadline) {
+    return verifyAll(zone, items, check, deadline)
+        .thenApply(unused -> items)
+        .exceptionallyCompose(
+            failure -> {
+              if (Futures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              EvidenceVerifier current = verifier;
+              CompletableFuture<List<T>> valid = new CompletableFuture<>();
+              loop.compute(
+                  () ->
+                      items.stream()
+                          .filter(item -> findFailure(current, List.of(item), check).isEmpty())
+                          .toList(),
+                  valid::complete);
+              return valid;
+            });
+  }
+
   /**
    * Like {@link #verifyAll}, for what a server has just sent. While a zone's key is being replaced,
    * only a later ledger head can confirm that, so it waits, and fails with {@code UNAVAILABLE}.

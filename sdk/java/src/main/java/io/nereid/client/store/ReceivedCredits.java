@@ -3,10 +3,12 @@ package io.nereid.client.store;
 import io.nereid.client.Connection;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.wallet.EvidenceBackup;
+import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Backports;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.config.JsonFiles;
@@ -24,8 +26,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The credits of one channel that readers have reported. Readers run beside the process that has
@@ -41,7 +45,28 @@ public final class ReceivedCredits {
   /** A deletion can take a millisecond, and new books cover hundreds of files at once. */
   private static final int MAX_DELETIONS_PER_SAVE = 8;
 
-  private static final Codec<EvidenceBackup> CODEC = Codec.of(EvidenceBackup.class).withVersion(1);
+  /** The layout of version 1 of {@link EvidenceBackup}. */
+  record CreditFile(
+      int version,
+      Hash networkId,
+      Address address,
+      ChannelEvidence evidence,
+      @Nullable List<CreditRecord> credits) {
+    static CreditFile fromBackup(EvidenceBackup backup) {
+      return new CreditFile(
+          backup.version(),
+          backup.networkId(),
+          backup.address(),
+          backup.evidence(),
+          backup.credits());
+    }
+
+    EvidenceBackup toBackup() {
+      return new EvidenceBackup(version, networkId, address, evidence, credits, null);
+    }
+  }
+
+  private static final Codec<CreditFile> CODEC = Codec.of(CreditFile.class).withVersion(1);
 
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -91,8 +116,9 @@ public final class ReceivedCredits {
                   last.getCreditSequence(),
                   needed.size())),
           CODEC.encode(
-              EvidenceBackup.create(
-                  connection.getNetwork().getNetworkId(), channel, null, needed)));
+              CreditFile.fromBackup(
+                  EvidenceBackup.create(
+                      connection.getNetwork().getNetworkId(), channel, null, needed))));
       latestSequence = Math.max(latestSequence, last.getCreditSequence());
       newFileCount++;
     }
@@ -100,6 +126,14 @@ public final class ReceivedCredits {
 
   /** Returns the saved evidence, oldest first. The caller verifies it. */
   public List<EvidenceBackup> listBackups() {
+    return listBackups(
+        (file, failure) -> {
+          throw failure;
+        });
+  }
+
+  /** Like {@link #listBackups()}, but passes each file that it cannot read to {@code onFailure}. */
+  public List<EvidenceBackup> listBackups(BiConsumer<Path, RuntimeException> onFailure) {
     Stream<Path> version1Files =
         IntStream.iterate(0, index -> index + 1)
             .mapToObj(index -> root.resolve(channel + "-" + index))
@@ -110,13 +144,15 @@ public final class ReceivedCredits {
       try {
         backups.add(
             file.startsWith(directory)
-                ? CODEC.decode(readBytes(file))
+                ? CODEC.decode(readBytes(file)).toBackup()
                 : JsonFiles.read(file, EvidenceBackup.class));
       } catch (UncheckedIOException e) {
         // Another process deletes a file only if a later one replaces it.
         if (!(e.getCause() instanceof NoSuchFileException)) {
-          throw e;
+          onFailure.accept(file, e);
         }
+      } catch (RuntimeException e) {
+        onFailure.accept(file, e);
       }
     }
     return backups;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredCredits {
   private static final TrieKey LATEST = TrieKey.ofName("credit");
   private static final TrieKey COUNT = TrieKey.ofName("credit-count");
+  private static final TrieKey RETENTION = TrieKey.ofName("credit-retention");
 
   /** The credits in the order of their arrival here. */
   private static final int ARRIVAL_TABLE = 3;
@@ -22,12 +23,23 @@ public final class StoredCredits {
   /** For each credit sequence, its index in {@link #ARRIVAL_TABLE}. */
   private static final int SEQUENCE_TABLE = 4;
 
+  /**
+   * What an exit may still need. Books only rise, so compaction drops everything earlier.
+   *
+   * @param firstIndex in {@link #ARRIVAL_TABLE}
+   */
+  record Retention(long firstSequence, long firstIndex) {}
+
   private final KeyValueLog log;
+  private Retention retention;
+  private long completeSequence;
   private @Nullable CreditRecord latest;
   private long count;
 
   StoredCredits(KeyValueLog log) {
     this.log = log;
+    this.retention =
+        Objects.requireNonNullElse(log.get(RETENTION, Retention.class), new Retention(1, 0));
     this.latest = log.get(LATEST, CreditRecord.class);
     this.count = Objects.requireNonNullElse(log.get(COUNT, Long.class), 0L);
     if (latest != null && count == 0) {
@@ -53,9 +65,49 @@ public final class StoredCredits {
     return latest;
   }
 
+  /** Returns whether {@code credit} is stored, or precedes all that an exit needs. */
   public boolean contains(CreditRecord credit) {
-    return log.get(TrieKey.ofSequence(SEQUENCE_TABLE, credit.getCreditSequence()), Long.class)
-        != null;
+    long sequence = credit.getCreditSequence();
+    return sequence < retention.firstSequence || findIndex(sequence) != null;
+  }
+
+  public long getFirstSequence() {
+    return retention.firstSequence;
+  }
+
+  /** Returns the sequence up to which no credit that an exit may need is missing. */
+  public long findCompleteSequence() {
+    completeSequence = Math.max(completeSequence, retention.firstSequence - 1);
+    while (findIndex(completeSequence + 1) != null) {
+      completeSequence++;
+    }
+    return completeSequence;
+  }
+
+  /** Returns the last missing credit up to {@code maxSequence} that an exit may need, or 0. */
+  public long findLastMissingSequence(long maxSequence) {
+    for (long sequence = maxSequence; sequence > findCompleteSequence(); sequence--) {
+      if (findIndex(sequence) == null) {
+        return sequence;
+      }
+    }
+    return 0;
+  }
+
+  /** Discards the credits before the newest one at or below {@code booksHeight}. */
+  public void discardCovered(long booksHeight) {
+    List<CreditRecord> needed = listForExit(booksHeight);
+    if (!needed.isEmpty()
+        && getHeight(needed.get(0)) <= booksHeight
+        && needed.get(0).getCreditSequence() > retention.firstSequence) {
+      long firstIndex =
+          needed.stream()
+              .mapToLong(credit -> Objects.requireNonNull(findIndex(credit.getCreditSequence())))
+              .min()
+              .orElseThrow();
+      retention = new Retention(needed.get(0).getCreditSequence(), firstIndex);
+      log.put(RETENTION, Retention.class, retention);
+    }
   }
 
   /** Keeps the verified {@code credit}. */
@@ -75,7 +127,7 @@ public final class StoredCredits {
   /** Returns {@link #selectForExit} of all the stored credits. */
   public List<CreditRecord> listForExit(long booksHeight) {
     NavigableMap<Long, CreditRecord> selected = new TreeMap<>();
-    for (long index = 0; index < count; index++) {
+    for (long index = retention.firstIndex; index < count; index++) {
       CreditRecord credit =
           Objects.requireNonNull(
               log.get(TrieKey.ofSequence(ARRIVAL_TABLE, index), CreditRecord.class));
@@ -84,6 +136,16 @@ public final class StoredCredits {
         selected.headMap(credit.getCreditSequence()).clear();
       }
     }
-    return selectForExit(List.copyOf(selected.values()), booksHeight);
+    return selectForExit(
+        List.copyOf(selected.tailMap(retention.firstSequence).values()), booksHeight);
+  }
+
+  boolean isObsolete(TrieKey key) {
+    return key.isSequenceAtMost(ARRIVAL_TABLE, retention.firstIndex - 1)
+        || key.isSequenceAtMost(SEQUENCE_TABLE, retention.firstSequence - 1);
+  }
+
+  private @Nullable Long findIndex(long sequence) {
+    return log.get(TrieKey.ofSequence(SEQUENCE_TABLE, sequence), Long.class);
   }
 }

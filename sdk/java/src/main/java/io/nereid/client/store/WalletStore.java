@@ -68,7 +68,7 @@ public final class WalletStore implements AutoCloseable {
 
   record Identity(Hash networkId, Address address) {}
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final TrieKey VERSION_KEY = TrieKey.ofName("version");
   private static final TrieKey IDENTITY = TrieKey.ofName("identity");
   private static final TrieKey HEAD = TrieKey.ofName("head");
@@ -84,6 +84,7 @@ public final class WalletStore implements AutoCloseable {
   private final Hash initialStateHash;
   private final PaymentIndex index;
   private final OrphanedTransfers orphans;
+  private final UnpaidWithdrawals withdrawals;
   private final StoredCredits credits;
   private final StoredKeys keys;
   private final Set<Long> pendingSequences = new TreeSet<>();
@@ -105,9 +106,7 @@ public final class WalletStore implements AutoCloseable {
     Hash networkId = network.getNetworkId();
     this.loop = network.getLoop();
     this.log = new KeyValueLog(loop, directory, segmentBytes);
-    this.compactor =
-        new Compactor(
-            loop, log, key -> key.isSequenceAtMost(SIGNED_TABLE, confirmedSequence), this::commit);
+    this.compactor = new Compactor(loop, log, this::isObsolete, this::commit);
     this.address = address;
     this.initialStateHash = Transfer.computeInitialStateHash(networkId, address);
     int version = Objects.requireNonNullElse(log.get(VERSION_KEY, Integer.class), 1);
@@ -127,7 +126,8 @@ public final class WalletStore implements AutoCloseable {
     }
     this.index = new PaymentIndex(log, this::getState, !otherChannels.isEmpty());
     this.orphans = new OrphanedTransfers(log);
-    committedPosition = version == VERSION ? log.get(HEAD, Position.class) : null;
+    this.withdrawals = new UnpaidWithdrawals(log, this::getState);
+    committedPosition = version >= 2 ? log.get(HEAD, Position.class) : null;
     Position position = committedPosition == null ? migrateFromVersion1() : committedPosition;
     confirmedSequence = position.confirmedSequence;
     signedSequence = position.signedSequence;
@@ -136,6 +136,9 @@ public final class WalletStore implements AutoCloseable {
     gapEnd = position.gapEnd;
     confirmedState = confirmedSequence == 0 ? null : getState(confirmedSequence).state();
     this.credits = new StoredCredits(log);
+    if (version < VERSION) {
+      migrateFromVersion2();
+    }
     List<Submission> inFlight = new ArrayList<>();
     for (long sequence = confirmedSequence + 1; sequence <= signedSequence; sequence++) {
       inFlight.add(
@@ -153,6 +156,10 @@ public final class WalletStore implements AutoCloseable {
 
   public OrphanedTransfers getOrphans() {
     return orphans;
+  }
+
+  public UnpaidWithdrawals getWithdrawals() {
+    return withdrawals;
   }
 
   public long getConfirmedSequence() {
@@ -243,6 +250,9 @@ public final class WalletStore implements AutoCloseable {
       latestSequence = Math.max(latestSequence, sequence);
       index.addState(terms);
       orphans.removeDecidedBy(terms);
+      if (terms.isWithdrawal()) {
+        withdrawals.add(sequence);
+      }
     }
   }
 
@@ -405,8 +415,22 @@ public final class WalletStore implements AutoCloseable {
         isSummaryChanged |= pendingSequences.add(sequence);
       }
     }
-    log.put(VERSION_KEY, Integer.class, VERSION);
     return new Position(head.confirmedSequence, head.signedSequence, head.latestSequence, 0, 0);
+  }
+
+  /** Finds the withdrawals, which that version did not track. The next commit makes it durable. */
+  private void migrateFromVersion2() {
+    for (long sequence = 1; sequence <= latestSequence; sequence++) {
+      StateRecord record = findState(sequence);
+      if (record != null && record.terms().isWithdrawal()) {
+        withdrawals.addMigrated(sequence);
+      }
+    }
+    log.put(VERSION_KEY, Integer.class, VERSION);
+  }
+
+  private boolean isObsolete(TrieKey key) {
+    return key.isSequenceAtMost(SIGNED_TABLE, confirmedSequence) || credits.isObsolete(key);
   }
 
   private void writeCommit() {
@@ -425,6 +449,7 @@ public final class WalletStore implements AutoCloseable {
               List.copyOf(pendingSequences), listOtherChannels(), hasSearchedZones, isExiting));
     }
     orphans.writeChanges();
+    withdrawals.writeChanges();
     keys.writeChanges();
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();

@@ -11,7 +11,6 @@ import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.store.WalletStore;
-import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
@@ -26,6 +25,7 @@ import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +60,7 @@ public final class AsyncWallet implements AutoCloseable {
   private final PaymentQueue payments;
   private final LedgerOperations ledgerOperations;
   private final PaymentFinder finder;
+  private final CreditFetcher creditFetcher;
 
   /**
    * Opens or creates the store in {@code directory}, which nothing else may have open. It sends
@@ -80,6 +81,7 @@ public final class AsyncWallet implements AutoCloseable {
     this.payments = new PaymentQueue(context);
     this.ledgerOperations = new LedgerOperations(context);
     this.finder = new PaymentFinder(context, payments, ledgerOperations);
+    this.creditFetcher = new CreditFetcher(network, store, refresher.getZoneReader());
   }
 
   public Address getAddress() {
@@ -206,9 +208,8 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Returns the balance that the zone's latest signed states prove, and stores that evidence. */
   public CompletableFuture<Balance> getBalance(Duration timeout) {
-    return refresher
-        .refreshFromZone(createDeadline(timeout))
-        .thenCompose(view -> createBalance(view).excludeExitPayout(network.getLedger()));
+    Deadline deadline = createDeadline(timeout);
+    return refresher.refreshFromZone(deadline).thenCompose(view -> reportBalance(view, deadline));
   }
 
   /** Returns the balance that the stored evidence proves, which may be out of date. */
@@ -257,69 +258,61 @@ public final class AsyncWallet implements AutoCloseable {
                     .waitUntilIdle(timeout)
                     .thenCompose(unused -> history.indexGap(timeout))
                     .thenCompose(unused -> history.indexPendingStates(timeout))
-                    .thenCompose(
-                        unused -> createBalance(view).excludeExitPayout(network.getLedger())));
+                    .thenCompose(unused -> reportBalance(view, createDeadline(timeout))));
   }
 
-  /**
-   * Stores the latest state and credit, and finds the channel's exit and the key's other channels.
-   */
+  /** Like {@link #refreshEvidence}, and finds the channel's exit and the key's other channels. */
   public CompletableFuture<EvidenceSource> restoreFromNetwork(Duration timeout) {
     CompletableFuture<?> channels =
         context.otherChannels().discoverChannels(createDeadline(timeout));
     CompletableFuture<?> exit = Futures.emptyOn(ErrorCode.UNAVAILABLE, getExitStatus(timeout));
-    return refreshLatestEvidence(timeout)
+    return refreshEvidence(timeout)
         .thenCombine(CompletableFuture.allOf(channels, exit), (source, unused) -> source);
   }
 
   /**
-   * Stores the latest evidence of the zone or, if it is silent, of the watchtowers. If the zone and
-   * the ledger answer, it also stores the earlier credits that an exit from a lost zone needs.
+   * Stores the latest evidence of the zone or, if it is silent, of the watchtowers, with the
+   * earlier credits that an exit from a lost zone needs.
    */
   public CompletableFuture<EvidenceSource> refreshEvidence(Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    return refreshLatestEvidence(timeout)
-        .thenCompose(
-            source -> {
-              Optional<Long> booksHeight = findBooksHeight();
-              if (source != EvidenceSource.ZONE || booksHeight.isEmpty()) {
-                return CompletableFuture.completedFuture(source);
-              }
-              return Futures.emptyOn(
-                      ErrorCode.UNAVAILABLE,
-                      refresher
-                          .storeCreditsAboveBooks(booksHeight.get(), deadline)
-                          .thenApply(unused -> true))
-                  .thenApply(unused -> source);
-            });
-  }
-
-  private CompletableFuture<EvidenceSource> refreshLatestEvidence(Duration timeout) {
+    int zone = getAddress().zone();
     // The head tells which credits an export can leave out.
     CompletableFuture<?> head =
-        network
-            .getSeals()
-            .checkSeal(
-                getAddress().zone(), createDeadline(timeout).clamp(SealMonitor.CHECK_INTERVAL));
+        network.getSeals().checkSeal(zone, deadline.clamp(SealMonitor.CHECK_INTERVAL));
     return refresher
-        .refreshFromAnySource(createDeadline(timeout))
-        .thenCombine(head, (source, unused) -> source);
+        .refreshFromAnySource(deadline)
+        .thenCombine(head, (source, unused) -> source)
+        .thenCompose(
+            source ->
+                CompletableFuture.allOf(
+                        fetchCredits(source, deadline),
+                        ledgerOperations.checkUnpaidWithdrawals(deadline))
+                    .thenApply(unused -> source));
   }
 
-  private Optional<Long> findBooksHeight() {
-    return network
-        .getVerifier()
-        .findHead()
-        .filter(head -> head.hasZone(getAddress().zone()))
-        .map(head -> head.getZone(getAddress().zone()).booksHeight());
+  private CompletableFuture<Void> fetchCredits(EvidenceSource source, Deadline deadline) {
+    return switch (source) {
+      case ZONE -> creditFetcher.fetchMissingCredits(deadline);
+      case WATCHTOWERS ->
+          new CreditFetcher(
+                  network,
+                  store,
+                  network.createStaleReader(owner, network.getWatchtowers(getAddress().zone())))
+              .fetchMissingCredits(deadline);
+      case WALLET -> CompletableFuture.completedFuture(null);
+    };
   }
 
   public EvidenceBackup exportEvidence() {
+    List<StateRecord> debits = new ArrayList<>(store.listPendingStates());
+    debits.addAll(store.getWithdrawals().listAll());
     return EvidenceBackup.create(
-        network.getNetworkId(),
-        getAddress(),
-        store.getEvidence().state(),
-        store.getCredits().listForExit(findBooksHeight().orElse(0L)));
+            network.getNetworkId(),
+            getAddress(),
+            store.getEvidence().state(),
+            store.getCredits().listForExit(creditFetcher.getBooksHeight()))
+        .withDebits(debits);
   }
 
   /** Verifies {@code backup}, and keeps each part that the store lacks. */
@@ -331,19 +324,38 @@ public final class AsyncWallet implements AutoCloseable {
               .formatted(
                   backup.address(), backup.networkId(), getAddress(), network.getNetworkId()));
     }
-    List<CreditRecord> credits =
-        backup.listAllCredits().stream()
-            .filter(credit -> !store.getCredits().contains(credit))
-            .toList();
-    return refresher
-        .storeEvidence(
-            getReader()
-                .verifyEvidence(new ChannelEvidence(backup.evidence().state(), null), timeout))
-        .thenCompose(
-            unused ->
-                store.commitAfter(
-                    getReader().verifyRecords(Chain.CREDITS, credits, createDeadline(timeout)),
-                    ignored -> credits.forEach(store.getCredits()::add)));
+    Deadline deadline = createDeadline(timeout);
+    List<StateRecord> states = backup.listAllStates();
+    List<CreditRecord> credits = listNewCredits(backup.listAllCredits());
+    return store.commitAfter(
+        CompletableFuture.allOf(
+            getReader().verifyRecords(Chain.STATES, states, deadline),
+            getReader().verifyRecords(Chain.CREDITS, credits, deadline)),
+        unused -> {
+          states.forEach(store::putState);
+          credits.forEach(store.getCredits()::add);
+        });
+  }
+
+  /** Keeps those of {@code credits} that are valid now, and returns the number of the others. */
+  public CompletableFuture<Integer> importValidCredits(
+      List<CreditRecord> credits, Duration timeout) {
+    List<CreditRecord> candidates = listNewCredits(credits);
+    return store
+        .commitAfter(
+            network
+                .getVerifier()
+                .selectValid(
+                    getAddress().zone(),
+                    candidates,
+                    (keys, credit) -> Chain.CREDITS.verify(keys, getAddress(), credit),
+                    createDeadline(timeout)),
+            valid -> valid.forEach(store.getCredits()::add))
+        .thenApply(valid -> candidates.size() - valid.size());
+  }
+
+  private List<CreditRecord> listNewCredits(List<CreditRecord> credits) {
+    return credits.stream().filter(credit -> !store.getCredits().contains(credit)).toList();
   }
 
   /**
@@ -418,6 +430,15 @@ public final class AsyncWallet implements AutoCloseable {
                     ? PaymentResult.ofAbandonment(
                         result.payment(), AbandonReason.RECIPIENT_ZONE_SEALED, null)
                     : result);
+  }
+
+  /** Store, then show: first completes what an exit with that balance would file. */
+  private CompletableFuture<Balance> reportBalance(ChannelView view, Deadline deadline) {
+    Balance balance = createBalance(view);
+    return CompletableFuture.allOf(
+            creditFetcher.fetchMissingCredits(deadline),
+            ledgerOperations.checkUnpaidWithdrawals(deadline))
+        .thenCompose(unused -> balance.excludeExitPayout(network.getLedger()));
   }
 
   private Balance createBalance(@Nullable ChannelView view) {

@@ -1,17 +1,13 @@
 package io.nereid.client.wallet;
 
-import io.nereid.client.rpc.Chain;
-import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
-import io.nereid.client.store.StoredCredits;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.VerificationException;
-import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -73,9 +69,7 @@ final class ChannelRefresher {
         view -> {
           clock.setTime(view.zoneTime());
           store.getOrphans().removeExpired(view);
-          if (view.exiting()) {
-            store.markExiting();
-          }
+          storeExitFlag(view);
         });
   }
 
@@ -111,32 +105,10 @@ final class ChannelRefresher {
     Duration share = deadline.getRemaining().dividedBy(2);
     // A gateway also serves evidence from the watchtowers, but only the zone serves the view.
     return storeEvidence(zoneReader.getEvidence(share))
-        .thenCombine(zoneReader.getView(share), (unused, view) -> EvidenceSource.ZONE)
+        .thenCombine(
+            store.commitAfter(zoneReader.getView(share), this::storeExitFlag),
+            (unused, view) -> EvidenceSource.ZONE)
         .exceptionallyCompose(unused -> refreshFromWatchtowers(deadline.clamp(share)));
-  }
-
-  /**
-   * Stores the zone's newest credit at or below {@code booksHeight} and all later ones, without
-   * which an exit from a lost zone cannot add deliveries. It stores none if they exceed one page.
-   */
-  CompletableFuture<?> storeCreditsAboveBooks(long booksHeight, Deadline deadline) {
-    CreditRecord latest = store.getCredits().getLatest();
-    if (latest == null || StoredCredits.getHeight(latest) <= booksHeight) {
-      return CompletableFuture.completedFuture(null);
-    }
-    ChainSearch<CreditRecord> search = new ChainSearch<>(zoneReader, Chain.CREDITS);
-    CompletableFuture<List<CreditRecord>> earlierCredits =
-        search
-            .findFirst(credit -> StoredCredits.getHeight(credit) > booksHeight, deadline)
-            .thenCompose(
-                firstAboveBooks -> {
-                  long from = Math.max(1, firstAboveBooks - 1);
-                  long count = latest.getCreditSequence() - from;
-                  return count < 1 || count > ChannelReader.MAX_PAGE_SIZE
-                      ? CompletableFuture.completedFuture(List.<CreditRecord>of())
-                      : search.readRange(from, (int) count, deadline);
-                });
-    return store.commitAfter(earlierCredits, credits -> credits.forEach(store.getCredits()::add));
   }
 
   /** Completes once the verified {@code evidence} is durable. */
@@ -155,6 +127,12 @@ final class ChannelRefresher {
                     isAtLeast(view),
                     "the zone's evidence is older than its view at block %s",
                     view.blockHeight()));
+  }
+
+  private void storeExitFlag(ChannelView view) {
+    if (view.exiting()) {
+      store.markExiting();
+    }
   }
 
   private boolean isAtLeast(ChannelView view) {

@@ -11,12 +11,15 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.WithdrawalView;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.ExitOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
@@ -33,6 +36,11 @@ import java.util.function.Function;
 final class LedgerOperations {
   /** An exit must not spend its time on servers that are gone. */
   private static final Duration MAX_EVIDENCE_WAIT = Duration.ofSeconds(6);
+
+  /** A balance must not wait for a silent ledger. */
+  private static final Duration MAX_CHECK_WAIT = Duration.ofSeconds(2);
+
+  private static final int MAX_CONCURRENT_CHECKS = 6;
 
   private final NetworkClient network;
   private final LedgerHttpClient ledger;
@@ -52,12 +60,43 @@ final class LedgerOperations {
   CompletableFuture<PaymentResult> checkWithdrawal(PaymentResult result, Deadline deadline) {
     return Futures.emptyOn(
             ErrorCode.UNAVAILABLE,
-            ledger.findWithdrawal(Objects.requireNonNull(result.debit()), deadline.getRemaining()))
+            findPayout(Objects.requireNonNull(result.debit()), deadline.getRemaining()))
         .thenApply(
             view ->
-                view.flatMap(Function.identity()).filter(WithdrawalView::paid).isPresent()
+                view.flatMap(Function.identity()).isPresent()
                     ? result.withStatus(Status.FINAL)
                     : result);
+  }
+
+  /** Asks the ledger about each unpaid withdrawal. Those that it does not confirm stay unpaid. */
+  CompletableFuture<Void> checkUnpaidWithdrawals(Deadline callDeadline) {
+    Deadline deadline = Deadline.after(network.getLoop(), callDeadline.clamp(MAX_CHECK_WAIT));
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (List<StateRecord> records :
+        Backports.partition(store.getWithdrawals().listAll(), MAX_CONCURRENT_CHECKS)) {
+      done =
+          done.thenCompose(
+              unused ->
+                  Futures.joinAll(
+                      records.stream()
+                          .filter(ignored -> !deadline.isExpired())
+                          .map(
+                              record -> findPayout(record.state().debit(), deadline.getRemaining()))
+                          .toList()));
+    }
+    return done.exceptionally(unused -> null);
+  }
+
+  /** Returns the withdrawal of {@code debit} if the ledger has paid it, and stores that. */
+  private CompletableFuture<Optional<WithdrawalView>> findPayout(
+      DebitEvidence debit, Duration timeout) {
+    return store.commitAfter(
+        ledger.findWithdrawal(debit, timeout).thenApply(view -> view.filter(WithdrawalView::paid)),
+        payout -> {
+          if (payout.isPresent() && debit.terms().sender().equals(owner.channel())) {
+            store.getWithdrawals().markPaid(debit.terms().sequence());
+          }
+        });
   }
 
   /** Returns the ledger's view of the channel's exit, and stores that there is one. */
@@ -75,14 +114,10 @@ final class LedgerOperations {
     if (debit == null) {
       return CompletableFuture.completedFuture(result);
     }
-    Function<Duration, CompletableFuture<Optional<WithdrawalView>>> findPayout =
-        timeout ->
-            ledger
-                .findWithdrawal(debit, timeout)
-                .thenApply(view -> view.filter(WithdrawalView::paid));
     return Futures.emptyOn(
             ErrorCode.CLAIM_REJECTED,
-            ledger.submitUntilFound(new Claim.Withdrawal(debit), findPayout, deadline))
+            ledger.submitUntilFound(
+                new Claim.Withdrawal(debit), timeout -> findPayout(debit, timeout), deadline))
         // The ledger rejects the claim while the zone's key is retired; the money is still owed.
         .thenApply(
             paid ->
@@ -101,7 +136,49 @@ final class LedgerOperations {
                 (source == EvidenceSource.ZONE
                         ? fileExit(deadline)
                         : fileExitFromLostZone(deadline))
-                    .thenApply(exit -> new ExitResult(exit, source)));
+                    // Also if the exit is rejected, since the withdrawals may leave no balance.
+                    .thenCombine(
+                        fileWithdrawals(deadline),
+                        (exit, isFiled) -> {
+                          if (!isFiled && exit.phase() != ExitView.Phase.QUEUED) {
+                            throw createUnconfirmedError();
+                          }
+                          return new ExitResult(exit, source);
+                        }));
+  }
+
+  /**
+   * Returns whether the ledger has decided each unpaid withdrawal. One that it rejects, because the
+   * zone's key is retired, stays unresolved.
+   */
+  private CompletableFuture<Boolean> fileWithdrawals(Deadline deadline) {
+    List<Claim> claims =
+        store.getWithdrawals().listAll().stream()
+            .<Claim>map(record -> new Claim.Withdrawal(record.state().debit()))
+            .toList();
+    List<CompletableFuture<Optional<Boolean>>> batches =
+        Backports.partition(claims, ClaimBatchFormat.MAX_CLAIMS).stream()
+            .map(
+                batch ->
+                    ledger.pollUntilFound(
+                        timeout ->
+                            ledger
+                                .submitAll(batch, timeout)
+                                .thenApply(
+                                    results ->
+                                        Optional.of(true).filter(unused -> areDecided(results))),
+                        deadline))
+            .toList();
+    return Futures.joinAll(batches)
+        .thenCompose(unused -> checkUnpaidWithdrawals(deadline))
+        .thenApply(unused -> batches.stream().allMatch(batch -> batch.join().isPresent()));
+  }
+
+  private static boolean areDecided(List<ClaimResult> results) {
+    return results.stream()
+        .map(ClaimResult::status)
+        .allMatch(
+            status -> status == ClaimResult.Status.DONE || status == ClaimResult.Status.REJECTED);
   }
 
   /**
@@ -137,6 +214,13 @@ final class LedgerOperations {
                       zone.isSealed() ? proofs : List.of(),
                       Deadline.after(network.getLoop(), deadline.getRemaining().dividedBy(2)))
                   .thenCompose(unused -> fileExit(deadline))
+                  // The payees need the proofs even if their payments have emptied the channel.
+                  .exceptionallyCompose(
+                      failure ->
+                          Futures.hasCode(failure, ErrorCode.CLAIM_REJECTED) && !proofs.isEmpty()
+                              ? fileUntilDone(proofs, deadline)
+                                  .thenCompose(unused -> CompletableFuture.failedFuture(failure))
+                              : CompletableFuture.failedFuture(failure))
                   .thenCompose(
                       exit ->
                           exit.phase() == ExitView.Phase.QUEUED
@@ -148,13 +232,13 @@ final class LedgerOperations {
   /** The payout is too low without {@code proofs}, and the ledger's queue is not durable. */
   private CompletableFuture<?> requireFiled(List<Claim> proofs, Deadline deadline) {
     return fileUntilDone(proofs, deadline)
-        .thenApply(
-            done ->
-                done.orElseThrow(
-                    () ->
-                        new ApiException(
-                            ErrorCode.UNAVAILABLE,
-                            "the ledger has the exit, but did not confirm the proofs of its last payments; file it again")));
+        .thenApply(done -> done.orElseThrow(LedgerOperations::createUnconfirmedError));
+  }
+
+  private static ApiException createUnconfirmedError() {
+    return new ApiException(
+        ErrorCode.UNAVAILABLE,
+        "the ledger has the exit, but did not confirm the proofs of its last payments; file it again");
   }
 
   private CompletableFuture<Optional<Boolean>> fileUntilDone(

@@ -7,6 +7,7 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.StateRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +50,9 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
   /** Returns the stored payments that are unknown or pending. */
   List<PaymentResult> listUnresolvedPayments() {
     Map<Payment.Key, PaymentResult> results = new LinkedHashMap<>();
-    for (StateRecord record : wallet.store().listPendingStates()) {
+    List<StateRecord> records = new ArrayList<>(wallet.store().listPendingStates());
+    records.addAll(wallet.store().getWithdrawals().listUnresolved());
+    for (StateRecord record : records) {
       Payment payment = Payment.fromTransfer(record.terms());
       results.put(payment.toKey(), PaymentResult.ofRecord(payment, record, false));
     }

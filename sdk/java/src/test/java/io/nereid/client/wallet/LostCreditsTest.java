@@ -68,7 +68,7 @@ class LostCreditsTest {
         shop.getCore().exportEvidence().listAllCredits().stream()
             .map(CreditRecord::toReceipt)
             .toList();
-    assertThat(receipts).hasSize(2);
+    assertThat(receipts).hasSize(3);
     assertThat(
             shop.join(
                 shop.getNetwork()
@@ -95,7 +95,7 @@ class LostCreditsTest {
         Json.decode(Json.encode(shop.getCore().exportEvidence()), EvidenceBackup.class);
     assertThat(backup.listAllCredits())
         .extracting(credit -> credit.credit().state().amount())
-        .containsExactly(2L, 40L, 5L);
+        .containsExactly(2L, 300L, 40L, 5L);
 
     TestWallet restored = shop.restoreFromKey();
     restored.join(restored.getCore().importEvidence(backup, TIMEOUT));
@@ -107,7 +107,7 @@ class LostCreditsTest {
   @Test
   void exitPaysTheReportedBalanceFromTheNewestCreditAlone() {
     payCoveredCredits();
-    payAndLoseCountersignatures(() -> {}, shop::getBalance);
+    payAndLoseCountersignatures(() -> {}, this::storeNewestCredit);
     assertThat(shop.getCore().exportEvidence().listAllCredits()).hasSize(1);
     assertThat(shop.getCore().getStoredBalance().balance()).isEqualTo(846);
 
@@ -136,7 +136,8 @@ class LostCreditsTest {
     }
     payPending(alice, 40);
     bob.pay(shop, 5, "above the books");
-    assertThat(shop.getBalance()).isEqualTo(506);
+    storeNewestCredit();
+    assertThat(shop.getCore().getStoredBalance().balance()).isEqualTo(506);
     assertThat(shop.getCore().exportEvidence().listAllCredits())
         .extracting(CreditRecord::getCreditSequence)
         .containsExactly(3L);
@@ -154,6 +155,17 @@ class LostCreditsTest {
 
     exitShop();
     runUntilAfterDeliveries();
+    assertBalances(1_000 - 500 - 300 - 40, 1_000 - 1 - 5 - 77, 846 + 77, 0);
+  }
+
+  @Test
+  void balanceStoresTheCreditsThatADeliveryNeeds() {
+    payCoveredCredits();
+    payAndLoseCountersignatures(() -> {}, shop::getBalance);
+
+    exitShop();
+    runUntilAfterDeliveries();
+
     assertBalances(1_000 - 500 - 300 - 40, 1_000 - 1 - 5 - 77, 846 + 77, 0);
   }
 
@@ -185,6 +197,14 @@ class LostCreditsTest {
     destroyZone();
     runUntilAfterDeliveries();
     assertBalances(1_000 - 6, 1_000 - 77, 0, 83);
+  }
+
+  private void storeNewestCredit() {
+    CreditRecord newest = shop.getViewer().getEvidence().credit();
+    EvidenceBackup backup =
+        EvidenceBackup.create(
+            shop.getNetwork().getNetworkId(), shop.getAddress(), null, List.of(newest));
+    shop.join(shop.getCore().importEvidence(backup, TIMEOUT));
   }
 
   private void payCoveredCredits() {
