@@ -1,6 +1,8 @@
+import type { ValueOf } from '../encoding/codec.js';
 import { InputError, ZoneSealedError } from '../errors.js';
 import type { DebitEvidence } from '../protocol/channel-types.js';
-import { type Genesis, LedgerHead } from '../protocol/ledger-types.js';
+import { verifyDisputes } from '../protocol/exit-attestations.js';
+import { AuditedHead, type Genesis, type LedgerHead } from '../protocol/ledger-types.js';
 import { Verifier } from '../protocol/verifier.js';
 import type { FetchLedgerHead } from '../protocol/zone-keys.js';
 import { type CallOptions, ignoreTimeout, runWithDeadline, sleep } from './deadline.js';
@@ -58,7 +60,7 @@ export class Network {
   readonly #headSources: NodeGroup;
   readonly #fetch: Fetch;
   readonly #zones: (ZoneNodes | undefined)[] = [];
-  #head: LedgerHead | undefined;
+  #head: ValueOf<typeof AuditedHead> | undefined;
   #nextSealCheckAt = -Infinity;
 
   constructor(config: ClientConfig, options: ClientOptions) {
@@ -103,9 +105,13 @@ export class Network {
     query = '',
   ): Promise<LedgerHead> {
     const head = await this.runCall(options, (signal) =>
-      nodes.fetchJson(LedgerHead, { path: `/v1/ledger/head${query}`, signal }),
+      nodes.fetchJson(AuditedHead, { path: `/v1/ledger/head${query}`, signal }),
     );
-    await Promise.all([this.verifier.verifyLedgerHead(head), this.answerVerifier.verifyLedgerHead(head)]);
+    await Promise.all([
+      this.verifier.verifyLedgerHead(head),
+      this.answerVerifier.verifyLedgerHead(head),
+      verifyDisputes(head, this.genesis.ledgerKey),
+    ]);
     if (head.signedHeader.header.height > (this.#head?.signedHeader.header.height ?? -1n)) this.#head = head;
     return head;
   }
@@ -166,6 +172,18 @@ export class Network {
 
   isKnownSealed(zone: number): boolean {
     return (this.#head?.summary.zones[zone]?.sealedAt ?? 0n) > 0n;
+  }
+
+  /** Whether the sealed zone's books are frozen, which decides where its chains end. */
+  isKnownFrozen(zone: number): boolean {
+    return (this.#head?.disputes?.summary.zones[zone]?.frozenAt ?? 0n) > 0n;
+  }
+
+  /** Whether the sealed zone is in the fallback, or all its watchtowers are declared lost. Silence is no loss. */
+  isKnownLost(zone: number): boolean {
+    const disputes = this.#head?.disputes?.summary.zones[zone];
+    if (!disputes || !this.isKnownSealed(zone)) return false;
+    return disputes.fallbackAt > 0n || disputes.slots.every(({ lost }) => lost);
   }
 
   /** Ends the retries of a silent zone if it is sealed. A silent ledger delays them only briefly. */

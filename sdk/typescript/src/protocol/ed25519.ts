@@ -66,6 +66,9 @@ export async function verifySignature(publicKey: Hex, message: Bytes, signature:
   );
 }
 
+/** The keys that this process has generated, and for which it has opened no wallet yet. */
+export const unusedKeys = new WeakSet<SigningKey>();
+
 /** An Ed25519 private key. Logging or serializing it does not reveal the seed. */
 export class SigningKey {
   readonly publicKey: Hex;
@@ -78,7 +81,9 @@ export class SigningKey {
   }
 
   static generate(): SigningKey {
-    return new SigningKey(randomBytes(32));
+    const key = new SigningKey(randomBytes(32));
+    unusedKeys.add(key);
+    return key;
   }
 
   /** `seed` is the 32-byte seed of RFC 8032 in hexadecimal. */

@@ -104,7 +104,7 @@ function findSlot({ ledger, latestLedger }: AuditProof, zone: number, signer: Si
   return slots.length === 0 ? undefined : Math.min(...slots);
 }
 
-async function verifyDisputes(
+export async function verifyDisputes(
   { signedHeader: { header }, disputes }: AuditProof['ledger'],
   ledgerKey: Hex,
 ): Promise<void> {

@@ -127,7 +127,7 @@ export const DisputeSummary = struct({
 });
 
 /** A head with the watchtowers' keys. The first release's blocks have no `disputes`. */
-const AuditedHead = struct({
+export const AuditedHead = struct({
   signedHeader: SignedLedgerHeader,
   summary: LedgerSummary,
   disputes: optional(struct({ summary: DisputeSummary, signature })),

@@ -158,6 +158,8 @@ export class BatchPlanner {
         call.reject(conflict);
       } else if (head.isExiting) {
         plan.abandoned.push({ call, reason: 'channel_exiting' });
+      } else if (!evidence.state && this.lookup.otherChannels.hasPayingChannel()) {
+        plan.abandoned.push({ call, reason: 'other_channel_open' });
       } else if (amount > (refundable.get(call) ?? amount)) {
         plan.abandoned.push({ call, reason: 'refund_exceeds_payment' });
       } else if (invoiceExpiry !== undefined && invoiceExpiry <= zoneTime) {

@@ -100,9 +100,14 @@ export class ChannelExit {
   }
 
   async findExit(options: CallOptions): Promise<ExitView | undefined> {
-    const exit = await this.#ledger.findExit(this.parts.state.address, options);
+    const { state } = this.parts;
+    const hadExit = state.hasExit;
+    const exit = await this.#ledger.findExit(state.address, options);
+    // Earlier releases also recorded a queued exit, which the ledger may have lost.
+    if (hadExit && !exit) state.hasExit = false;
     // The ledger's queue is not durable. A store that cannot record an exit must not hide it.
-    if (exit && exit.phase !== 'queued') await this.parts.state.acceptExit().catch(() => undefined);
+    if (exit && exit.phase !== 'queued') state.hasExit = true;
+    await state.save().catch(() => undefined);
     return exit;
   }
 

@@ -5,7 +5,7 @@ import { Ledger } from '../client/ledger.js';
 import type { Network } from '../client/network.js';
 import { mapConcurrently } from '../concurrency.js';
 import { formatAddress } from '../encoding/address.js';
-import { TimeoutError } from '../errors.js';
+import { TimeoutError, ZoneSealedError } from '../errors.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { searchDebit } from './debit-search.js';
 import type { PaymentKey } from './references.js';
@@ -17,11 +17,21 @@ const MAX_CONCURRENT_ZONE_READS = 6;
 /** A zone that answers sooner saves the download of a ledger head. */
 const REGISTRATION_CHECK_DELAY_MILLIS = 1000;
 const CONNECTION_CHECK_MILLIS = 2000;
+/** Allows for one silent node, and then 47 KB on a slow link. */
+const HEAD_TIMEOUT_MILLIS = 8000;
+
+export interface Standing {
+  /** A `closed` channel's chain has ended. A `silent` zone may hold payments that it will still release. */
+  readonly phase: 'open' | 'closed' | 'silent' | 'lost';
+  /** Absent unless an open zone, or a silent one's watchtowers, answered. */
+  readonly hasPaid?: boolean;
+}
 
 /** Reads one key's channels, in any zone, from the watchtowers, which outlive their zones. */
 export class KeyChannels {
   readonly #channels = new Map<number, Channel>();
-  /** Sealed zones whose watchtowers did not answer. */
+  readonly #zoneChannels = new Map<number, Channel>();
+  /** Zones whose watchtowers are lost, by the ledger, and did not answer. */
   readonly #lostZones = new Set<number>();
 
   constructor(
@@ -36,6 +46,42 @@ export class KeyChannels {
       new Channel(this.network, { ...this.#getAccess(zone), useWatchtowers: true });
     this.#channels.set(zone, channel);
     return channel;
+  }
+
+  /** Like `getChannel`, with an observer. */
+  createObservedChannel(zone: number, observer: ChannelObserver): Channel {
+    return new Channel(this.network, { ...this.#getAccess(zone), useWatchtowers: true }, observer);
+  }
+
+  /** Asks `zone` itself, since its watchtowers cannot tell whether an unsealed zone has more payments. */
+  async readStanding(zone: number, signal: AbortSignal): Promise<Standing> {
+    const channel = this.#zoneChannels.get(zone) ?? new Channel(this.network, this.#getAccess(zone));
+    this.#zoneChannels.set(zone, channel);
+    try {
+      const view = await this.#tryRead(signal, (readSignal) => channel.getView({ signal: readSignal }));
+      if (view) return { phase: view.exiting ? 'closed' : 'open', hasPaid: view.sequence > 0n };
+    } catch (error) {
+      if (!(error instanceof ZoneSealedError)) throw error;
+    }
+    if (await this.checkFreeze(zone, signal)) return { phase: 'closed' };
+    if (this.network.isKnownLost(zone)) return { phase: 'lost' };
+    const evidence = await this.#tryRead(signal, (readSignal) =>
+      this.getChannel(zone).getEvidence({ signal: readSignal }),
+    );
+    return { phase: 'silent', hasPaid: evidence && evidence.state !== undefined };
+  }
+
+  /** Returns whether the books of `zone` are frozen. Without a ledger head, the result is false. */
+  async checkFreeze(zone: number, signal: AbortSignal): Promise<boolean> {
+    if (!this.network.isKnownFrozen(zone)) await this.#refreshHead(signal);
+    return this.network.isKnownFrozen(zone);
+  }
+
+  /** Rejects unless some node answers at once. */
+  async checkConnection(signal: AbortSignal): Promise<void> {
+    await runWithDeadline({ signal }, CONNECTION_CHECK_MILLIS, (readSignal) =>
+      this.network.topology.fetchZones(readSignal),
+    );
   }
 
   /** Returns one reader for each watchtower. What it returns is proof, but what it lacks is not. */
@@ -64,12 +110,12 @@ export class KeyChannels {
 
   /**
    * Returns those of `zones` in which the key has a channel, and those for which that is unknown. A channel
-   * may have payments and no exit, so the lack of an exit counts only after a seal.
+   * may have payments and no exit, so the lack of an exit counts only once the watchtowers are lost.
    */
   async searchZones(zones: readonly number[], signal: AbortSignal) {
     const answers = await this.checkZones(zones, signal);
-    if (zones.some((zone, index) => answers[index] === undefined && !this.network.isKnownSealed(zone)))
-      await ignoreTimeout(this.network.fetchHead({ signal }), signal);
+    if (zones.some((zone, index) => answers[index] === undefined && !this.network.isKnownLost(zone)))
+      await this.#refreshHead(signal);
     const isUsed = await mapConcurrently(
       [...zones.entries()],
       async ([index, zone]) =>
@@ -109,6 +155,10 @@ export class KeyChannels {
     return debits.find(({ status }) => status !== 'pending') ?? debits[0];
   }
 
+  async #refreshHead(signal: AbortSignal): Promise<void> {
+    await ignoreTimeout(this.network.fetchHead({ signal, timeoutMillis: HEAD_TIMEOUT_MILLIS }), signal);
+  }
+
   #tryRead<T>(signal: AbortSignal, read: (signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
     return ignoreTimeout(runWithDeadline({ signal }, WATCHTOWER_TIMEOUT_MILLIS, read), signal);
   }
@@ -126,7 +176,7 @@ export class KeyChannels {
 
   async #queryLedger(zone: number, signal: AbortSignal): Promise<boolean | undefined> {
     if (await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal })) return true;
-    return this.network.isKnownSealed(zone) ? false : undefined;
+    return this.network.isKnownLost(zone) ? false : undefined;
   }
 
   async #searchZone(zone: number, payment: PaymentKey, signal: AbortSignal): Promise<Debit | undefined> {
@@ -135,9 +185,11 @@ export class KeyChannels {
     try {
       return (await searchDebit(this.getChannel(zone).debits, payment, options)).debit;
     } catch (error) {
-      if (!(error instanceof TimeoutError) || !(await this.network.isSealed(zone, options))) throw error;
+      if (!(error instanceof TimeoutError)) throw error;
+      if (!this.network.isKnownLost(zone)) await this.#refreshHead(signal);
+      if (!this.network.isKnownLost(zone)) throw error;
     }
-    // Silence means a loss only if the device is online, which an answer before and after it shows.
+    // Some may have returned. Their silence counts only if an answer before and after it shows a connection.
     await this.network.topology.fetchZones(signal);
     const results = await Promise.all(
       this.listStaleChannels(zone).map(({ debits }) =>
@@ -145,9 +197,7 @@ export class KeyChannels {
       ),
     );
     if (results.every((result) => result === undefined)) {
-      await runWithDeadline({ signal }, CONNECTION_CHECK_MILLIS, (readSignal) =>
-        this.network.topology.fetchZones(readSignal),
-      );
+      await this.checkConnection(signal);
       this.#lostZones.add(zone);
     }
     return results.find((result) => result?.debit)?.debit;

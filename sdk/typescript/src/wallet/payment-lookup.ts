@@ -1,8 +1,7 @@
 import { MAX_PAGE_SIZE } from '../client/chain.js';
 import type { Channel } from '../client/channel.js';
-import { sleep } from '../client/deadline.js';
+import { ignoreTimeout, runWithDeadline, sleep } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
-import { mapConcurrently } from '../concurrency.js';
 import { type Address, parseAddress } from '../encoding/address.js';
 import type { Hex } from '../encoding/primitives.js';
 import { NereidError, requireEvidence, TimeoutError, ZoneSealedError } from '../errors.js';
@@ -10,7 +9,8 @@ import type { ChannelView } from '../protocol/api-types.js';
 import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
 import { DebitIndex, MIN_SCAN_PAYMENT_COUNT } from './debit-index.js';
 import { searchDebit } from './debit-search.js';
-import type { KeyChannels } from './key-channels.js';
+import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
+import type { OtherChannels } from './other-channels.js';
 import { describeRecord, type PaymentStatus } from './payment.js';
 import { formatPaymentKey, type PaymentKey } from './references.js';
 import { getSequence, type WalletState } from './wallet-state.js';
@@ -28,13 +28,12 @@ export interface Lookup {
 /** Finds out which payments the key has made. It only reads. */
 export class PaymentLookup {
   readonly index: DebitIndex;
-  /** Names the zones that block the first search for the key's other channels. */
-  searchFailure: TimeoutError | undefined;
 
   constructor(
     private readonly channel: Channel,
     private readonly state: WalletState,
     private readonly keyChannels: KeyChannels,
+    readonly otherChannels: OtherChannels,
   ) {
     this.index = new DebitIndex(channel.debits);
   }
@@ -43,13 +42,13 @@ export class PaymentLookup {
   async readHead(payments: readonly PaymentKey[], signal: AbortSignal): Promise<Lookup> {
     const knownSequence = this.state.sequence;
     const isConcurrent = payments.length < MIN_SCAN_PAYMENT_COUNT;
-    const [view, evidence, searches, movedDebits] = await Promise.all([
-      this.channel.getView({ signal }),
-      this.channel.getEvidence({ signal }),
+    const ownHead = Promise.all([this.#readView(signal), this.channel.getEvidence({ signal })]);
+    const [[view, evidence], searches, movedDebits] = await Promise.all([
+      ownHead,
       isConcurrent
         ? Promise.all(payments.map((payment) => searchDebit(this.channel.debits, payment, { signal })))
         : undefined,
-      this.#findMovedDebits(payments, signal),
+      this.otherChannels.findDebits(payments, ownHead, signal),
     ]);
     const sequence = getSequence(evidence.state);
     // Signing on a rolled-back head could pay a reference twice.
@@ -57,7 +56,8 @@ export class PaymentLookup {
       sequence >= knownSequence,
       `the zone's state chain ends at sequence ${sequence}, but this wallet holds its signed state ${knownSequence}`,
     );
-    await this.#resolveAttempts(view, sequence, signal);
+    this.state.attempts.abandonExpired(view);
+    await this.#resolveAttempts(this.channel, sequence, signal);
     const debits = searches?.every(({ debit, headSequence }) => debit ?? headSequence >= sequence)
       ? searches.map(({ debit }) => debit)
       : await this.index.findDebits(payments, sequence, signal);
@@ -72,7 +72,7 @@ export class PaymentLookup {
   ): Promise<(Debit | undefined)[]> {
     const [debits, movedDebits] = await Promise.all([
       this.index.findDebits(payments, headSequence, signal),
-      this.#findMovedDebits(payments, signal),
+      this.otherChannels.findDebits(payments, undefined, signal),
     ]);
     return debits.map((debit, index) => debit ?? movedDebits[index]);
   }
@@ -108,8 +108,11 @@ export class PaymentLookup {
       if (!(cause instanceof TimeoutError || cause instanceof ZoneSealedError)) throw cause;
       const record = (await proof) ?? (await this.#findStoredRecord(key));
       if (record) return describeRecord(record, true);
+      const status =
+        cause instanceof ZoneSealedError && (await ignoreTimeout(this.#askAfterSeal(payment, signal)));
+      if (status) return status;
       if (cause instanceof ZoneSealedError && this.state.attempts.listSent(key).length === 0) throw cause;
-      return { ...payment, status: 'unknown', cause: this.searchFailure ?? cause };
+      return { ...payment, status: 'unknown', cause: this.otherChannels.failure ?? cause };
     }
   }
 
@@ -150,10 +153,40 @@ export class PaymentLookup {
     }
   }
 
-  /** Reads the states that decide the stored transfers. The channel's observer applies them. */
-  async #resolveAttempts(view: ChannelView, headSequence: bigint, signal: AbortSignal): Promise<void> {
+  /** Decides the stored transfers of a sealed zone. Returns its watchtowers, once its books are frozen. */
+  async resolveAfterSeal(callSignal: AbortSignal): Promise<Channel | undefined> {
+    const { zone } = parseAddress(this.state.address);
+    if (!(await this.keyChannels.checkFreeze(zone, callSignal))) return undefined;
+    const watchtowers = this.keyChannels.createObservedChannel(zone, this.state);
+    return runWithDeadline({ signal: callSignal }, WATCHTOWER_TIMEOUT_MILLIS, async (signal) => {
+      const lastSequence = getSequence((await watchtowers.getEvidence({ signal })).state);
+      for (const attempt of this.state.attempts.list())
+        if (attempt.terms.sequence > lastSequence) this.state.attempts.abandon(attempt);
+      await this.#resolveAttempts(watchtowers, lastSequence, signal);
+      return watchtowers;
+    });
+  }
+
+  async #askAfterSeal(payment: PaymentKey, signal: AbortSignal): Promise<PaymentStatus | undefined> {
+    const watchtowers = await this.resolveAfterSeal(signal);
+    if (!watchtowers) return undefined;
+    const debit =
+      (await searchDebit(watchtowers.debits, payment, { signal })).debit ??
+      (await this.otherChannels.findDebits([payment], undefined, signal))[0];
+    return debit
+      ? describeRecord(debit.record, true, debit.id)
+      : { ...payment, status: 'abandoned', reason: 'not_found' };
+  }
+
+  async #readView(signal: AbortSignal): Promise<ChannelView> {
+    const view = await this.channel.getView({ signal });
+    if (view.exiting) await this.state.acceptExit();
+    return view;
+  }
+
+  /** Reads the states that decide the stored transfers. The observer of `source` applies them. */
+  async #resolveAttempts(source: Channel, headSequence: bigint, signal: AbortSignal): Promise<void> {
     const { attempts } = this.state;
-    attempts.abandonExpired(view);
     for (;;) {
       const sequences = attempts
         .list()
@@ -162,36 +195,9 @@ export class PaymentLookup {
       if (sequences.length === 0) break;
       const from = sequences.reduce((lowest, sequence) => (sequence < lowest ? sequence : lowest));
       const limit = Math.min(sequences.length, MAX_PAGE_SIZE);
-      const { entries } = await this.channel.debits.getPage({ from, limit, signal });
+      const { entries } = await source.debits.getPage({ from, limit, signal });
       requireEvidence(entries.length > 0, `the zone omits state ${from}`);
     }
     await this.state.save();
-  }
-
-  /** Repeats only the reads that got no answer, so that it makes progress on a slow link. */
-  async #searchOtherZones(signal: AbortSignal): Promise<void> {
-    let zones = await this.keyChannels.fetchOtherZones(parseAddress(this.state.address).zone, signal);
-    const earlierZones: number[] = [];
-    for (;;) {
-      const { usedZones, unknownZones } = await this.keyChannels.searchZones(zones, signal);
-      earlierZones.push(...usedZones);
-      zones = unknownZones;
-      if (zones.length === 0) return this.state.addEarlierZones(earlierZones);
-      this.searchFailure = new TimeoutError(
-        `cannot search for the key's earlier payments: the watchtowers of zone ${zones.join(', ')} do not answer`,
-      );
-    }
-  }
-
-  async #findMovedDebits(
-    payments: readonly PaymentKey[],
-    signal: AbortSignal,
-  ): Promise<(Debit | undefined)[]> {
-    if (payments.length > 0 && !this.state.earlierZones) await this.#searchOtherZones(signal);
-    if (this.state.earlierZones) this.searchFailure = undefined;
-    const zones = this.state.earlierZones ?? [];
-    return mapConcurrently(zones.length > 0 ? payments : [], (payment) =>
-      this.keyChannels.findDebit(zones, payment, signal),
-    );
   }
 }

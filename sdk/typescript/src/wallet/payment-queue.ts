@@ -60,7 +60,7 @@ export class PaymentQueue {
     this.#planner = new BatchPlanner(state, lookup, network.genesis.currency);
     this.#callContext = {
       attempts: state.attempts,
-      getLastFailure: () => this.#replicas.lastFailure ?? lookup.searchFailure,
+      getLastFailure: () => this.#replicas.lastFailure ?? lookup.otherChannels.failure,
       onSettled: (call) => {
         this.#unsettledCalls.delete(call);
         // A response that is about to end gets the time to do so, which keeps its connection reusable.
@@ -207,6 +207,7 @@ export class PaymentQueue {
     if (decision.type === 'debited') {
       state.acceptRecord(decision.record);
       this.#planner.advanceHead(decision.record);
+      if (attempt.terms.sequence === 1n) this.parts.lookup.otherChannels.acceptFirstPayment();
       this.#completeCall(call, decision.record, decision.id);
       return true;
     }
@@ -216,6 +217,11 @@ export class PaymentQueue {
       return true;
     }
     if (decision.type === 'conflict' || decision.refusal.reason === 'expired') return false;
+    // The key may have moved and paid, so the planner searches before it abandons the payment.
+    if (decision.refusal.reason === 'channel_exiting' && !state.hasExit) {
+      state.hasExit = true;
+      return false;
+    }
     const evidence = { transfer: attempt.terms, refusal: decision.refusal };
     this.#abandonCall(call, { status: 'abandoned', reason: decision.refusal.reason, evidence });
     return true;
@@ -261,16 +267,24 @@ export class PaymentQueue {
   }
 
   #failCalls(calls: readonly PaymentCall[], error: unknown): void {
+    const { lookup, state } = this.parts;
+    const { signal } = this.#activity;
+    const resolution =
+      error instanceof ZoneSealedError && state.attempts.list().length > 0
+        ? lookup.resolveAfterSeal(signal).catch(() => undefined)
+        : Promise.resolve();
     for (const call of calls) {
       if (!(error instanceof ZoneSealedError) || call.isSettled) {
         call.fail(error);
         continue;
       }
       const { recipient, reference, givenReference = reference } = call.request;
-      this.parts.lookup.findProof({ recipient, reference: givenReference }, this.#activity.signal).then(
-        (record) => (record ? this.#completeCall(call, record) : call.fail(error)),
-        () => call.fail(error),
-      );
+      resolution
+        .then(() => lookup.findProof({ recipient, reference: givenReference }, signal))
+        .then(
+          (record) => (record ? this.#completeCall(call, record) : call.fail(error)),
+          () => call.fail(error),
+        );
     }
   }
 }

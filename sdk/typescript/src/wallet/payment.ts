@@ -40,6 +40,7 @@ export type AbandonReason =
   | 'invoice_expired'
   | 'refund_exceeds_payment'
   | 'recipient_zone_sealed'
+  | 'other_channel_open'
   | 'rejected'
   | 'not_found';
 

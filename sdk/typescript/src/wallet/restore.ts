@@ -43,7 +43,7 @@ export async function restoreWallet(
         new KeyChannels(network, key).checkZones(zones, readSignal);
       const hasChannel =
         knownZone === undefined
-          ? await checkZones(signal)
+          ? await findChannels(network, key, zones, signal)
           : ((await tryWithin(OPTIONAL_SEARCH_MILLIS, checkZones)) ?? []);
       const usedZones = zones.filter((zone) => hasChannel[zone]);
       const silentZones = zones.filter((zone) => hasChannel[zone] === undefined);
@@ -76,6 +76,38 @@ export async function restoreWallet(
   }
 }
 
+/** Like `checkZones`, but waits for the silent zones if the key has left every channel that it finds. */
+async function findChannels(
+  network: Network,
+  key: SigningKey,
+  zones: readonly number[],
+  signal: AbortSignal,
+): Promise<(boolean | undefined)[]> {
+  const keyChannels = new KeyChannels(network, key);
+  const hasChannel = await keyChannels.checkZones(zones, signal);
+  for (;;) {
+    const silentZones = zones.filter((zone) => hasChannel[zone] === undefined);
+    const usedZones = zones.filter((zone) => hasChannel[zone]);
+    if (silentZones.length === 0 || usedZones.length === 0) return hasChannel;
+    if ((await listZonesWithoutExit(network, key, usedZones, { signal })).length > 0) return hasChannel;
+    const search = await keyChannels.searchZones(silentZones, signal);
+    for (const zone of silentZones)
+      if (!search.unknownZones.includes(zone)) hasChannel[zone] = search.usedZones.includes(zone);
+  }
+}
+
+async function listZonesWithoutExit(
+  network: Network,
+  key: SigningKey,
+  zones: readonly number[],
+  options: CallOptions,
+): Promise<number[]> {
+  const exits = await mapConcurrently(zones, (zone) =>
+    new Ledger(network).findExit(formatAddress(zone, key.publicKey), options),
+  );
+  return zones.filter((_, index) => !exits[index]);
+}
+
 /** After a move, the channel in use is the one without an exit. */
 async function chooseZone(
   network: Network,
@@ -84,10 +116,7 @@ async function chooseZone(
   options: CallOptions,
 ): Promise<number | undefined> {
   if (usedZones.length <= 1) return usedZones[0];
-  const exits = await mapConcurrently(usedZones, (zone) =>
-    new Ledger(network).findExit(formatAddress(zone, key.publicKey), options),
-  );
-  const [zone, ...otherZones] = usedZones.filter((_, index) => !exits[index]);
+  const [zone, ...otherZones] = await listZonesWithoutExit(network, key, usedZones, options);
   if (zone !== undefined && otherZones.length === 0) return zone;
   throw new InputError(`the key has channels in zones ${usedZones.join(', ')}; choose one`, 'zone');
 }

@@ -37,6 +37,9 @@ const Content = struct({
   hasExit: optional(bool),
   keysHead: optional(LedgerHead),
   earlierZones: optional(list(u32)),
+  closedZones: optional(list(u32)),
+  unsearchedZones: optional(list(u32)),
+  isSearchFinal: optional(bool),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
 });
 
@@ -56,6 +59,12 @@ export class WalletState implements ChannelObserver {
   keysHead: LedgerHead | undefined;
   /** The other zones in which the key has a channel, or undefined until they have been searched. */
   earlierZones: readonly number[] | undefined;
+  /** Those of `earlierZones` whose channel can never pay again. */
+  closedZones: readonly number[] = [];
+  /** The zones that a later start asks again. */
+  unsearchedZones: readonly number[] = [];
+  /** Whether a search directly preceded the channel's first payment, or followed it. */
+  isSearchFinal = false;
   readonly #credits = new RecentCredits();
   /** The pending payments and unpaid withdrawals, by sequence. An exit subtracts them, and must file them. */
   readonly #pending = new Map<bigint, StateRecord>();
@@ -248,6 +257,9 @@ export class WalletState implements ChannelObserver {
       hasExit: this.hasExit,
       keysHead: this.keysHead,
       earlierZones: this.earlierZones,
+      closedZones: this.closedZones,
+      unsearchedZones: this.unsearchedZones,
+      isSearchFinal: this.isSearchFinal,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
     });
     return JSON.stringify(Object.assign({}, identity, content));
@@ -269,6 +281,9 @@ export class WalletState implements ChannelObserver {
     this.hasExit = content.hasExit ?? false;
     this.keysHead = content.keysHead;
     this.earlierZones = content.earlierZones;
+    this.closedZones = content.closedZones ?? [];
+    this.unsearchedZones = content.unsearchedZones ?? [];
+    this.isSearchFinal = content.isSearchFinal ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
     this.addPendingRecords(content.pending ?? []);
     // Earlier versions kept a withdrawal only while it was the latest state.

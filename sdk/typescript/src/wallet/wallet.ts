@@ -1,5 +1,5 @@
 import { Channel, computeBalance, mergeTotals } from '../client/channel.js';
-import type { CallOptions } from '../client/deadline.js';
+import { type CallOptions, ignoreTimeout } from '../client/deadline.js';
 import type { Network } from '../client/network.js';
 import { type Address, address, formatAddress, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import { checkField } from '../encoding/codec.js';
@@ -9,7 +9,7 @@ import { getInvoiceState, type InvoiceState } from '../merchant/invoice-state.js
 import { type Invoice, parseInvoice, signInvoice } from '../merchant/invoice.js';
 import { type Receipt, referenceText } from '../protocol/channel-types.js';
 import type { ExitView } from '../protocol/claims.js';
-import { canSign, type SigningKey } from '../protocol/ed25519.js';
+import { canSign, type SigningKey, unusedKeys } from '../protocol/ed25519.js';
 import {
   type Delegation,
   generateRandomHex,
@@ -22,6 +22,7 @@ import { depositOnce, type DepositParams, type DepositResult } from './deposit.j
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
 import { ChannelExit } from './exit.js';
 import { KeyChannels } from './key-channels.js';
+import { OtherChannels } from './other-channels.js';
 import type { PaymentRequest } from './payment-call.js';
 import { PaymentLookup } from './payment-lookup.js';
 import { PaymentQueue } from './payment-queue.js';
@@ -39,6 +40,7 @@ import { WalletState } from './wallet-state.js';
 import { checkUnpaidWithdrawals } from './withdrawals.js';
 
 const HOUR_MILLIS = 3_600_000;
+const EXIT_CHECK_MILLIS = 2000;
 /** What `refund:ID:` leaves of a reference's 128 bytes. */
 const refundKeyText = createStringCodec(56);
 
@@ -96,7 +98,12 @@ export class Wallet extends Channel {
     this.#key = key;
     this.#state = state;
     this.#keyChannels = new KeyChannels(network, key);
-    this.#lookup = new PaymentLookup(this, state, this.#keyChannels);
+    this.#lookup = new PaymentLookup(
+      this,
+      state,
+      this.#keyChannels,
+      new OtherChannels(network, state, this.#keyChannels),
+    );
     const parts = { network, channel: this, key, state };
     this.#queue = new PaymentQueue({ ...parts, lookup: this.#lookup });
     this.#exit = new ChannelExit({ ...parts, keyChannels: this.#keyChannels });
@@ -120,6 +127,8 @@ export class Wallet extends Channel {
 
       // A stored head proves an added zone, so that its wallet opens offline with an old `client.json`.
       if (!state.keysHead?.summary.zones[zone]) await network.topology.requireZone(zone, 'zone', undefined);
+      // A new key has no other channel.
+      if (unusedKeys.delete(key)) earlierZones ??= [];
       await (earlierZones ? state.addEarlierZones(earlierZones) : state.save());
       return new Wallet(network, key, state);
     } catch (error) {
@@ -212,6 +221,10 @@ export class Wallet extends Channel {
         await Promise.all([
           fetchMissingCredits(this.network, this.#state, source, signal),
           checkUnpaidWithdrawals(this.network, this.#state, signal),
+          // The zone and the store disagree about the exit, or it is not paid yet.
+          this.#state.hasExit &&
+            balance > 0n &&
+            ignoreTimeout(this.#exit.findExit({ signal, timeoutMillis: EXIT_CHECK_MILLIS })),
         ]);
         return balance;
       });
@@ -236,11 +249,13 @@ export class Wallet extends Channel {
     return this.network.runCall(options, async (signal) => {
       checkField('amount', positiveU64, params.amount);
       checkReference(params.reference);
-      // Before the money can be spent, the store knows where else its references may have been paid.
-      const zones = await this.#keyChannels.fetchOtherZones(this.zone, signal);
-      const { usedZones, unknownZones } = await this.#keyChannels.searchZones(zones, signal);
-      // After an incomplete first search, the first payment searches again.
-      if (unknownZones.length === 0 || this.#state.earlierZones) await this.#state.addEarlierZones(usedZones);
+      if (!this.#state.earlierZones) {
+        // Before the money can be spent, the store knows where else its references may have been paid.
+        const zones = await this.#keyChannels.fetchOtherZones(this.zone, signal);
+        const { usedZones, unknownZones } = await this.#keyChannels.searchZones(zones, signal);
+        // After an incomplete search, the first payment searches again.
+        if (unknownZones.length === 0) await this.#state.addEarlierZones(usedZones);
+      }
       return depositOnce(parts, { ...params, from }, { ...options, signal });
     });
   }

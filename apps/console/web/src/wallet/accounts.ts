@@ -36,14 +36,16 @@ async function openWallet(client: Nereid, role: Role) {
   const name = getStorageKey(client, role);
   // The shop is in the last zone, so that a checkout crosses zones.
   const chooseZone = (zones: number[]) => zones.at(role === 'shop' ? -1 : 0) ?? 0;
+  let newKey: SigningKey | undefined;
   if (localStorage.getItem(name) === null) {
     const zone = chooseZone(await client.ledger.listOpenZones());
     if (localStorage.getItem(name) === null) {
       localStorage.setItem(`${name}:zone`, String(zone));
-      localStorage.setItem(name, SigningKey.generate().exportSeed());
+      newKey = SigningKey.generate();
+      localStorage.setItem(name, newKey.exportSeed());
     }
   }
-  const key = SigningKey.fromSeed(localStorage.getItem(name) ?? '');
+  const key = newKey ?? SigningKey.fromSeed(localStorage.getItem(name) ?? '');
   const zone = Number(localStorage.getItem(`${name}:zone`) ?? chooseZone([...client.genesis.zones.keys()]));
   return client.openWallet({ key, zone, store: await IndexedDbStore.open(key.publicKey) });
 }

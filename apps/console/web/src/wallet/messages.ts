@@ -17,6 +17,7 @@ export const ABANDON_MESSAGES: Record<AbandonReason, string> = {
   invoice_expired: 'The invoice has expired. Ask for a new one.',
   recipient_zone_sealed: "The recipient's zone is sealed. Ask for another address.",
   refund_exceeds_payment: 'The payment is already refunded.',
+  other_channel_open: 'This key pays from another zone, until its channel there has exited.',
   channel_exiting: 'This wallet has exited, and cannot pay again.',
   below_minimum_withdrawal: 'The amount is below the minimum withdrawal.',
   channel_limit: "The recipient's zone takes no new customers.",

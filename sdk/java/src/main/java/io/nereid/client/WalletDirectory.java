@@ -3,6 +3,7 @@ package io.nereid.client;
 import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.store.KeyFile;
 import io.nereid.client.store.ReceivedCredits;
+import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
@@ -49,15 +50,16 @@ public record WalletDirectory(Path path) {
       Path path, ClientConfig config, int zone, char @Nullable [] passphrase) {
     SecureRandom random = new SecureRandom();
     Ranges.require("zone", zone, 0, config.topology().getZoneCount() - 1L);
-    return create(
-        path,
-        config,
+    KeyFile keyFile =
         KeyFile.create(
             config.genesis().computeNetworkId(),
             zone,
             SigningKey.generate(random),
             passphrase,
-            random));
+            random);
+    WalletDirectory directory = create(path, config, keyFile);
+    WalletStore.markKeyGenerated(new LocalDisk(path.resolve(Wallet.STORE_NAME)), keyFile.address());
+    return directory;
   }
 
   /** Creates a wallet for an existing key. It never replaces a wallet. */

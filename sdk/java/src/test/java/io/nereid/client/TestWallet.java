@@ -3,6 +3,7 @@ package io.nereid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.store.WalletStore;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentLookup;
@@ -71,6 +72,14 @@ public final class TestWallet implements Connection {
         .getNetwork()
         .addResponseObserver(
             response -> receivedBytes += response.client() == host ? response.body().size() : 0);
+  }
+
+  /** Returns a wallet whose store knows that its key is new, as after {@code Wallet.create}. */
+  public static TestWallet withGeneratedKey(SimulatedCluster cluster, int zone) {
+    TestWallet wallet = new TestWallet(cluster, zone);
+    WalletStore.markKeyGenerated(wallet.host.getDisk().openDirectory("store"), wallet.getAddress());
+    wallet.host.restart();
+    return wallet;
   }
 
   /** Returns a wallet that has this one's key and nothing else. */

@@ -164,11 +164,11 @@ final class RestoreCommand implements Callable<Integer> {
     if (zone != null) {
       requireZone(connection, zone);
     }
-    List<ChannelLocator.Location> found =
-        connection.await(
+    ChannelLocator locator =
+        connection.call(
             () ->
-                new ChannelLocator(client, key, Deadline.after(client.getLoop(), options.timeout))
-                    .findChannels());
+                new ChannelLocator(client, key, Deadline.after(client.getLoop(), options.timeout)));
+    List<ChannelLocator.Location> found = connection.await(locator::findChannels);
     List<Integer> allZones = found.stream().map(ChannelLocator.Location::zone).toList();
     if (zone != null) {
       if (!allZones.contains(zone)) {
@@ -193,7 +193,19 @@ final class RestoreCommand implements Callable<Integer> {
               ? "no zone that answered has a channel of this key; check the key and the network, or give --zone"
               : "the key has channels in the zones " + candidates + "; choose one with --zone");
     }
-    return candidates.getFirst();
+    int candidate = candidates.getFirst();
+    List<Integer> silentZones = connection.call(locator::listSilentZones);
+    Address address = new Address(candidate, key.getPublicKey());
+    if (!silentZones.isEmpty()
+        && (openZones.isEmpty()
+            || connection
+                .await(() -> client.getLedger().findExit(address, options.timeout))
+                .isPresent())) {
+      throw new CommandException(
+          "the key's channel in zone %d is closed, and the zones %s did not answer; repeat this later, or give --zone"
+              .formatted(candidate, silentZones));
+    }
+    return candidate;
   }
 
   private int requireZone(Connection connection, int index) {

@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -28,13 +30,15 @@ public final class ChannelLocator {
    * A channel that has been credited.
    *
    * @param isClosed true if it has an exit, or its zone is sealed
+   * @param mayHavePaid false if it has no final or pending payment
    */
-  public record Location(int zone, boolean isClosed) {}
+  public record Location(int zone, boolean isClosed, boolean mayHavePaid) {}
 
   private final NetworkClient network;
   private final SigningKey key;
   private final Deadline deadline;
   private final Duration maxServerWait;
+  private final Set<Integer> silentZones = new TreeSet<>();
   private @Nullable CompletableFuture<LedgerHead> currentHead;
 
   /** Creates the locator for one search, which ends at {@code deadline}. */
@@ -58,9 +62,14 @@ public final class ChannelLocator {
             zone ->
                 findChannel(zone)
                     .thenAccept(it -> it.ifPresent(found::add))
-                    .exceptionally(unused -> null))
+                    .handle((unused, failure) -> failure != null && silentZones.add(zone)))
         .thenApply(
             unused -> found.stream().sorted(Comparator.comparingInt(Location::zone)).toList());
+  }
+
+  /** Returns the zones that {@link #findChannels} has omitted. */
+  public List<Integer> listSilentZones() {
+    return List.copyOf(silentZones);
   }
 
   /** Runs {@code search} for the known zones, and for the others once they are counted. */
@@ -151,7 +160,7 @@ public final class ChannelLocator {
         .getView(getServerTimeout())
         .thenApply(
             view ->
-                Optional.of(new Location(zone, view.exiting()))
+                Optional.of(new Location(zone, view.exiting(), view.sequence() > 0))
                     .filter(unused -> view.creditSequence() > 0));
   }
 
@@ -176,25 +185,25 @@ public final class ChannelLocator {
                     : network
                         .getSeals()
                         .checkSeal(zone, getServerTimeout())
-                        .thenApply(isSealed -> Optional.of(new Location(zone, isSealed))));
+                        .thenApply(isSealed -> Optional.of(new Location(zone, isSealed, true))));
   }
 
-  /** A channel may have payments and no exit, so an empty result requires a sealed zone. */
+  /** A channel may have payments and no exit, so an empty result requires lost watchtowers. */
   private CompletableFuture<Optional<Location>> queryLedger(ReadCredentials owner) {
     Duration timeout = getServerTimeout();
     int zone = owner.channel().zone();
     return Futures.emptyOn(
             ErrorCode.UNAVAILABLE, network.getLedger().findExit(owner.channel(), timeout))
         .thenCombine(
-            network.getSeals().checkSeal(zone, timeout),
-            (response, isSealed) -> {
-              if (response.isEmpty() || (response.get().isEmpty() && !isSealed)) {
+            network.getSeals().checkLoss(zone, timeout),
+            (response, isLost) -> {
+              if (response.isEmpty() || (response.get().isEmpty() && !isLost)) {
                 throw new ApiException(
                     ErrorCode.UNAVAILABLE,
                     "cannot search for the key's earlier payments: zone %d and its watchtowers do not answer"
                         .formatted(zone));
               }
-              return response.get().map(unused -> new Location(zone, true));
+              return response.get().map(unused -> new Location(zone, true, true));
             });
   }
 }

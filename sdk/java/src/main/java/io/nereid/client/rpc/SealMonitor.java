@@ -2,10 +2,14 @@ package io.nereid.client.rpc;
 
 import io.nereid.client.ZoneSealedException;
 import io.nereid.protocol.core.Backports;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -46,14 +50,38 @@ public final class SealMonitor {
 
   /** Like {@link #isSealed}, after asking the ledger. Without an answer, the result is false. */
   public CompletableFuture<Boolean> checkSeal(int zone, Duration timeout) {
-    if (isSealed(zone)) {
+    return checkHead(head -> head.isSealed(zone), timeout);
+  }
+
+  /** Like {@link #checkSeal}, for the books' freeze, which decides where the zone's chains end. */
+  public CompletableFuture<Boolean> checkFreeze(int zone, Duration timeout) {
+    return checkHead(head -> head.isSealed(zone) && head.getDisputes(zone).isFrozen(), timeout);
+  }
+
+  /**
+   * Like {@link #checkSeal}, for the loss of a sealed zone's watchtowers: the fallback has begun,
+   * or the operator has declared all of them lost. Their silence alone proves no loss.
+   */
+  public CompletableFuture<Boolean> checkLoss(int zone, Duration timeout) {
+    return checkHead(
+        head ->
+            head.isSealed(zone)
+                && (head.getDisputes(zone).isInFallback()
+                    || head.getDisputes(zone).slots().stream().allMatch(WatchtowerSlot::lost)),
+        timeout);
+  }
+
+  private CompletableFuture<Boolean> checkHead(Predicate<LedgerHead> condition, Duration timeout) {
+    BooleanSupplier holds = () -> verifier.findHead().filter(condition).isPresent();
+    if (holds.getAsBoolean()) {
       return CompletableFuture.completedFuture(true);
     }
     if (headRead.isDone() && headExpiry.isExpired()) {
       headExpiry = Deadline.after(loop, CHECK_INTERVAL);
       headRead = ledger.getHead(LEDGER_TIMEOUT);
     }
-    return Futures.limitWait(loop, headRead, timeout).handle((unused, ignored) -> isSealed(zone));
+    return Futures.limitWait(loop, headRead, timeout)
+        .handle((unused, ignored) -> holds.getAsBoolean());
   }
 
   /** Returns the result of {@code call} to {@code zone}, or fails with ZoneSealedException. */

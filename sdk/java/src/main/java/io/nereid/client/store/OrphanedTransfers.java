@@ -80,6 +80,11 @@ public final class OrphanedTransfers {
             terms.sequence() > view.sequence() && view.computeMinBlockTime() > terms.expiresAt());
   }
 
+  /** Removes those beyond {@code lastSequence}, at which the chain has ended for good. */
+  public void removeAfter(long lastSequence) {
+    removeWithSuccessors(terms -> terms.sequence() > lastSequence);
+  }
+
   void add(Submission submission) {
     submissions.add(submission);
     submissions.sort(Comparator.comparingLong(item -> item.terms().sequence()));

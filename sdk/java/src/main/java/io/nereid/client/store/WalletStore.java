@@ -16,8 +16,10 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.Disk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,6 +76,7 @@ public final class WalletStore implements AutoCloseable {
   private static final TrieKey HEAD = TrieKey.ofName("head");
   private static final TrieKey SUMMARY = TrieKey.ofName("summary");
 
+  private static final String GENERATED_KEY_FILE = "generated-key";
   private static final int STATE_TABLE = 1;
   private static final int SIGNED_TABLE = 2;
 
@@ -85,6 +88,7 @@ public final class WalletStore implements AutoCloseable {
   private final PaymentIndex index;
   private final OrphanedTransfers orphans;
   private final UnpaidWithdrawals withdrawals;
+  private final ZoneSearch zoneSearch;
   private final StoredCredits credits;
   private final StoredKeys keys;
   private final Set<Long> pendingSequences = new TreeSet<>();
@@ -123,7 +127,14 @@ public final class WalletStore implements AutoCloseable {
       summary.otherChannels.forEach(channel -> otherChannels.put(channel.zone, channel));
       hasSearchedZones = summary.hasSearchedZones;
       isExiting = summary.isExiting;
+    } else {
+      hasSearchedZones =
+          new AtomicFile(directory, GENERATED_KEY_FILE)
+              .read()
+              .filter(content -> Arrays.equals(content, Address.CUSTOM_CODEC.encode(address)))
+              .isPresent();
     }
+    this.zoneSearch = new ZoneSearch(log);
     this.index = new PaymentIndex(log, this::getState, !otherChannels.isEmpty());
     this.orphans = new OrphanedTransfers(log);
     this.withdrawals = new UnpaidWithdrawals(log, this::getState);
@@ -148,6 +159,15 @@ public final class WalletStore implements AutoCloseable {
     addOrphans(inFlight);
     dropSignedTransfersFrom(confirmedSequence + 1);
     confirmLatestState();
+  }
+
+  /** Records, for the store in {@code directory}, that its key is new and has no other channel. */
+  public static void markKeyGenerated(Disk directory, Address address) {
+    new AtomicFile(directory, GENERATED_KEY_FILE).write(Address.CUSTOM_CODEC.encode(address));
+  }
+
+  public ZoneSearch getZoneSearch() {
+    return zoneSearch;
   }
 
   public PaymentIndex getIndex() {
@@ -313,11 +333,36 @@ public final class WalletStore implements AutoCloseable {
     return List.copyOf(otherChannels.values());
   }
 
+  /** Keeps the progress of a concurrent read that has come further. */
   public void putOtherChannel(OtherChannel channel) {
-    isSummaryChanged |= !channel.equals(otherChannels.put(channel.zone, channel));
+    OtherChannel known = otherChannels.getOrDefault(channel.zone, channel);
+    OtherChannel merged =
+        new OtherChannel(
+            channel.zone,
+            Math.max(known.indexedSequence, channel.indexedSequence),
+            known.isClosed || channel.isClosed);
+    isSummaryChanged |= !merged.equals(otherChannels.put(channel.zone, merged));
   }
 
-  /** Returns whether every other zone has been searched for a channel of the key. */
+  public void removeOtherChannel(int zone) {
+    isSummaryChanged |= otherChannels.remove(zone) != null;
+  }
+
+  /**
+   * Takes the channel's first payment, which this store signed directly after a search. Another
+   * channel without payments is then read only once more, in case it started at the same time.
+   */
+  public void acceptFirstPayment() {
+    zoneSearch.markFinal();
+    for (OtherChannel channel : listOtherChannels()) {
+      if (channel.indexedSequence == 0 && !channel.isClosed) {
+        removeOtherChannel(channel.zone);
+        zoneSearch.setSearched(channel.zone, false);
+      }
+    }
+  }
+
+  /** Returns whether every other zone has been searched once, or the key was generated here. */
   public boolean hasSearchedZones() {
     return hasSearchedZones;
   }
@@ -450,6 +495,7 @@ public final class WalletStore implements AutoCloseable {
     }
     orphans.writeChanges();
     withdrawals.writeChanges();
+    zoneSearch.writeChanges();
     keys.writeChanges();
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();

@@ -75,22 +75,35 @@ final class ChannelRefresher {
 
   /** Like {@link #refreshFromZone}, and indexes the key's new payments in other zones. */
   CompletableFuture<ChannelView> refreshAllChannels(Deadline deadline) {
-    return refreshFromZone(deadline)
-        .thenCombine(otherChannels.indexOpenChannels(deadline), (view, unused) -> view);
+    return indexOtherChannels(refreshFromZone(deadline), deadline);
+  }
+
+  /**
+   * Reads beside {@code refresh}, and again if that shows an exit, after which the key may move.
+   */
+  private CompletableFuture<ChannelView> indexOtherChannels(
+      CompletableFuture<ChannelView> refresh, Deadline deadline) {
+    boolean wasExiting = store.isExiting();
+    return refresh
+        .thenCombine(otherChannels.indexOpenChannels(deadline), (view, unused) -> view)
+        .thenCompose(
+            view ->
+                view.exiting() && !wasExiting
+                    ? otherChannels.indexOpenChannels(deadline).thenApply(unused -> view)
+                    : CompletableFuture.completedFuture(view));
   }
 
   /**
    * Like {@link #refreshAllChannels}, from the caller's {@code viewRead} and with {@code timeout}
-   * for each step. A new store searches the other zones after its own, on the same connections:
+   * for each step. A search of the other zones follows the wallet's own, on the same connections:
    * each further one costs a TLS handshake.
    */
   CompletableFuture<ChannelView> refreshBeforePayment(
       CompletableFuture<ChannelView> viewRead, Duration timeout) {
     Deadline deadline = Deadline.after(loop, timeout);
     CompletableFuture<ChannelView> view = refreshFromView(viewRead, deadline);
-    if (store.hasSearchedZones()) {
-      return view.thenCombine(
-          otherChannels.indexOpenChannels(deadline), (current, unused) -> current);
+    if (!otherChannels.needsFullSearch()) {
+      return indexOtherChannels(view, deadline);
     }
     return view.handle((unused, ignored) -> Deadline.after(loop, timeout))
         .thenCompose(otherChannels::indexOpenChannels)

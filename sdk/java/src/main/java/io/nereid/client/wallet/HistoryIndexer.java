@@ -65,6 +65,18 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
     return indexRange(sequences.getMin(), sequences.getMax(), timeout);
   }
 
+  /** Decides every orphan of a chain that has ended, which {@code reader} must serve in full. */
+  CompletableFuture<Void> resolveOrphansAtEnd(Duration timeout) {
+    return store
+        .commitAfter(reader.getEvidence(timeout), store::mergeEvidence)
+        .thenCompose(unused -> indexOrphans(store.getLatestSequence(), timeout))
+        .thenCompose(
+            unused ->
+                store.commitAfter(
+                    CompletableFuture.<Void>completedFuture(null),
+                    ignored -> store.getOrphans().removeAfter(store.getLatestSequence())));
+  }
+
   /** Stores the current status of each pending state. */
   CompletableFuture<Void> indexPendingStates(Duration timeout) {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);

@@ -1,7 +1,6 @@
 package io.nereid.client.wallet;
 
 import io.nereid.client.rpc.Chain;
-import io.nereid.client.rpc.ChannelLocator;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
@@ -9,9 +8,13 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
 import io.nereid.client.store.WalletStore.OtherChannel;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.channel.Transfer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,33 +28,70 @@ final class OtherChannels {
   private final ReadCredentials owner;
   private final WalletStore store;
 
-  /** A repeated search skips these, so that it makes progress on a slow link. */
-  private final Set<Integer> searchedZones = new HashSet<>();
+  private final ChannelSearch search;
 
-  /** Sealed zones whose watchtowers did not answer. The next start asks them again. */
+  /**
+   * Zones whose watchtowers are lost, by the ledger, and did not answer. The next start asks them
+   * again.
+   */
   private final Set<Integer> lostZones = new HashSet<>();
 
   OtherChannels(NetworkClient network, ReadCredentials owner, WalletStore store) {
     this.network = network;
     this.owner = owner;
     this.store = store;
+    this.search = new ChannelSearch(network, owner, store);
   }
 
   /** Returns whether the key may have a payment in another zone that the store lacks. */
   boolean mayLackPayments() {
-    return !store.hasSearchedZones()
+    return search.needsSearch()
         || store.listOtherChannels().stream().anyMatch(this::mayHaveUnreadStates);
+  }
+
+  boolean needsFullSearch() {
+    return search.needsFullSearch();
+  }
+
+  /**
+   * Returns the zone of a channel whose payments keep the wallet's own from making its first. That
+   * channel's stores search no more, so they would pay the same references again.
+   */
+  Optional<Integer> findPayingZone() {
+    return store.listOtherChannels().stream()
+        .filter(channel -> channel.indexedSequence() > 0 && mayHaveUnreadStates(channel))
+        .filter(unused -> store.getLatestSequence() == 0)
+        .map(OtherChannel::zone)
+        .findFirst();
   }
 
   /** Searches the other zones again, and records the key's channels in those that answer. */
   CompletableFuture<?> discoverChannels(Deadline deadline) {
-    searchedZones.clear();
-    return searchZones(deadline).exceptionally(unused -> null);
+    return search.searchAllZones(deadline).exceptionally(unused -> null);
+  }
+
+  /** Stores the current status of another channel's state, if its zone or watchtowers answer. */
+  CompletableFuture<?> refreshState(Transfer terms, Duration timeout) {
+    ReadCredentials credentials = ReadCredentials.ofOwner(terms.sender().zone(), owner.key());
+    Duration share = Collections.min(List.of(READ_TIMEOUT, timeout.dividedBy(2)));
+    return store
+        .commitAfter(
+            network
+                .createReader(credentials)
+                .readPage(Chain.STATES, terms.sequence(), 1, share)
+                .exceptionallyCompose(
+                    unused ->
+                        network
+                            .createWatchtowerReader(credentials)
+                            .readPage(Chain.STATES, terms.sequence(), 1, share)),
+            page -> page.records().forEach(store::putState))
+        .exceptionally(unused -> null);
   }
 
   /**
-   * Indexes each open channel up to its head. A new store first searches for them. Each source gets
-   * only a few seconds, so an attempt that no source answers is repeated until {@code deadline}.
+   * Indexes each open channel up to its head. It first searches for them, if needed. Each source
+   * gets only a few seconds, so an attempt that no source answers is repeated until {@code
+   * deadline}.
    */
   CompletableFuture<Void> indexOpenChannels(Deadline deadline) {
     return attemptIndexing(deadline)
@@ -65,9 +105,8 @@ final class OtherChannels {
   }
 
   private CompletableFuture<Void> attemptIndexing(Deadline deadline) {
-    return (store.hasSearchedZones()
-            ? CompletableFuture.<Void>completedFuture(null)
-            : searchZones(deadline))
+    return search
+        .searchIfNeeded(deadline)
         .thenCompose(
             unused ->
                 Futures.joinAll(
@@ -77,32 +116,8 @@ final class OtherChannels {
                         .toList()));
   }
 
-  private CompletableFuture<Void> searchZones(Deadline deadline) {
-    ChannelLocator locator = new ChannelLocator(network, owner.key(), deadline);
-    CompletableFuture<Void> searches =
-        locator.forEachZone(
-            network.getTopologyFollower().fetchListedZoneCount(deadline.getRemaining()),
-            zone ->
-                searchedZones.contains(zone) || isKnownZone(zone)
-                    ? CompletableFuture.completedFuture(null)
-                    : store.commitAfter(
-                        locator.findChannel(zone),
-                        found -> {
-                          searchedZones.add(zone);
-                          if (found.isPresent() && !isKnownZone(zone)) {
-                            store.putOtherChannel(new OtherChannel(zone, 0, false));
-                          }
-                        }));
-    return store.commitAfter(searches, unused -> store.markZonesSearched());
-  }
-
   private boolean mayHaveUnreadStates(OtherChannel channel) {
     return !channel.isClosed() && !lostZones.contains(channel.zone());
-  }
-
-  private boolean isKnownZone(int zone) {
-    return zone == owner.channel().zone()
-        || store.listOtherChannels().stream().anyMatch(channel -> channel.zone() == zone);
   }
 
   private CompletableFuture<OtherChannel> indexChannel(OtherChannel channel, Duration timeout) {
@@ -119,39 +134,77 @@ final class OtherChannels {
                             : indexStates(zoneReader, channel, timeout))
                         .thenApply(head -> new OtherChannel(zone, head, view.exiting())))
             .exceptionallyCompose(
-                unused -> {
-                  boolean isSealed = network.getSeals().isSealed(zone);
-                  CompletableFuture<OtherChannel> read =
-                      indexStates(network.createWatchtowerReader(credentials), channel, timeout)
-                          .thenApply(head -> new OtherChannel(zone, head, isSealed));
-                  return isSealed && timeout.equals(READ_TIMEOUT)
-                      ? tolerateLoss(read, channel)
-                      : read;
-                });
-    return store.commitAfter(indexed, store::putOtherChannel);
+                unused ->
+                    network
+                        .getSeals()
+                        .checkFreeze(zone, timeout.dividedBy(2))
+                        .thenCompose(isFrozen -> indexFromWatchtowers(channel, isFrozen, timeout)));
+    return store.commitAfter(
+        indexed,
+        current -> {
+          if (current.indexedSequence() == 0
+              && search.isOwnChannelPaying()
+              && !lostZones.contains(zone)) {
+            store.removeOtherChannel(zone);
+          } else {
+            store.putOtherChannel(current);
+          }
+        });
   }
 
   /**
-   * A zone that was lost with its watchtowers must not stop the key for good. A failure of {@code
-   * read} means a loss only if the device is online, which an answer at its start and after its end
-   * shows.
+   * The watchtowers' head ends the chain only once the zone's books are frozen. Until then, the
+   * zone may hold payments that it has committed and will still release.
    */
-  private CompletableFuture<OtherChannel> tolerateLoss(
-      CompletableFuture<OtherChannel> read, OtherChannel channel) {
-    CompletableFuture<?> firstCheck = checkConnection();
+  private CompletableFuture<OtherChannel> indexFromWatchtowers(
+      OtherChannel channel, boolean isFrozen, Duration timeout) {
+    int zone = channel.zone();
+    ReadCredentials credentials = ReadCredentials.ofOwner(zone, owner.key());
+    CompletableFuture<OtherChannel> read =
+        indexStates(network.createWatchtowerReader(credentials), channel, timeout)
+            .thenApply(
+                head -> {
+                  if (!isFrozen && (head > 0 || !search.isOwnChannelPaying())) {
+                    throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "cannot read the key's last payments in zone %d, which neither answers nor has frozen books"
+                            .formatted(zone));
+                  }
+                  return new OtherChannel(zone, head, isFrozen);
+                });
+    if (!timeout.equals(READ_TIMEOUT)) {
+      return read;
+    }
+    // A zone that was lost with its watchtowers must not stop the key for good.
+    CompletableFuture<?> evidenceOfLoss =
+        network
+            .getSeals()
+            .checkLoss(zone, timeout)
+            .thenCompose(
+                isLost ->
+                    isLost
+                        ? CompletableFuture.allOf(
+                            search.checkConnection(), indexFromSurvivor(channel, credentials))
+                        : read.thenAccept(unused -> {}));
     return read.exceptionallyCompose(
         failure ->
-            firstCheck
-                .thenCompose(unused -> checkConnection())
+            evidenceOfLoss
+                .thenCompose(unused -> search.checkConnection())
                 .thenApply(
                     unused -> {
-                      lostZones.add(channel.zone());
+                      lostZones.add(zone);
                       return channel;
                     }));
   }
 
-  private CompletableFuture<?> checkConnection() {
-    return network.getTopologyFollower().fetchListedZoneCount(READ_TIMEOUT.dividedBy(2));
+  /** One watchtower cannot confirm that it has every payment, but proves those that it has. */
+  private CompletableFuture<?> indexFromSurvivor(
+      OtherChannel channel, ReadCredentials credentials) {
+    return indexStates(
+            network.createStaleReader(credentials, network.getWatchtowers(channel.zone())),
+            channel,
+            READ_TIMEOUT)
+        .exceptionally(unused -> null);
   }
 
   /** Returns the head's sequence, once every state up to it is stored. */

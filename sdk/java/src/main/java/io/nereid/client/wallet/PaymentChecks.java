@@ -6,6 +6,7 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions that a payment must meet, given the wallet's history, before it is signed. */
@@ -34,6 +35,11 @@ record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
     Payment payment = call.payment;
     if (wallet.store().isExiting()) {
       return PaymentResult.ofAbandonment(payment, AbandonReason.CHANNEL_EXITING, null);
+    }
+    Optional<Integer> payingZone = wallet.otherChannels().findPayingZone();
+    if (payingZone.isPresent()) {
+      return PaymentResult.ofAbandonment(
+          payment, AbandonReason.OTHER_CHANNEL_OPEN, "zone " + payingZone.get());
     }
     if (wallet.clock().getTimeMillis() > call.terms.notAfter()) {
       return PaymentResult.ofAbandonment(payment, AbandonReason.INVOICE_EXPIRED, null);

@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.protocol.api.ErrorCode;
@@ -28,6 +29,10 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     if (stored != null && stored.status() != StateRecord.Status.PENDING) {
       return describeRecord(stored, deadline);
     }
+    if (stored != null && isOfOtherChannel(stored)) {
+      return refreshIfOfOtherChannel(key, deadline.getRemaining())
+          .thenCompose(unused -> describePayment(key, null, deadline));
+    }
     Duration reserve =
         Collections.min(List.of(MAX_WATCHTOWER_WAIT, deadline.getRemaining().dividedBy(3)));
     Deadline zoneDeadline =
@@ -40,11 +45,50 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
         .handle((unused, failure) -> Optional.ofNullable(failure).map(Futures::unwrap))
         .thenCompose(
             failure ->
-                (failure.isEmpty()
-                        ? CompletableFuture.completedFuture(null)
-                        : search(wallet.watchtowerHistory(), key, reference, reserve)
-                            .exceptionally(unused -> null))
-                    .thenCompose(unused -> describePayment(key, failure.orElse(null), deadline)));
+                failure.isEmpty()
+                    ? describePayment(key, null, deadline)
+                    : searchWatchtowers(key, reference, failure.get(), reserve, deadline));
+  }
+
+  /** Updates the payment {@code key} if it is pending in another channel of the wallet's key. */
+  CompletableFuture<?> refreshIfOfOtherChannel(Payment.Key key, Duration timeout) {
+    StateRecord stored = findRecord(key);
+    return stored != null
+            && stored.status() == StateRecord.Status.PENDING
+            && isOfOtherChannel(stored)
+        ? wallet.otherChannels().refreshState(stored.terms(), timeout)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * They prove a payment at any time, but its absence only once a sealed zone's chain has ended.
+   */
+  private CompletableFuture<PaymentLookup> searchWatchtowers(
+      Payment.Key key,
+      String reference,
+      Throwable zoneFailure,
+      Duration timeout,
+      Deadline deadline) {
+    CompletableFuture<Void> chainEnd =
+        zoneFailure instanceof ZoneSealedException
+            ? wallet.resolveOrphansAfterSeal(timeout)
+            : CompletableFuture.failedFuture(zoneFailure);
+    return chainEnd
+        .exceptionally(unused -> null)
+        .thenCompose(
+            unused -> search(wallet.watchtowerHistory(), key, reference, deadline.clamp(timeout)))
+        .thenCompose(unused -> chainEnd)
+        .thenCompose(
+            unused ->
+                findRecord(key) == null
+                    ? wallet.otherChannels().indexOpenChannels(deadline)
+                    : CompletableFuture.completedFuture(null))
+        .handle((unused, failure) -> failure == null)
+        .thenCompose(isComplete -> describePayment(key, isComplete ? null : zoneFailure, deadline));
+  }
+
+  private boolean isOfOtherChannel(StateRecord record) {
+    return !record.terms().sender().equals(wallet.owner().channel());
   }
 
   /** Returns the stored payments that are unknown or pending. */
@@ -75,8 +119,7 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     if (stored == null) {
       return history.searchPayment(key.recipient(), reference, timeout).thenApply(unused -> null);
     }
-    return stored.status() == StateRecord.Status.PENDING
-            && stored.terms().sender().equals(wallet.owner().channel())
+    return stored.status() == StateRecord.Status.PENDING && !isOfOtherChannel(stored)
         ? history.indexState(stored.terms().sequence(), timeout)
         : CompletableFuture.completedFuture(null);
   }

@@ -308,6 +308,10 @@ final class PaymentQueue implements Pipeline.Listener {
       return;
     }
     List<PaymentCall> calls = queue.stream().limit(MAX_CONCURRENT_SEARCHES).toList();
+    CompletableFuture<Void> orphans =
+        store.getOrphans().listAll().isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : wallet.resolveOrphansAfterSeal(WATCHTOWER_TIMEOUT);
     CompletableFuture<Void> searches =
         Futures.joinAll(
             calls.stream()
@@ -320,7 +324,7 @@ final class PaymentQueue implements Pipeline.Listener {
                 .toList());
     observeRead(
         store.commitAfter(
-            searches.exceptionally(unused -> null),
+            CompletableFuture.allOf(searches, orphans).exceptionally(unused -> null),
             unused -> calls.stream().filter(queue::remove).forEach(this::endCallInSealedZone)));
   }
 

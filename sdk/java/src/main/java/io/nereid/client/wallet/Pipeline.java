@@ -331,6 +331,9 @@ final class Pipeline {
       TrackedTransfer next = unconfirmed.firstEntry().getValue();
       if (next.record != null) {
         store.confirmState(next.record.state());
+        if (next.getSequence() == 1) {
+          store.acceptFirstPayment();
+        }
         unconfirmed.remove(next.getSequence());
         untrackIfUnused(next);
         window = Math.min(MAX_WINDOW, window + 1);
@@ -346,6 +349,11 @@ final class Pipeline {
   /** Abandons the first unconfirmed transfer, and with it every one that names its next state. */
   private void abandonTransfer(TrackedTransfer first, AbandonReason reason) {
     boolean isRetriable = reason == AbandonReason.EXPIRED || reason == AbandonReason.CONFLICT;
+    if (reason == AbandonReason.CHANNEL_EXITING) {
+      // The key may have moved and paid, so the queue searches before it abandons the payment.
+      store.markExiting();
+      isRetriable = true;
+    }
     List<PaymentCall> refused = isRetriable ? List.of() : List.copyOf(first.calls);
     first.calls.removeAll(refused);
 

@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
@@ -7,6 +8,8 @@ import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The parts that a wallet's operations share. Owned by the event loop. */
@@ -44,6 +47,18 @@ record WalletContext(
 
   int getZone() {
     return owner.channel().zone();
+  }
+
+  /** Decides the orphans of a sealed zone. It fails until the zone's books are frozen. */
+  CompletableFuture<Void> resolveOrphansAfterSeal(Duration timeout) {
+    return network
+        .getSeals()
+        .checkFreeze(getZone(), timeout)
+        .thenCompose(
+            isFrozen ->
+                isFrozen
+                    ? watchtowerHistory.resolveOrphansAtEnd(timeout)
+                    : CompletableFuture.failedFuture(new ZoneSealedException(getZone())));
   }
 
   @Nullable Transfer findOrphan(Payment.Key key) {

@@ -191,6 +191,9 @@ class LostCreditsTest {
 
   @Test
   void finalPaymentsAboveTheBooksStayWithTheirPayee() {
+    // A channel's first payment would search the destroyed zone for a few seconds.
+    bob.pay(alice, 1, "first");
+    alice.pay(bob, 1, "first");
     blockBooks();
     List<PaymentResult> payments = alice.joinAll(alice.startPayments(shop, "order", 6));
     assertThat(payments).extracting(PaymentResult::status).containsOnly(Status.FINAL);

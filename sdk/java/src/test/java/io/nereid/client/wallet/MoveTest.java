@@ -52,6 +52,7 @@ class MoveTest {
     alice.pay(shop, 5, "after the move");
     moved.getHost().restart();
     assertThat(moved.pay(shop, 5, "after the move").duplicate()).isTrue();
+    exitAlice();
     assertThat(moved.pay(shop, 1, "new").duplicate()).isFalse();
     assertThat(shop.getBalance()).isEqualTo(176);
   }
@@ -70,6 +71,7 @@ class MoveTest {
   void newStoreFindsPaymentsOfAnAddedZoneWithoutTheLedger() {
     int zone = startAddedZone();
     registerZone(zone);
+    exitAlice();
     alice.restoreInZone(zone).fund(100).pay(shop, 5, "from the added zone");
     TestWallet restored = alice.restoreFromKey();
     assertThat(restored.pay(shop, 5, "from the added zone").duplicate()).isTrue();
@@ -87,6 +89,7 @@ class MoveTest {
         .getNetwork()
         .partition(List.of(laggingWatchtower), List.of(simulation.getHost(NodeId.LEDGER)));
     registerZone(zone);
+    exitAlice();
     alice.restoreInZone(zone).fund(100).pay(shop, 5, "from the added zone");
     simulation.getHost(NodeId.LEDGER).crash();
     LedgerHead oldHead =
@@ -174,7 +177,7 @@ class MoveTest {
 
   @Test
   void offlineDeviceDoesNotTreatTheWatchtowersOfASealedZoneAsLost() {
-    sealZoneOfAlice();
+    startFallbackInZoneOfAlice();
     TestWallet moved = alice.restoreInZone(1).fund(100);
     simulation.getNetwork().isolate(moved.getHost());
     assertThat(moved.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
@@ -185,7 +188,7 @@ class MoveTest {
 
   @Test
   void movedKeyPaysWithoutLostWatchtowersAndAsksThemAgainAfterARestart() {
-    sealZoneOfAlice();
+    startFallbackInZoneOfAlice();
     TestWallet moved = alice.restoreInZone(1).fund(100);
     simulation.getNetwork().partition(cluster.listWatchtowers(0), List.of(moved.getHost()));
     assertThat(moved.pay(shop, 1, "new").status()).isEqualTo(Status.FINAL);
@@ -196,8 +199,8 @@ class MoveTest {
   }
 
   @Test
-  void newStorePaysOnceTheSilentZoneIsSealed() {
-    sealZoneOfAlice();
+  void newStorePaysOnceTheSilentZoneIsInTheFallback() {
+    startFallbackInZoneOfAlice();
     TestWallet restored = shop.restoreFromKey();
     simulation
         .getNetwork()
@@ -243,6 +246,11 @@ class MoveTest {
     assertThat(deposit(alice, "top-up").duplicate()).isTrue();
   }
 
+  private void exitAlice() {
+    alice.join(alice.getCore().exit(TIMEOUT));
+    alice.waitForExitPhase(ExitView.Phase.CHALLENGE_WINDOW);
+  }
+
   private void cutOffFromPeers(Host server) {
     List<Host> peers =
         cluster.getTopology().listPeerNames().stream()
@@ -279,6 +287,16 @@ class MoveTest {
 
   private DepositResult deposit(TestWallet wallet, String reference) {
     return wallet.join(wallet.getCore().deposit(cluster.getTreasuryKey(), 700, reference, TIMEOUT));
+  }
+
+  private void startFallbackInZoneOfAlice() {
+    simulation
+        .getNetwork()
+        .partition(cluster.listWatchtowers(0), List.of(simulation.getHost(NodeId.LEDGER)));
+    sealZoneOfAlice();
+    alice.waitForExitPhase(ExitView.Phase.PAID);
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(10));
   }
 
   private void sealZoneOfAlice() {

@@ -1,0 +1,15 @@
+# A sealed zone's silent watchtowers were taken for lost
+
+**Found by** a model-run review of the known faults. The docs described it as a limit.
+
+**Symptom.** A moved key paid a reference again if its old zone's watchtowers did not answer for 4 s (12 s in TypeScript). Without an exit in that zone, the store
+recorded for good that the key had no channel there.
+
+**Cause.** An answer from any other node counted as proof that the silent ones were gone.
+
+**Fix.** Only the ledger's signed dispute state shows a loss: the fallback has begun, or all three slots are declared lost. Java then also reads a single surviving watchtower, as TypeScript did.
+
+**Tests.** `TwoZoneKeyTest.movedKeyWaitsForTheSilentWatchtowersOfASealedZone` and `searchOfASealedZoneWithoutAnExitWaitsForItsWatchtowers`, and `key-channels.test.ts`.
+Two tests of each SDK had asserted the old behaviour after a seal, and now assert it in the fallback.
+
+**Cost.** After a zone is lost with its watchtowers, a new store with an imported key, in any zone, waits for the fallback (7 days by default) instead of the seal (2 h).

@@ -1,0 +1,175 @@
+package io.nereid.client.wallet;
+
+import io.nereid.client.rpc.ChannelLocator;
+import io.nereid.client.rpc.ChannelLocator.Location;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.WalletStore;
+import io.nereid.client.store.WalletStore.OtherChannel;
+import io.nereid.protocol.api.ErrorCode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the key's channels in other zones. A key pays from one channel at a time, so a channel that
+ * pays needs no search: only one that is about to start, or is closed (docs/payments.md).
+ */
+final class ChannelSearch {
+  /** A third of it for each of a zone, its watchtowers and the ledger. */
+  private static final Duration OPTIONAL_SEARCH_TIMEOUT = Duration.ofSeconds(6);
+
+  private static final Duration CONNECTION_CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+  /** For this long, a repeated search skips a zone, so that it makes progress on a slow link. */
+  private static final Duration MAX_RESULT_AGE = Duration.ofMinutes(1);
+
+  private final NetworkClient network;
+  private final ReadCredentials owner;
+  private final WalletStore store;
+
+  /** The zones that have answered the current search, with the expiry of each answer. */
+  private final Map<Integer, Deadline> answeredZones = new HashMap<>();
+
+  private final Map<Integer, Deadline> silentZones = new HashMap<>();
+
+  ChannelSearch(NetworkClient network, ReadCredentials owner, WalletStore store) {
+    this.network = network;
+    this.owner = owner;
+    this.store = store;
+  }
+
+  /** Returns whether the wallet's channel has made a payment, and can make more. */
+  boolean isOwnChannelPaying() {
+    return store.getLatestSequence() > 0 && !isOwnChannelClosed();
+  }
+
+  boolean needsFullSearch() {
+    boolean isFirstPaymentInFlight =
+        store.getLatestSequence() == 0 && store.getSignedSequence() > 0;
+    return needsEveryZone() || !(store.getZoneSearch().isFinal() || isFirstPaymentInFlight);
+  }
+
+  boolean needsSearch() {
+    return needsFullSearch()
+        || store.getZoneSearch().listUnsearchedZones().stream().anyMatch(this::needsRetry);
+  }
+
+  /** Records the key's channels in the zones for which {@link #needsSearch} holds. */
+  CompletableFuture<Void> searchIfNeeded(Deadline deadline) {
+    if (!needsSearch()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return searchZones(needsFullSearch() ? unused -> true : this::needsRetry, deadline);
+  }
+
+  CompletableFuture<Void> searchAllZones(Deadline deadline) {
+    answeredZones.clear();
+    return searchZones(unused -> true, deadline);
+  }
+
+  /** Silence says something about a server only if the device is online, which this shows. */
+  CompletableFuture<?> checkConnection() {
+    return network.getTopologyFollower().fetchListedZoneCount(CONNECTION_CHECK_TIMEOUT);
+  }
+
+  /** An imported key may have paid anywhere, and a closed channel's key may have moved anywhere. */
+  private boolean needsEveryZone() {
+    return !store.hasSearchedZones() || isOwnChannelClosed();
+  }
+
+  private boolean isOwnChannelClosed() {
+    return store.isExiting() || network.getSeals().isSealed(owner.channel().zone());
+  }
+
+  private boolean needsRetry(int zone) {
+    return store.getZoneSearch().listUnsearchedZones().contains(zone)
+        && !silentZones.containsKey(zone);
+  }
+
+  private CompletableFuture<Void> searchZones(IntPredicate isSelected, Deadline deadline) {
+    boolean needsEveryZone = needsEveryZone();
+    ChannelLocator locator = new ChannelLocator(network, owner.key(), deadline);
+    CompletableFuture<Integer> zoneCount =
+        network.getTopologyFollower().fetchListedZoneCount(deadline.getRemaining());
+    CompletableFuture<Void> searches =
+        locator.forEachZone(
+            zoneCount,
+            zone -> {
+              if (!isSelected.test(zone) || isRecent(answeredZones.get(zone))) {
+                return CompletableFuture.completedFuture(null);
+              } else if (isKnownZone(zone)) {
+                store.getZoneSearch().setSearched(zone, true);
+                return CompletableFuture.completedFuture(null);
+              }
+              return needsEveryZone
+                  ? storeResult(zone, locator.findChannel(zone))
+                  : searchOrSkipZone(zone, zoneCount);
+            });
+    return store.commitAfter(
+        needsEveryZone
+            ? searches
+            : Futures.limitWait(network.getLoop(), searches, deadline.getRemaining()),
+        unused -> {
+          answeredZones.clear();
+          store.markZonesSearched();
+          if (store.getLatestSequence() > 0) {
+            store.getZoneSearch().markFinal();
+          }
+        });
+  }
+
+  /** Its timeout is not the caller's, which may be too short to tell a silent zone. */
+  private CompletableFuture<?> searchOrSkipZone(int zone, CompletableFuture<?> firstCheck) {
+    if (isRecent(silentZones.get(zone))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Deadline deadline = Deadline.after(network.getLoop(), OPTIONAL_SEARCH_TIMEOUT);
+    return storeResult(zone, new ChannelLocator(network, owner.key(), deadline).findChannel(zone))
+        .exceptionallyCompose(
+            failure ->
+                Futures.hasCode(failure, ErrorCode.UNAVAILABLE)
+                    ? store.commitAfter(
+                        firstCheck.thenCompose(
+                            unused -> checkConnection().thenApply(ignored -> Optional.empty())),
+                        unused -> {
+                          silentZones.put(zone, createExpiry());
+                          store.getZoneSearch().setSearched(zone, false);
+                        })
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Optional<Location>> storeResult(
+      int zone, CompletableFuture<Optional<Location>> search) {
+    return store.commitAfter(
+        search,
+        found -> {
+          answeredZones.put(zone, createExpiry());
+          store.getZoneSearch().setSearched(zone, true);
+          // Anyone can open a channel for the key, and only its owner can pay from it.
+          if (found.filter(it -> it.mayHavePaid() || !isOwnChannelPaying()).isPresent()
+              && !isKnownZone(zone)) {
+            store.putOtherChannel(new OtherChannel(zone, 0, false));
+          }
+        });
+  }
+
+  private boolean isKnownZone(int zone) {
+    return zone == owner.channel().zone()
+        || store.listOtherChannels().stream().anyMatch(channel -> channel.zone() == zone);
+  }
+
+  private Deadline createExpiry() {
+    return Deadline.after(network.getLoop(), MAX_RESULT_AGE);
+  }
+
+  private static boolean isRecent(@Nullable Deadline expiry) {
+    return expiry != null && !expiry.isExpired();
+  }
+}

@@ -1,0 +1,214 @@
+package io.nereid.client.wallet;
+
+import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.client.TestWallet;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A key with channels in several zones pays a reference once, and silence proves no absence. */
+class TwoZoneKeyTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          SimulatedCluster.Options.ofZones(3)
+              .withWatchtowers(9)
+              .withBlockIntervalMillis(500)
+              .withChallengeWindow(400));
+  private final TestWallet alice = new TestWallet(cluster, 0).fund(1_000);
+  private final TestWallet shop = new TestWallet(cluster, 2).fund(100);
+
+  @Test
+  void storeThatHasNotPaidFindsThePaymentsOfALaterChannel() {
+    alice.restoreInZone(1).fund(500).pay(shop, 70, "rent");
+
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
+    assertThat(alice.pay(shop, 70, "rent").duplicate()).isTrue();
+    assertThat(shop.getBalance()).isEqualTo(170);
+  }
+
+  @Test
+  void secondChannelPaysOnlyAfterTheExitOfTheFirst() {
+    alice.pay(shop, 1, "first");
+    TestWallet moved = alice.restoreInZone(1).fund(500);
+    PaymentResult refused = moved.pay(shop, 70, "rent");
+    assertThat(refused.status()).isEqualTo(Status.ABANDONED);
+    assertThat(refused.message()).contains("zone 0");
+
+    exit(alice);
+    assertThat(moved.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void exitedStoreFindsThePaymentsOfALaterChannel() {
+    alice.pay(shop, 1, "first");
+    exit(alice);
+    TestWallet moved = alice.restoreInZone(1).fund(500);
+    moved.pay(shop, 70, "rent");
+
+    simulation.getNetwork().partition(listHosts(1), List.of(alice.getHost()));
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
+    simulation.getNetwork().heal();
+    assertThat(alice.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void storeWhoseFirstPaymentWasAnotherDevicesFindsAClosedChannel() {
+    TestWallet moved = alice.restoreInZone(1).fund(500);
+    moved.pay(shop, 70, "rent");
+    exit(moved);
+    assertThat(alice.restoreFromKey().pay(shop, 1, "first").status()).isEqualTo(Status.FINAL);
+    alice.getBalance();
+
+    assertThat(alice.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void movedKeyWaitsForAnUnsealedZoneThatMayHoldAnUnreleasedPayment() {
+    alice.pay(shop, 1, "first");
+    simulation.getNetwork().partition(cluster.listReplicas(0), cluster.listWatchtowers(0));
+    Payment rent = new Payment(shop.getAddress(), 70, "rent");
+    assertThat(alice.join(alice.getCore().pay(rent, Duration.ofMillis(300))).status())
+        .isEqualTo(Status.UNKNOWN);
+    cluster.listReplicas(0).forEach(Host::pause);
+    simulation.getNetwork().heal();
+    alice.join(alice.getCore().exit(TIMEOUT));
+    TestWallet moved = alice.restoreInZone(1).fund(500);
+
+    Status lookupStatus = moved.getPayment(shop, "rent").status();
+    Status paymentStatus = moved.pay(shop, 70, "rent").status();
+    cluster.listReplicas(0).forEach(Host::resume);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(shop.getBalance()).isEqualTo(171);
+    assertThat(List.of(lookupStatus, paymentStatus))
+        .containsExactly(Status.UNKNOWN, Status.NOT_SENT);
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void movedKeyWaitsForTheSilentWatchtowersOfASealedZone() {
+    alice.pay(shop, 70, "rent");
+    sealZoneOfAlice();
+    TestWallet moved = alice.restoreInZone(1);
+    simulation.getNetwork().partition(cluster.listWatchtowers(0), List.of(moved.getHost()));
+    moved.fund(500);
+
+    assertThat(moved.pay(shop, 70, "rent").status()).isEqualTo(Status.NOT_SENT);
+    simulation.getNetwork().heal();
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void searchOfASealedZoneWithoutAnExitWaitsForItsWatchtowers() {
+    TestWallet bob = new TestWallet(cluster, 0).fund(100);
+    bob.pay(shop, 70, "rent");
+    sealZoneOfAlice();
+    TestWallet moved = bob.restoreInZone(1);
+    simulation.getNetwork().partition(cluster.listWatchtowers(0), List.of(moved.getHost()));
+    moved.fund(500);
+
+    assertThat(moved.pay(shop, 70, "rent").status()).isEqualTo(Status.NOT_SENT);
+    simulation.getNetwork().heal();
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown() {
+    listHosts(1).forEach(Host::crash);
+    TestWallet bob = TestWallet.withGeneratedKey(cluster, 0).fund(100);
+
+    assertThat(bob.pay(shop, 5, "tea").status()).isEqualTo(Status.FINAL);
+    assertThat(bob.restoreFromKey().pay(shop, 5, "cake").status()).isEqualTo(Status.NOT_SENT);
+  }
+
+  @Test
+  void zoneThatWasSilentAtTheFirstPaymentIsSearchedAtTheNextStart() {
+    alice.restoreInZone(1).fund(500).pay(shop, 70, "rent");
+    simulation.getNetwork().partition(listHosts(1), List.of(alice.getHost()));
+    assertThat(alice.pay(shop, 1, "first").status()).isEqualTo(Status.FINAL);
+    simulation.getNetwork().heal();
+    alice.getHost().restart();
+
+    assertThat(alice.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void channelThatAStrangerOpenedStopsNoPayment() {
+    shop.pay(alice.restoreInZone(1), 1, "dust");
+    assertThat(alice.pay(shop, 1, "first").status()).isEqualTo(Status.FINAL);
+    alice.fund(1);
+    assertThat(alice.pay(shop, 1, "second").status()).isEqualTo(Status.FINAL);
+    listHosts(1).forEach(Host::crash);
+    alice.getHost().restart();
+
+    assertThat(alice.pay(shop, 1, "third").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void pendingPaymentOfAnEarlierChannelBecomesFinal() {
+    alice.pay(shop, 1, "first");
+    cluster.listReplicas(2).forEach(Host::pause);
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.PENDING);
+    exit(alice);
+    TestWallet moved = alice.restoreInZone(1);
+    assertThat(moved.getPayment(shop, "rent").status()).isEqualTo(Status.PENDING);
+
+    cluster.listReplicas(2).forEach(Host::resume);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(moved.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void unknownPaymentInASealedZoneIsAbandonedOnceTheBooksAreFrozen() {
+    alice.pay(shop, 1, "first");
+    cluster.listReplicas(0).forEach(Host::pause);
+    Payment rent = new Payment(shop.getAddress(), 70, "rent");
+    assertThat(alice.join(alice.getCore().pay(rent, Duration.ofSeconds(1))).status())
+        .isEqualTo(Status.UNKNOWN);
+    sealZoneOfAlice();
+
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.ABANDONED);
+    assertThat(alice.getCore().listUnresolvedPayments()).isEmpty();
+  }
+
+  @Test
+  void restoreWithoutTheLedgerShowsTheExit() {
+    exit(alice);
+    simulation.getHost(NodeId.LEDGER).crash();
+    TestWallet restored = alice.restoreFromKey();
+    restored.join(restored.getCore().restoreFromNetwork(TIMEOUT));
+
+    assertThat(restored.getCore().getStoredBalance().balance()).isZero();
+  }
+
+  private void exit(TestWallet wallet) {
+    wallet.join(wallet.getCore().exit(TIMEOUT));
+    wallet.waitForExitPhase(ExitView.Phase.CHALLENGE_WINDOW);
+  }
+
+  private void sealZoneOfAlice() {
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.listReplicas(0).forEach(Host::crash);
+    exit(alice);
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private List<Host> listHosts(int zone) {
+    return Stream.concat(
+            cluster.listReplicas(zone).stream(), cluster.listWatchtowers(zone).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,281 @@
+// Keys with channels in two zones, and exits. The last test destroys the network.
+import assert from 'node:assert/strict';
+import { cp, rename } from 'node:fs/promises';
+import { join } from 'node:path';
+import { after, describe, test } from 'node:test';
+import { decodeVersioned, encodeVersioned } from '../../src/encoding/codec.js';
+import {
+  ChannelEvidence,
+  type Fetch,
+  formatAddress,
+  LedgerHead,
+  MemoryStore,
+  SigningKey,
+  TimeoutError,
+  type Wallet,
+} from '../../src/index.js';
+import { loadClient, loadKey } from '../../src/node/index.js';
+import { IndexedOutcome } from '../../src/protocol/api-types.js';
+import { TestCluster, waitUntil } from '../support/test-cluster.js';
+import { assertStatus, openWallet, runConcurrently } from '../support/test-wallets.js';
+
+const COUNT = 1000;
+const LONG_CALL = { timeoutMillis: 600_000 };
+
+const cluster = await TestCluster.startDev(
+  ...['--servers', '3', '--block-interval', '250ms', '--challenge-window', '60', '--fallback-window', '120'],
+);
+after(() => cluster.stop());
+const nereid = await loadClient(cluster.clientFile, LONG_CALL);
+
+const copyKey = (key: SigningKey) => SigningKey.fromSeed(key.exportSeed());
+
+/** Returns a `fetch` that fails while `pattern` matches the URL and `fault.isActive`. */
+function createFault(pattern: RegExp) {
+  const fault: { isActive: boolean; fetch: Fetch } = {
+    isActive: true,
+    fetch: (url, init) =>
+      fault.isActive && pattern.test(url)
+        ? Promise.resolve(new Response('', { status: 502 }))
+        : fetch(url, init),
+  };
+  return fault;
+}
+
+async function exitChannel(wallet: Wallet): Promise<void> {
+  await wallet.exit();
+  await waitUntil('the zone to close the channel', async () => (await wallet.getView()).exiting);
+}
+
+/** Opens the key's channel in zone 1, with a deposit. */
+async function moveKey(key: SigningKey, fetch?: Fetch): Promise<Wallet> {
+  const wallet = await openWallet(cluster, { key, zone: 1, fetch });
+  await wallet.deposit({ amount: 500n, reference: 'moved', from: await loadKey(cluster.treasuryKeyFile) });
+  return wallet;
+}
+
+async function createPayer(fetch?: Fetch) {
+  const key = SigningKey.generate();
+  const store = new MemoryStore();
+  const [payer, shop] = await Promise.all([
+    openWallet(cluster, { key, store, fetch, balance: 1000n }),
+    openWallet(cluster, { zone: 1 }),
+  ]);
+  return { key, store, payer, shop, rent: { recipient: shop.address, amount: 70n, reference: 'rent' } };
+}
+
+describe('a key with channels in two zones', { concurrency: true }, () => {
+  test('is found by a store that has not paid yet', async () => {
+    const { key, payer, shop, rent } = await createPayer();
+    assertStatus(await (await moveKey(key)).pay(rent), 'final');
+    assert.equal((await payer.getPayment(rent)).status, 'final');
+    assertStatus(await payer.pay(rent), 'final');
+    assert.equal(await shop.getBalance(), 70n);
+  });
+
+  test('pays from the second only after the exit of the first', async () => {
+    const { key, payer, rent } = await createPayer();
+    assertStatus(await payer.pay({ ...rent, reference: undefined }), 'final');
+    const moved = await moveKey(key);
+    for (const reference of ['rent', undefined]) {
+      const result = await moved.pay({ ...rent, reference });
+      assert.equal(result.status === 'abandoned' && result.reason, 'other_channel_open');
+    }
+    await exitChannel(payer);
+    assertStatus(await moved.pay(rent), 'final');
+    assert.equal((await payer.getPayment(rent)).status, 'final');
+  });
+
+  test('waits for an earlier zone that is silent, although its watchtowers answer', async () => {
+    const { key, payer, rent } = await createPayer();
+    assertStatus(await payer.pay({ ...rent, reference: 'first' }), 'final');
+    await exitChannel(payer);
+    const fault = createFault(new RegExp(`/v1/channels/${payer.address}$`));
+    const moved = await moveKey(key, fault.fetch);
+    assert.equal((await moved.getPayment(rent)).status, 'unknown');
+    assertStatus(await moved.pay(rent, { timeoutMillis: 15_000 }), 'not_sent');
+    fault.isActive = false;
+    assertStatus(await moved.pay(rent), 'final');
+  });
+
+  test('pays while another zone is unreachable if it is new, and not if it is imported', async () => {
+    const key = SigningKey.generate();
+    const { fetch } = createFault(new RegExp(formatAddress(1, key.publicKey)));
+    const { rent } = await createPayer();
+    assertStatus(await (await openWallet(cluster, { key, fetch, balance: 1000n })).pay(rent), 'final');
+    const imported = await openWallet(cluster, { key: copyKey(key), fetch });
+    assertStatus(await imported.pay({ ...rent, reference: 'next' }, { timeoutMillis: 15_000 }), 'not_sent');
+  });
+
+  test('does not depend on a channel that a stranger has opened', async () => {
+    const key = SigningKey.generate();
+    const dustAddress = formatAddress(1, key.publicKey);
+    const { payer: stranger, rent } = await createPayer();
+    assertStatus(await stranger.pay({ recipient: dustAddress, amount: 1n }), 'final');
+    const fault = createFault(new RegExp(dustAddress));
+    fault.isActive = false;
+    const payer = await openWallet(cluster, { key: copyKey(key), fetch: fault.fetch, balance: 1000n });
+    assertStatus(await payer.pay(rent), 'final');
+    fault.isActive = true;
+    assertStatus(await payer.pay({ ...rent, reference: 'next' }), 'final');
+  });
+
+  test('is not restored in the zone that it has left', async () => {
+    const { key, payer } = await createPayer();
+    await exitChannel(payer);
+    const fault = createFault(new RegExp((await moveKey(key)).address));
+    const client = await loadClient(cluster.clientFile, { ...LONG_CALL, fetch: fault.fetch });
+    const restoreWallet = (timeoutMillis: number) =>
+      client.restoreWallet({ key, store: new MemoryStore() }, { timeoutMillis });
+    await assert.rejects(restoreWallet(15_000), TimeoutError);
+    fault.isActive = false;
+    assert.equal((await restoreWallet(LONG_CALL.timeoutMillis)).zone, 1);
+  });
+});
+
+test('a withdrawal is listed until the ledger has paid it', async () => {
+  const { key, store, payer, rent } = await createPayer();
+  const withdrawal = await payer.withdraw({ amount: 300n, reference: 'payday' });
+  assertStatus(withdrawal, 'withdrawal');
+  assertStatus(await payer.pay(rent), 'final');
+  await payer.close();
+  const reopened = await openWallet(cluster, { key, store });
+  assert.deepEqual(
+    reopened.listUnresolvedPayments().map(({ reference }) => reference),
+    ['payday'],
+  );
+  await nereid.ledger.waitForWithdrawal(withdrawal.debit);
+  await reopened.getBalance();
+  assert.deepEqual(reopened.listUnresolvedPayments(), []);
+});
+
+test('an exit that is only queued leaves the stored balance', async () => {
+  let isQueued = false;
+  const { payer } = await createPayer((url, init) => {
+    const exit = { channel: url.split('/').at(-1), included_at: '0', paid_total: '0', waiting_total: '0' };
+    return isQueued && url.includes('/v1/exits/')
+      ? Promise.resolve(Response.json({ ...exit, phase: 'queued' }))
+      : fetch(url, init);
+  });
+  isQueued = true;
+  assert.equal((await payer.findExit())?.phase, 'queued');
+  assert.equal(payer.getStoredBalance(), 1000n);
+});
+
+let frozenHead: LedgerHead | undefined;
+let dropsCountersignatures = false;
+
+/** Rewrites the latest state of a channel's evidence as pending, if it is final. */
+function dropCountersignature(body: Buffer): Uint8Array<ArrayBuffer> {
+  const { state, credit } = decodeVersioned(ChannelEvidence, body);
+  return encodeVersioned(ChannelEvidence, {
+    state: state?.status === 'final' ? { state: state.state, status: 'pending' } : state,
+    credit,
+  });
+}
+
+/** Rewrites each final outcome of a batch's response as pending. */
+function dropCountersignatures(body: Buffer): Uint8Array<ArrayBuffer> {
+  const frames: Uint8Array[] = [];
+  for (let offset = 0, end; offset < body.length; offset = end) {
+    end = offset + 4 + body.readUInt32BE(offset);
+    const { index, outcome } = decodeVersioned(IndexedOutcome, body.subarray(offset + 4, end));
+    const frame = encodeVersioned(IndexedOutcome, {
+      index,
+      outcome: outcome.status === 'final' ? { status: 'pending', debit: outcome.receipt.debit } : outcome,
+    });
+    const length = Buffer.alloc(4);
+    length.writeUInt32BE(frame.length);
+    frames.push(length, frame);
+  }
+  return new Uint8Array(Buffer.concat(frames));
+}
+
+const faultyFetch: Fetch = async (url, init) => {
+  if (frozenHead && url.includes('/v1/ledger/head')) return Response.json(LedgerHead.toJson(frozenHead));
+  if ((frozenHead && url.includes('/v1/withdrawals/')) || (dropsCountersignatures && url.includes('/states')))
+    return new Response('', { status: 502 });
+  const response = await fetch(url, init);
+  if (!dropsCountersignatures || !response.ok || !/\/(transfers\/batch|evidence)/.test(url)) return response;
+  const body = Buffer.from(await response.arrayBuffer());
+  return new Response(url.includes('/evidence') ? dropCountersignature(body) : dropCountersignatures(body));
+};
+
+async function createParty(zone: number) {
+  const options = { key: SigningKey.generate(), zone, store: new MemoryStore() };
+  const wallet = await openWallet(cluster, { ...options, fetch: faultyFetch, balance: 10_000n });
+  return { ...options, wallet };
+}
+
+async function payFinal(payer: Wallet, payee: Wallet, count: number): Promise<void> {
+  const pay = () => payer.pay({ recipient: payee.address, amount: 1n });
+  for (const result of await runConcurrently(count, pay)) assertStatus(result, 'final');
+}
+
+async function payPending(payer: Wallet, payee: Wallet, amount: bigint, count: number): Promise<void> {
+  const countPending = () =>
+    payer.listUnresolvedPayments().filter(({ status }) => status === 'pending').length;
+  const expectedCount = countPending() + count;
+  const calls = new AbortController();
+  const pay = () => payer.pay({ recipient: payee.address, amount }, { ...LONG_CALL, signal: calls.signal });
+  const results = runConcurrently(count, pay);
+  await waitUntil('the debits', () => countPending() === expectedCount);
+  calls.abort();
+  await results;
+}
+
+// The ledger returns from a copy that predates the payments. It would hold the same after an outage, which
+// would put a time limit on the test's steps.
+test('an exit from the store, and one from an evidence file, pay every party exactly', async () => {
+  const [shop, restoredShop, customer, supplier] = await Promise.all([
+    createParty(0),
+    createParty(0),
+    createParty(1),
+    createParty(1),
+  ]);
+  const shops = [shop.wallet, restoredShop.wallet];
+  for (const wallet of shops) await payFinal(customer.wallet, wallet, 50);
+
+  const ledger = cluster.nodes.find(({ name }) => name === 'ledger');
+  assert.ok(ledger);
+  const ledgerDirectory = join(cluster.directory, 'cluster/data/ledger');
+  frozenHead = await nereid.ledger.getHead();
+  process.kill(ledger.pid, 'SIGSTOP');
+  await cp(ledgerDirectory, `${ledgerDirectory}.copy`, { recursive: true });
+  process.kill(ledger.pid, 'SIGCONT');
+
+  for (const wallet of shops) {
+    await payFinal(customer.wallet, wallet, COUNT);
+    assert.equal(await wallet.getBalance(), 11_050n);
+    assertStatus(await wallet.withdraw({ amount: 3000n, reference: 'payday' }), 'withdrawal');
+  }
+  dropsCountersignatures = true;
+  for (const wallet of shops) {
+    await payPending(wallet, supplier.wallet, 2n, COUNT);
+    await payPending(customer.wallet, wallet, 77n, 1);
+  }
+
+  for (const { pid } of new Map(cluster.nodes.map((node) => [node.pid, node])).values())
+    process.kill(pid, 'SIGKILL');
+  await rename(ledgerDirectory, `${ledgerDirectory}.lost`);
+  await rename(`${ledgerDirectory}.copy`, ledgerDirectory);
+  frozenHead = undefined;
+  await cluster.startNode(ledger);
+
+  const evidence = await restoredShop.wallet.exportEvidence();
+  const parties = [shop, { ...restoredShop, store: new MemoryStore() }, customer, supplier];
+  const client = await loadClient(cluster.clientFile, LONG_CALL);
+  const wallets = await Promise.all(parties.map((party) => client.openWallet(party)));
+  await wallets[1]?.importEvidence(evidence);
+  await Promise.all(wallets.map((wallet) => wallet.exit()));
+  await Promise.all(wallets.map((wallet) => wallet.waitForExit()));
+  // A block makes at most 2,000 deliveries.
+  const readHeight = async () => (await client.ledger.getHead()).signedHeader.header.height;
+  const lastHeight = (await readHeight()) + 10n;
+  await waitUntil('the last deliveries', async () => (await readHeight()) >= lastHeight);
+
+  assert.deepEqual(
+    await Promise.all(parties.map(({ key }) => client.ledger.getAccountBalance(key.publicKey))),
+    [9127n, 9127n, 7746n, 14_000n],
+  );
+});
