@@ -25,4 +25,4 @@ A first version searched again for calls made while the first transfer was in fl
 
 **What remains.** Two first payments in different zones that overlap see no payment in each other's channel, and both start. So does a first payment while the other channel's zone and
 watchtowers are all silent, which is the price of [letting a new key pay](bug-new-key-waits-for-every-zone.md). Each store finds the other channel at its next search. Closing these
-needs one place that orders a key's channels, and no such place exists.
+needs one place that orders a key's channels, and no such place exists. `TwoZoneKeyTest.overlappingFirstPaymentsInTwoZonesPayOnce` is expected to fail.

@@ -2,21 +2,38 @@
 // is visible to every process that can see the directory, and the kernel closes it with its owner.
 import { createHash, randomBytes } from 'node:crypto';
 import { once } from 'node:events';
-import { readdir, rm, symlink } from 'node:fs/promises';
+import { readdir, rm, statfs, symlink } from 'node:fs/promises';
 import { connect, createServer, type Server } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
-import { StoreLockedError } from '../index.js';
+import { InputError, StoreLockedError } from '../index.js';
 
 const SOCKET_NAME_PATTERN = /^lock-[0-9a-f]{12}\.sock$/;
 /** A socket's path has at most 103 bytes on macOS, of which its name takes 23. */
 const MAX_DIRECTORY_BYTES = 80;
+/** By Linux's magic number. Another host's socket refuses connections there, as a stale one does. */
+const NETWORK_FILE_SYSTEMS = new Map([
+  [0x6969, 'NFS'],
+  [0x517b, 'SMB'],
+  [0xfe534d42, 'SMB'],
+  [0xff534d42, 'CIFS'],
+  [0x00c36400, 'Ceph'],
+  [0x0bd00bd0, 'Lustre'],
+  [0x01161970, 'GFS2'],
+  [0x7461636f, 'OCFS2'],
+]);
 
 export const hasCode = (error: unknown, ...codes: string[]): boolean =>
   codes.includes((error as NodeJS.ErrnoException).code ?? '');
 
 /** Locks `directory` against the other processes of this host. Resolves to the function that unlocks it. */
 export async function lockDirectory(directory: string): Promise<() => Promise<void>> {
+  const fileSystem = process.platform === 'linux' && NETWORK_FILE_SYSTEMS.get((await statfs(directory)).type);
+  if (fileSystem)
+    throw new InputError(
+      `${directory} is on ${fileSystem}, where no lock excludes other hosts; use a local disk`,
+      'path',
+    );
   const server = createServer((socket) => socket.destroy()).unref();
   const socketName = `lock-${randomBytes(6).toString('hex')}.sock`;
   const unlock = async () => {

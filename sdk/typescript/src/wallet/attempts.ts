@@ -5,6 +5,9 @@ import { formatPaymentKey } from './references.js';
 
 /** A view's `zone_time` is at most this far ahead of the zone's last block, and so of its next one. */
 const ZONE_TIME_LEAD_MILLIS = 10_000n;
+const MAX_TRANSFER_LIFETIME_MILLIS = 30_000n;
+/** The zone has not reported its time since the restore. */
+export const UNKNOWN_EXPIRY = 0n;
 
 /** One signed transfer. `unsent` is a proof that no copy has left this process. */
 export class Attempt {
@@ -30,6 +33,8 @@ export class Attempt {
  * call has ended stays here, while later payments compete for its sequence. The zone signs one branch.
  */
 export class Attempts {
+  /** After a restore, the zone time until which a transfer of the lost store may be valid. */
+  lostTransferExpiry: bigint | undefined;
   readonly #bySequence = new Map<bigint, Attempt[]>();
   readonly #byKey = new Map<string, Attempt[]>();
 
@@ -60,7 +65,15 @@ export class Attempts {
   }
 
   /** Abandons the transfers that the zone has not signed and that no later block can include. */
-  abandonExpired({ sequence, zoneTime }: ChannelView): void {
+  abandonExpired({ sequence, zoneTime, exiting, creditSequence }: ChannelView): void {
+    if (this.lostTransferExpiry === UNKNOWN_EXPIRY)
+      this.lostTransferExpiry = zoneTime + MAX_TRANSFER_LIFETIME_MILLIS;
+    if (
+      exiting ||
+      creditSequence === 0n ||
+      zoneTime > (this.lostTransferExpiry ?? 0n) + ZONE_TIME_LEAD_MILLIS
+    )
+      this.lostTransferExpiry = undefined;
     for (const attempt of this.list()) {
       const isExpired = zoneTime > attempt.terms.expiresAt + ZONE_TIME_LEAD_MILLIS;
       if (isExpired && sequence < attempt.terms.sequence) this.abandon(attempt);

@@ -7,6 +7,7 @@ import type { Hex } from '../encoding/primitives.js';
 import { NereidError, requireEvidence, TimeoutError, ZoneSealedError } from '../errors.js';
 import type { ChannelView } from '../protocol/api-types.js';
 import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
+import { UNKNOWN_EXPIRY } from './attempts.js';
 import { DebitIndex, MIN_SCAN_PAYMENT_COUNT } from './debit-index.js';
 import { searchDebit } from './debit-search.js';
 import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
@@ -146,11 +147,29 @@ export class PaymentLookup {
         await sleep(10, signal, 'the search lags behind the state chain');
         continue;
       }
-      if (this.state.attempts.listSent(key).length === 0)
+      const isSent = this.state.attempts.listSent(key).length > 0;
+      if (!isSent && this.state.attempts.lostTransferExpiry === undefined)
         return { ...payment, status: 'abandoned', reason: 'not_found' };
-      const cause = new NereidError('a transfer was sent, and the zone can sign it until it expires');
+      const cause = new NereidError(
+        isSent
+          ? 'a transfer was sent, and the zone can sign it until it expires'
+          : 'it is not paid yet, but a transfer from before the restore is valid for up to 40 s',
+      );
       return { ...payment, status: 'unknown', cause };
     }
+  }
+
+  /** Stores the channel's exit and the zone's time, which bounds the lost store's transfers, if the zone answers. */
+  async recordRestore(signal: AbortSignal): Promise<void> {
+    const { state } = this;
+    state.attempts.lostTransferExpiry = UNKNOWN_EXPIRY;
+    await runWithDeadline({ signal }, WATCHTOWER_TIMEOUT_MILLIS, (readSignal) =>
+      this.#readView(readSignal),
+    ).then(
+      (view) => state.attempts.abandonExpired(view),
+      () => undefined,
+    );
+    await state.save();
   }
 
   /** Decides the stored transfers of a sealed zone. Returns its watchtowers, once its books are frozen. */

@@ -207,6 +207,8 @@ export class PaymentQueue {
     if (decision.type === 'debited') {
       state.acceptRecord(decision.record);
       this.#planner.advanceHead(decision.record);
+      // It took the sequence that any transfer of a lost store depends on.
+      state.attempts.lostTransferExpiry = undefined;
       if (attempt.terms.sequence === 1n) this.parts.lookup.otherChannels.acceptFirstPayment();
       this.#completeCall(call, decision.record, decision.id);
       return true;

@@ -68,7 +68,7 @@ export async function restoreWallet(
   const wallet = await Wallet.open(network, { key, zone, store }, earlierZones);
   try {
     if (evidence !== undefined) await wallet.importEvidence(evidence);
-    await wallet.exportEvidence(options);
+    await Wallet.restore(wallet, options);
     return wallet;
   } catch (error) {
     await wallet.close();

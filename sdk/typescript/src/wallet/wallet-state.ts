@@ -40,6 +40,7 @@ const Content = struct({
   closedZones: optional(list(u32)),
   unsearchedZones: optional(list(u32)),
   isSearchFinal: optional(bool),
+  lostTransferExpiry: optional(u64),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
 });
 
@@ -260,6 +261,7 @@ export class WalletState implements ChannelObserver {
       closedZones: this.closedZones,
       unsearchedZones: this.unsearchedZones,
       isSearchFinal: this.isSearchFinal,
+      lostTransferExpiry: this.attempts.lostTransferExpiry,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
     });
     return JSON.stringify(Object.assign({}, identity, content));
@@ -283,6 +285,7 @@ export class WalletState implements ChannelObserver {
     this.earlierZones = content.earlierZones;
     this.closedZones = content.closedZones ?? [];
     this.unsearchedZones = content.unsearchedZones ?? [];
+    this.attempts.lostTransferExpiry = content.lostTransferExpiry;
     this.isSearchFinal = content.isSearchFinal ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
     this.addPendingRecords(content.pending ?? []);

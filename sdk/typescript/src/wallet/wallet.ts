@@ -137,6 +137,17 @@ export class Wallet extends Channel {
     }
   }
 
+  /** Fills the store of a wallet from `open`. Applications call `Nereid.restoreWallet`. */
+  static async restore(wallet: Wallet, options: CallOptions): Promise<void> {
+    await wallet.network.runCall(options, (signal) =>
+      Promise.all([
+        wallet.#exit.refreshEvidence({ ...options, signal }),
+        wallet.#lookup.recordRestore(signal),
+        ignoreTimeout(wallet.#exit.findExit({ signal, timeoutMillis: EXIT_CHECK_MILLIS })),
+      ]),
+    );
+  }
+
   /** Pays, and waits for the verified receipt. If it throws, this call moved no money. */
   async pay(
     { recipient, amount, reference }: PaymentParams,

@@ -16,6 +16,7 @@ import {
 } from '../../src/index.js';
 import { loadClient, loadKey } from '../../src/node/index.js';
 import { IndexedOutcome } from '../../src/protocol/api-types.js';
+import { expectFailure } from '../support/expected-failure.js';
 import { TestCluster, waitUntil } from '../support/test-cluster.js';
 import { assertStatus, openWallet, runConcurrently } from '../support/test-wallets.js';
 
@@ -132,6 +133,48 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     assert.equal((await restoreWallet(LONG_CALL.timeoutMillis)).zone, 1);
   });
 });
+
+test('a restored wallet calls no payment abandoned while a transfer of the lost store is valid', async () => {
+  let sendLate: (() => Promise<unknown>) | undefined;
+  const { key, payer, rent } = await createPayer((url, init) => {
+    if (!url.includes('/v1/transfers')) return fetch(url, init);
+    sendLate = () => fetch(url, { ...init, signal: null });
+    return Promise.resolve(new Response('', { status: 502 }));
+  });
+  const payment = payer.pay(rent);
+  await waitUntil('the transfer', () => sendLate);
+  await payer.close();
+  assertStatus(await payment, 'unknown');
+
+  const restored = await nereid.restoreWallet({ key, store: new MemoryStore() });
+  const { status } = await restored.getPayment(rent);
+  await sendLate?.();
+  const outcome = await waitUntil('an outcome', async () => {
+    const lookup = await restored.getPayment(rent);
+    return ['final', 'abandoned'].includes(lookup.status) && lookup.status;
+  });
+  // On a slow machine, the transfer may have expired before it was sent.
+  assert.ok(status === 'unknown' || status === outcome, `${status}, then ${outcome}`);
+});
+
+test('a restore stores the exit', async () => {
+  const { key, payer } = await createPayer();
+  await exitChannel(payer);
+  const client = await loadClient(cluster.clientFile, { ...LONG_CALL, fetch: createFault(/exits/).fetch });
+  assert.equal(
+    (await client.restoreWallet({ key, zone: 0, store: new MemoryStore() })).getStoredBalance(),
+    0n,
+  );
+});
+
+test('a search that omits a payment does not make it pay again', () =>
+  expectFailure('journal/bug-search-omits-payment.md', async () => {
+    const { key, payer, shop, rent } = await createPayer();
+    for (const reference of ['rent', 'later']) await payer.pay({ ...rent, reference });
+    const omitMatches: Fetch = (url, init) => fetch(url.replace('reference=rent', 'reference=other'), init);
+    await (await openWallet(cluster, { key, fetch: omitMatches })).pay(rent);
+    assert.equal(await shop.getBalance(), 140n);
+  }));
 
 test('a withdrawal is listed until the ledger has paid it', async () => {
   const { key, store, payer, rent } = await createPayer();

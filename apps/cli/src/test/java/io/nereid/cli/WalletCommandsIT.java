@@ -287,6 +287,11 @@ class WalletCommandsIT {
                 .asString())
         .isEqualTo("3.00");
     assertThat(
+            runCommand(1, "wallet status -w @phone " + shop + " -r other").get("reason").asString())
+        .isEqualTo("not_found");
+    // A restored wallet answers unknown until the lost store's transfers have expired.
+    runCommand(0, "wallet pay -w @tablet " + shop + " 1 -r first");
+    assertThat(
             runCommand(1, "wallet status -w @tablet " + shop + " -r other")
                 .get("reason")
                 .asString())
@@ -299,7 +304,7 @@ class WalletCommandsIT {
     Files.writeString(directory.resolve("passphrase"), "correct horse");
     runCommand(0, "wallet passphrase -w @tablet --new-passphrase-file @passphrase");
     runCommand(1, "wallet balance -w @tablet");
-    assertThat(getBalance("-w @tablet --passphrase-file @passphrase")).isEqualTo("7.00");
+    assertThat(getBalance("-w @tablet --passphrase-file @passphrase")).isEqualTo("6.00");
   }
 
   private String createWallet(String name, int zone, String deposit) {

@@ -116,6 +116,17 @@ public record WalletDirectory(Path path) {
     return new ReceivedCredits(path.resolve("received"), channel, connection);
   }
 
+  /** Records that the ledger has included the exit of {@code channel}, the wallet's own. */
+  public void recordExit(Address channel) {
+    try {
+      WalletStore.markExit(new LocalDisk(path.resolve(Wallet.STORE_NAME)), channel);
+    } catch (UncheckedIOException e) {
+      // The exit is on the ledger, so a store that cannot record it must not hide it.
+      LoggerFactory.getLogger(WalletDirectory.class)
+          .warn("Did not record the exit: {}", e.toString());
+    }
+  }
+
   public IssuedInvoices getIssuedInvoices() {
     return new IssuedInvoices(path.resolve("invoices"));
   }

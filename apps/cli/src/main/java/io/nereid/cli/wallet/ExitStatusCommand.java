@@ -51,6 +51,9 @@ final class ExitStatusCommand implements Callable<Integer> {
                             Deadline.after(network.getLoop(), limit)))
                 .orElseGet(() -> readExit(connection, channel));
       }
+      if (exit.phase() != ExitView.Phase.QUEUED) {
+        options.getDirectory().recordExit(channel);
+      }
       output.printResult(exit, describeExit(exit, options.readAmounts()));
       return limit == null || isPaid(exit)
           ? 0

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class OrphanedTransfers {
 
   private static final TrieKey KEY = TrieKey.ofName("orphans");
+  private static final TrieKey LOST_EXPIRY_KEY = TrieKey.ofName("lost-transfer-expiry");
+  private static final long UNKNOWN_EXPIRY = Long.MAX_VALUE;
 
   record Stored(List<Submission> submissions) {}
 
@@ -36,8 +39,12 @@ public final class OrphanedTransfers {
 
   private boolean isChanged;
 
+  /** The zone time until which a transfer of a lost store may be valid; 0 once none can be. */
+  private long lostTransferExpiry;
+
   OrphanedTransfers(KeyValueLog log) {
     this.log = log;
+    this.lostTransferExpiry = Objects.requireNonNullElse(log.get(LOST_EXPIRY_KEY, Long.class), 0L);
     Stored stored = log.get(KEY, Stored.class);
     if (stored != null) {
       submissions.addAll(stored.submissions);
@@ -75,6 +82,7 @@ public final class OrphanedTransfers {
 
   /** Removes those that {@code view} shows to have expired without the zone's signature. */
   public void removeExpired(ChannelView view) {
+    dateLostTransfers(view);
     removeWithSuccessors(
         terms ->
             terms.sequence() > view.sequence() && view.computeMinBlockTime() > terms.expiresAt());
@@ -82,7 +90,41 @@ public final class OrphanedTransfers {
 
   /** Removes those beyond {@code lastSequence}, at which the chain has ended for good. */
   public void removeAfter(long lastSequence) {
+    excludeLostTransfers();
     removeWithSuccessors(terms -> terms.sequence() > lastSequence);
+  }
+
+  /** Records that this store replaces one whose last transfers may still reach the zone. */
+  public void expectLostTransfers() {
+    setLostTransferExpiry(UNKNOWN_EXPIRY);
+  }
+
+  public boolean mayHaveLostTransfers() {
+    return lostTransferExpiry > 0;
+  }
+
+  public void excludeLostTransfers() {
+    setLostTransferExpiry(0);
+  }
+
+  /**
+   * The first view after a restore bounds the lost transfers' expiry, and a later one passes it.
+   */
+  public void dateLostTransfers(ChannelView view) {
+    if (view.exiting()
+        || view.creditSequence() == 0
+        || view.computeMinBlockTime() > lostTransferExpiry) {
+      excludeLostTransfers();
+    } else if (lostTransferExpiry == UNKNOWN_EXPIRY) {
+      setLostTransferExpiry(view.zoneTime() + Transfer.MAX_LIFETIME_MILLIS);
+    }
+  }
+
+  private void setLostTransferExpiry(long expiry) {
+    if (expiry != lostTransferExpiry) {
+      lostTransferExpiry = expiry;
+      log.put(LOST_EXPIRY_KEY, Long.class, expiry);
+    }
   }
 
   void add(Submission submission) {

@@ -77,6 +77,7 @@ public final class WalletStore implements AutoCloseable {
   private static final TrieKey SUMMARY = TrieKey.ofName("summary");
 
   private static final String GENERATED_KEY_FILE = "generated-key";
+  private static final String EXIT_FILE = "exit";
   private static final int STATE_TABLE = 1;
   private static final int SIGNED_TABLE = 2;
 
@@ -128,12 +129,9 @@ public final class WalletStore implements AutoCloseable {
       hasSearchedZones = summary.hasSearchedZones;
       isExiting = summary.isExiting;
     } else {
-      hasSearchedZones =
-          new AtomicFile(directory, GENERATED_KEY_FILE)
-              .read()
-              .filter(content -> Arrays.equals(content, Address.CUSTOM_CODEC.encode(address)))
-              .isPresent();
+      hasSearchedZones = hasMarker(directory, GENERATED_KEY_FILE, address);
     }
+    isExiting |= hasMarker(directory, EXIT_FILE, address);
     this.zoneSearch = new ZoneSearch(log);
     this.index = new PaymentIndex(log, this::getState, !otherChannels.isEmpty());
     this.orphans = new OrphanedTransfers(log);
@@ -163,7 +161,25 @@ public final class WalletStore implements AutoCloseable {
 
   /** Records, for the store in {@code directory}, that its key is new and has no other channel. */
   public static void markKeyGenerated(Disk directory, Address address) {
-    new AtomicFile(directory, GENERATED_KEY_FILE).write(Address.CUSTOM_CODEC.encode(address));
+    writeMarker(directory, GENERATED_KEY_FILE, address);
+  }
+
+  /** Records the channel's exit for the next process that opens the store. It needs no lock. */
+  public static void markExit(Disk directory, Address address) {
+    writeMarker(directory, EXIT_FILE, address);
+  }
+
+  private static void writeMarker(Disk directory, String name, Address address) {
+    if (!hasMarker(directory, name, address)) {
+      new AtomicFile(directory, name).write(Address.CUSTOM_CODEC.encode(address));
+    }
+  }
+
+  private static boolean hasMarker(Disk directory, String name, Address address) {
+    return new AtomicFile(directory, name)
+        .read()
+        .filter(content -> Arrays.equals(content, Address.CUSTOM_CODEC.encode(address)))
+        .isPresent();
   }
 
   public ZoneSearch getZoneSearch() {

@@ -10,6 +10,7 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.KeyValueLog;
+import io.nereid.client.store.OrphanedTransfers;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
@@ -263,10 +264,15 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Like {@link #refreshEvidence}, and finds the channel's exit and the key's other channels. */
   public CompletableFuture<EvidenceSource> restoreFromNetwork(Duration timeout) {
+    CompletableFuture<?> restore =
+        store.commitAfter(
+            CompletableFuture.completedFuture(store.getOrphans()),
+            OrphanedTransfers::expectLostTransfers);
     CompletableFuture<?> channels =
         context.otherChannels().discoverChannels(createDeadline(timeout));
     CompletableFuture<?> exit = Futures.emptyOn(ErrorCode.UNAVAILABLE, getExitStatus(timeout));
-    return refreshEvidence(timeout)
+    return restore
+        .thenCompose(unused -> refreshEvidence(timeout))
         .thenCombine(CompletableFuture.allOf(channels, exit), (source, unused) -> source);
   }
 

@@ -119,7 +119,12 @@ final class ChannelRefresher {
     // A gateway also serves evidence from the watchtowers, but only the zone serves the view.
     return storeEvidence(zoneReader.getEvidence(share))
         .thenCombine(
-            store.commitAfter(zoneReader.getView(share), this::storeExitFlag),
+            store.commitAfter(
+                zoneReader.getView(share),
+                view -> {
+                  store.getOrphans().dateLostTransfers(view);
+                  storeExitFlag(view);
+                }),
             (unused, view) -> EvidenceSource.ZONE)
         .exceptionallyCompose(unused -> refreshFromWatchtowers(deadline.clamp(share)));
   }

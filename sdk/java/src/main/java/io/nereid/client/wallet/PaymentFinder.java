@@ -135,7 +135,11 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
           PaymentLookup.ofUnknown(PaymentQueue.ORPHAN_MESSAGE));
     }
     if (zoneFailure == null) {
-      return CompletableFuture.completedFuture(PaymentLookup.ofNotFound());
+      return CompletableFuture.completedFuture(
+          wallet.store().getOrphans().mayHaveLostTransfers()
+              ? PaymentLookup.ofUnknown(
+                  "it is not paid yet, but a transfer from before the restore is valid for up to 40 s")
+              : PaymentLookup.ofNotFound());
     }
     return Futures.hasCode(zoneFailure, ErrorCode.UNAVAILABLE)
         ? CompletableFuture.completedFuture(

@@ -331,6 +331,8 @@ final class Pipeline {
       TrackedTransfer next = unconfirmed.firstEntry().getValue();
       if (next.record != null) {
         store.confirmState(next.record.state());
+        // It took the sequence that any transfer of a lost store depends on.
+        store.getOrphans().excludeLostTransfers();
         if (next.getSequence() == 1) {
           store.acceptFirstPayment();
         }

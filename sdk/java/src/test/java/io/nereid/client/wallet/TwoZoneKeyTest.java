@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key with channels in several zones pays a reference once, and silence proves no absence. */
 class TwoZoneKeyTest {
@@ -142,6 +143,19 @@ class TwoZoneKeyTest {
     alice.getHost().restart();
 
     assertThat(alice.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-store-pays-again.md",
+      withExceptions = AssertionError.class)
+  void overlappingFirstPaymentsInTwoZonesPayOnce() {
+    TestWallet other = alice.restoreInZone(1).fund(500);
+
+    alice.joinAll(
+        List.of(alice.startPayment(shop, 70, "rent"), other.startPayment(shop, 70, "rent")));
+
+    assertThat(shop.getBalance()).isEqualTo(170);
   }
 
   @Test
