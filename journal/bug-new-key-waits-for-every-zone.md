@@ -12,4 +12,4 @@ zone, and asks it again at each later start. It does so only if another node ans
 
 **Tests.** `TwoZoneKeyTest.generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown`, and `moves-and-exits.test.ts`.
 
-**Cost.** One file in `store/`. While the zone stays silent, the first payment of each process waits 4 to 6 s. A key that was copied and has paid in exactly that zone can pay a reference twice until the zone answers.
+**Cost.** One file in `store/`. While the zone stays silent, the first payment of each process waits 3 to 6 s. A key that was copied and has paid in exactly that zone can pay a reference twice until the zone answers.

@@ -21,7 +21,7 @@ A first version searched again for calls made while the first transfer was in fl
 
 **Tests.** `TwoZoneKeyTest`, `moves-and-exits.test.ts`, and the moves in `scenarios/table.ts`.
 
-**Cost.** A key can no longer start to pay in a second zone without an exit. A channel's first payment makes one request for each zone, and waits 4 to 6 s for a silent one.
+**Cost.** A key can no longer start to pay in a second zone without an exit. A channel's first payment makes one request for each zone, and waits 0.5 s for a silent one in Java, or 3 to 6 s if its watchtowers are silent too.
 
 **What remains.** Two first payments in different zones that overlap see no payment in each other's channel, and both start. So does a first payment while the other channel's zone and
 watchtowers are all silent, which is the price of [letting a new key pay](bug-new-key-waits-for-every-zone.md). Each store finds the other channel at its next search. Closing these

@@ -38,11 +38,22 @@ public final class ChannelLocator {
   private final SigningKey key;
   private final Deadline deadline;
   private final Duration maxServerWait;
+  private final @Nullable Duration watchtowerDelay;
   private final Set<Integer> silentZones = new TreeSet<>();
   private @Nullable CompletableFuture<LedgerHead> currentHead;
 
   /** Creates the locator for one search, which ends at {@code deadline}. */
   public ChannelLocator(NetworkClient network, SigningKey key, Deadline deadline) {
+    this(network, key, deadline, null);
+  }
+
+  /** Also asks a zone's watchtowers once it has been silent for {@code watchtowerDelay}. */
+  public ChannelLocator(
+      NetworkClient network,
+      SigningKey key,
+      Deadline deadline,
+      @Nullable Duration watchtowerDelay) {
+    this.watchtowerDelay = watchtowerDelay;
     this.network = network;
     this.key = key;
     this.deadline = deadline;
@@ -92,16 +103,13 @@ public final class ChannelLocator {
       currentHead = network.getLedger().getCurrentHead(getServerTimeout());
     }
     // An unregistered zone never answers, and a registered one must not wait for the ledger.
-    CompletableFuture<Optional<Location>> result = new CompletableFuture<>();
     CompletableFuture<Optional<Location>> fallback =
         currentHead
             .handle((head, failure) -> failure == null && !head.hasZone(zone))
             .thenCompose(
                 isUnregistered ->
                     isUnregistered ? CompletableFuture.completedFuture(Optional.empty()) : search);
-    Futures.observe(network.getLoop(), search, result::complete, unused -> {});
-    Futures.observe(network.getLoop(), fallback, result::complete, result::completeExceptionally);
-    return result;
+    return selectFirstAnswer(search, fallback);
   }
 
   private CompletableFuture<Void> searchRange(
@@ -141,10 +149,30 @@ public final class ChannelLocator {
   private CompletableFuture<Optional<Location>> queryServers(int zone) {
     ReadCredentials owner = ReadCredentials.ofOwner(zone, key);
     return addFallback(
-        network.getSeals().isSealed(zone)
-            ? queryWatchtowers(owner)
-            : addFallback(queryZone(owner), () -> queryWatchtowers(owner)),
+        network.getSeals().isSealed(zone) ? queryWatchtowers(owner) : queryZoneOrWatchtowers(owner),
         () -> queryLedger(owner));
+  }
+
+  private CompletableFuture<Optional<Location>> queryZoneOrWatchtowers(ReadCredentials owner) {
+    CompletableFuture<Optional<Location>> fromZone = queryZone(owner);
+    if (watchtowerDelay == null) {
+      return addFallback(fromZone, () -> queryWatchtowers(owner));
+    }
+    return selectFirstAnswer(
+        fromZone,
+        addFallback(
+                Futures.limitWait(network.getLoop(), fromZone, watchtowerDelay),
+                () -> queryWatchtowers(owner))
+            .exceptionallyCompose(unused -> fromZone));
+  }
+
+  /** Only a failure of {@code fallback} fails the result. */
+  private <T> CompletableFuture<T> selectFirstAnswer(
+      CompletableFuture<T> query, CompletableFuture<T> fallback) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Futures.observe(network.getLoop(), query, result::complete, unused -> {});
+    Futures.observe(network.getLoop(), fallback, result::complete, result::completeExceptionally);
+    return result;
   }
 
   private <T> CompletableFuture<T> addFallback(

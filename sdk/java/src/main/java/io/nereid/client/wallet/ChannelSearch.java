@@ -25,6 +25,9 @@ final class ChannelSearch {
   /** A third of it for each of a zone, its watchtowers and the ledger. */
   private static final Duration OPTIONAL_SEARCH_TIMEOUT = Duration.ofSeconds(6);
 
+  /** A first payment must not wait long for an unrelated zone whose watchtowers answer. */
+  private static final Duration WATCHTOWER_DELAY = Duration.ofMillis(500);
+
   private static final Duration CONNECTION_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   /** For this long, a repeated search skips a zone, so that it makes progress on a slow link. */
@@ -131,7 +134,8 @@ final class ChannelSearch {
       return CompletableFuture.completedFuture(null);
     }
     Deadline deadline = Deadline.after(network.getLoop(), OPTIONAL_SEARCH_TIMEOUT);
-    return storeResult(zone, new ChannelLocator(network, owner.key(), deadline).findChannel(zone))
+    ChannelLocator locator = new ChannelLocator(network, owner.key(), deadline, WATCHTOWER_DELAY);
+    return storeResult(zone, locator.findChannel(zone))
         .exceptionallyCompose(
             failure ->
                 Futures.hasCode(failure, ErrorCode.UNAVAILABLE)

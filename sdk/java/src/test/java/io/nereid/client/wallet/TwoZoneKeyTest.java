@@ -9,9 +9,11 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -152,8 +154,18 @@ class TwoZoneKeyTest {
   void overlappingFirstPaymentsInTwoZonesPayOnce() {
     TestWallet other = alice.restoreInZone(1).fund(500);
 
-    alice.joinAll(
-        List.of(alice.startPayment(shop, 70, "rent"), other.startPayment(shop, 70, "rent")));
+    Duration delay = Duration.ofMillis(500);
+    for (Host replica : cluster.listReplicas(0)) {
+      simulation
+          .getNetwork()
+          .setConditions(
+              alice.getHost(), replica, NetworkConditions.RELIABLE.withDelay(delay, delay));
+    }
+    CompletableFuture<PaymentResult> first = alice.startPayment(shop, 70, "rent");
+    simulation.runUntil(() -> !alice.getCore().listUnresolvedPayments().isEmpty(), TIMEOUT);
+
+    other.pay(shop, 70, "rent");
+    alice.join(first);
 
     assertThat(shop.getBalance()).isEqualTo(170);
   }
