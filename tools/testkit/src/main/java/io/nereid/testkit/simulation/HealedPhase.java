@@ -36,6 +36,10 @@ import java.util.stream.Stream;
 final class HealedPhase {
   private static final Duration PROGRESS_BOUND = Duration.ofSeconds(30);
   private static final Duration DELIVERY_BOUND = Duration.ofSeconds(8);
+
+  /** The timeout of one search for a key's channels. */
+  private static final Duration SEARCH_BOUND = Duration.ofSeconds(10);
+
   private static final Duration POLL_PERIOD = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -246,19 +250,35 @@ final class HealedPhase {
       if (wallets.isExiting(wallet.getAddress().zone())) {
         continue;
       }
+      Duration bound = getProgressBound(wallet);
       for (Payment payment : wallet.getOpenPayments()) {
         int zone = payment.recipient().zone();
         Duration deadline =
             wallet.isPending(payment) && wallets.isExiting(zone)
                 ? deliveryDeadlines.getOrDefault(zone, getSettlementDeadline())
-                : PROGRESS_BOUND;
+                : bound;
         problems.add(new Problem(payment + " has no verdict", deadline));
       }
       if (!tryPayment(wallet)) {
-        problems.add(new Problem(wallet.getHost() + " cannot pay", PROGRESS_BOUND));
+        problems.add(new Problem(wallet.getHost() + " cannot pay", bound));
       }
     }
     return problems.stream().min(Comparator.comparing(Problem::deadline));
+  }
+
+  /**
+   * A key without its store may have paid in a zone whose watchtowers are lost, and only that
+   * zone's fallback shows that nobody can tell (docs/payments.md).
+   */
+  private Duration getProgressBound(HonestWallet wallet) {
+    Duration bound = PROGRESS_BOUND;
+    for (int zone = 0; zone < context.getZoneCount() && wallet.hasLostStore(); zone++) {
+      if (context.scenario().incidents().get(zone).losesWatchtowerQuorum()) {
+        Duration freeze = deliveryDeadlines.getOrDefault(zone, getSettlementDeadline());
+        bound = Collections.max(List.of(bound, freeze.plus(SEARCH_BOUND)));
+      }
+    }
+    return bound;
   }
 
   /** Returns whether the wallet has paid another zone, or has been refused for a lasting reason. */

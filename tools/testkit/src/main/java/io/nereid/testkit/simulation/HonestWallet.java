@@ -4,6 +4,7 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.store.WalletStore;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.EvidenceBackup;
@@ -52,6 +53,7 @@ final class HonestWallet {
   private @Nullable AsyncWallet wallet;
   private int requestCount;
   private boolean isExiting;
+  private boolean hasLostStore;
 
   HonestWallet(RunContext context, String name, ReadCredentials owner) {
     this.context = context;
@@ -90,6 +92,11 @@ final class HonestWallet {
 
   void recordDiskLoss() {
     forgottenPayments.addAll(openPayments);
+    hasLostStore = true;
+  }
+
+  boolean hasLostStore() {
+    return hasLostStore;
   }
 
   Payment startPayment(Address recipient, long amount) {
@@ -156,6 +163,9 @@ final class HonestWallet {
 
   private void openWallet(Host started) {
     wallet = null;
+    if (!hasLostStore) {
+      WalletStore.markKeyGenerated(started.getDisk(), owner.channel());
+    }
     AsyncWallet opened =
         new AsyncWallet(
             context.createClient(started),
