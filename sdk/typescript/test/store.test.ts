@@ -54,6 +54,14 @@ for (const name of ['short', 'long'.repeat(40)]) {
   });
 }
 
+test('IndexedDbStore has one owner without Web Locks', async () => {
+  Object.defineProperty(globalThis, 'navigator', { value: {}, configurable: true });
+  const owner = await IndexedDbStore.open('shared');
+  for (let tab = 0; tab < 2; tab++) await assert.rejects(IndexedDbStore.open('shared'), StoreLockedError);
+  await owner.close();
+  await (await IndexedDbStore.open('shared')).close();
+});
+
 test('IndexedDbStore asks the browser not to evict it', async () => {
   const navigator = { storage: { persist: () => Promise.resolve(true) } };
   Object.defineProperty(globalThis, 'navigator', { value: navigator, configurable: true });

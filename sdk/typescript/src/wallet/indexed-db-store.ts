@@ -2,8 +2,10 @@ import { NereidError, StoreLockedError } from '../errors.js';
 import type { WalletStore } from './store.js';
 
 const OBJECT_STORE = 'documents';
+/** A request that waits behind another tab's blocked one gets no event. */
+const DATABASE_LOCK_TIMEOUT_MILLIS = 5000;
 
-/** A browser store. Where Web Locks exist, one tab at a time can open a name. */
+/** A browser store. One tab at a time can open a name. */
 export class IndexedDbStore implements WalletStore {
   /** Whether the browser has promised not to evict the store. If not, keep `exportEvidence` elsewhere. */
   readonly isPersistent = requestPersistence();
@@ -64,13 +66,61 @@ function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
+const createLockError = (name: string) =>
+  new StoreLockedError(`${name} is already open, possibly in another tab`);
+
+/** A plain-HTTP page has no Web Locks. There, the owner's connection to an empty database blocks its upgrade. */
+async function acquireDatabaseLock(name: string): Promise<() => Promise<void>> {
+  const probe = await openLockDatabase(name);
+  probe.close();
+  const database = await openLockDatabase(name, probe.version + 1);
+  return () => {
+    database.close();
+    return Promise.resolve();
+  };
+}
+
+/** With `version`, it resolves only if this request has made the upgrade. */
+function openLockDatabase(name: string, version?: number): Promise<IDBDatabase> {
+  return new Promise((resolve, reject) => {
+    const request = indexedDB.open(name, version);
+    let isAcquired = version === undefined;
+    let isRefused = false;
+    const refuse = () => {
+      isRefused = true;
+      clearTimeout(timer);
+      reject(createLockError(name));
+    };
+    const timer = setTimeout(refuse, DATABASE_LOCK_TIMEOUT_MILLIS);
+    request.onblocked = refuse;
+    request.onerror = (event) => {
+      event.preventDefault();
+      refuse();
+    };
+    request.onupgradeneeded = () => {
+      // A blocked request cannot be cancelled, and runs once the owner has closed.
+      if (isRefused) request.transaction?.abort();
+      else isAcquired = true;
+    };
+    request.onsuccess = () => {
+      clearTimeout(timer);
+      if (isAcquired && !isRefused) {
+        resolve(request.result);
+      } else {
+        request.result.close();
+        refuse();
+      }
+    };
+  });
+}
+
 /** Resolves to the function that releases the lock. */
 function acquireLock(name: string): Promise<() => Promise<void>> {
   const locks = (globalThis as { navigator?: Partial<Navigator> }).navigator?.locks;
-  if (!locks) return Promise.resolve(() => Promise.resolve());
+  if (!locks) return acquireDatabaseLock(name);
   return new Promise((resolve, reject) => {
     const held = locks.request(name, { ifAvailable: true }, (lock) => {
-      if (!lock) throw new StoreLockedError(`${name} is already open, possibly in another tab`);
+      if (!lock) throw createLockError(name);
       return new Promise<void>((release) => {
         resolve(async () => {
           release();
