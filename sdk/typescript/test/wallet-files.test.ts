@@ -7,6 +7,7 @@ import {
   Nereid,
   parseKeyFile,
   parseSeedPhrase,
+  ReferenceConflictError,
   SigningKey,
 } from '../src/index.js';
 import { readJson } from './support/fixtures.js';
@@ -41,6 +42,14 @@ test('a store of version 1 opens with its evidence and its unresolved payment', 
     ]);
     assert.equal((await wallet.getPayment({ recipient, reference: 'paid' })).status, 'final');
   }
+});
+
+test('offline, another amount for an unresolved reference is a conflict', async () => {
+  const { wallet } = await openStoredWallet(released.document);
+  const pay = (amount: bigint) =>
+    wallet.pay({ recipient: released.recipient, amount, reference: 'in-doubt' }, { timeoutMillis: 100 });
+  await assert.rejects(pay(3n), ReferenceConflictError);
+  assert.equal((await pay(30n)).status, 'unknown');
 });
 
 test('a store of a later version is refused', async () => {

@@ -19,6 +19,7 @@ export interface PaymentRequest extends PaymentTerms {
 export interface CallContext {
   readonly attempts: Attempts;
   readonly onSettled: (call: PaymentCall) => void;
+  readonly findConflict: (call: PaymentCall, amount: bigint) => Error | undefined;
   readonly getLastFailure: () => Error | undefined;
 }
 
@@ -71,7 +72,11 @@ export class PaymentCall {
 
   /** Ends the call with what is known so far. */
   interrupt(cause: unknown): void {
-    this.settle(this.#knownOutcome ?? { status: this.mayBePaid() ? 'unknown' : 'not_sent', cause });
+    // `unknown` would attribute this call's amount to the earlier transfer.
+    const [earlier] = this.#knownOutcome ? [] : this.context.attempts.listSent(this.key);
+    const conflict = earlier && this.context.findConflict(this, earlier.terms.amount);
+    if (conflict) this.reject(conflict);
+    else this.settle(this.#knownOutcome ?? { status: this.mayBePaid() ? 'unknown' : 'not_sent', cause });
   }
 
   settle(outcome: PaymentOutcome): void {

@@ -60,6 +60,7 @@ export class PaymentQueue {
     this.#planner = new BatchPlanner(state, lookup, network.genesis.currency);
     this.#callContext = {
       attempts: state.attempts,
+      findConflict: (call, amount) => this.#planner.findConflict(call, amount),
       getLastFailure: () => this.#replicas.lastFailure ?? lookup.otherChannels.failure,
       onSettled: (call) => {
         this.#unsettledCalls.delete(call);
