@@ -50,7 +50,10 @@ export class Network {
   readonly verifier: Verifier;
   /** For the answers of the network's own nodes. It waits for the ledger only to learn a new key. */
   readonly answerVerifier: Verifier;
-  readonly clock = new NetworkClock(() => this.#headSources);
+  readonly clock: NetworkClock = new NetworkClock(
+    () => this.#headSources,
+    async (options) => (await this.#fetchCurrentHead(options)).signedHeader.header.time,
+  );
   readonly timeoutMillis: number;
   readonly topology: TopologyFollower;
   readonly ledger: NodeGroup;

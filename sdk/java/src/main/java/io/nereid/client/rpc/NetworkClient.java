@@ -59,7 +59,7 @@ public final class NetworkClient {
     this.networkId = verifier.getCurrent().getRegistry().networkId();
     this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
 
-    this.clock = new NetworkClock(preferGateways(getAllWatchtowers()));
+    this.clock = new NetworkClock(preferGateways(getAllWatchtowers()), ledger);
     this.seals = new SealMonitor(loop, ledger, verifier);
   }
 

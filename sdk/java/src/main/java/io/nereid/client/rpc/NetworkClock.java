@@ -13,15 +13,20 @@ public final class NetworkClock {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final long MAX_SAMPLE_AGE_MILLIS = 60_000;
 
+  /** Clocks that differ by less agree. */
+  private static final long MAX_SKEW_MILLIS = 10_000;
+
   private record ServerTime(long timeMicros) {}
 
   private final EventLoop loop;
   private final ServerGroup servers;
+  private final LedgerHttpClient ledger;
   private @Nullable CompletableFuture<?> lastRead;
   private long lastReadLocalMillis;
   private long offsetMillis;
 
-  NetworkClock(ServerGroup servers) {
+  NetworkClock(ServerGroup servers, LedgerHttpClient ledger) {
+    this.ledger = ledger;
     this.loop = servers.loop();
     this.servers = servers;
   }
@@ -34,14 +39,31 @@ public final class NetworkClock {
       lastRead =
           servers
               .getJson("/v1/time", Map.of(), ServerTime.class, READ_TIMEOUT)
-              .thenAccept(
+              .thenCompose(
                   time ->
-                      offsetMillis =
+                      confirmOffset(
                           TimeUnit.MICROSECONDS.toMillis(time.timeMicros)
-                              - loop.currentTimeMillis())
+                              - loop.currentTimeMillis()))
+              .thenAccept(offset -> offsetMillis = offset)
               .exceptionally(unused -> null);
     }
     return lastRead.thenApply(
         unused -> Instant.ofEpochMilli(loop.currentTimeMillis() + offsetMillis));
+  }
+
+  /**
+   * If a server and the local clock disagree, either may be wrong, and the ledger's block decides.
+   */
+  private CompletableFuture<Long> confirmOffset(long serverOffset) {
+    if (Math.abs(serverOffset) <= MAX_SKEW_MILLIS) {
+      return CompletableFuture.completedFuture(serverOffset);
+    }
+    return ledger
+        .getCurrentHead(READ_TIMEOUT)
+        .thenApply(head -> head.signedHeader().header().time() - loop.currentTimeMillis())
+        .exceptionally(unused -> serverOffset)
+        .thenApply(
+            ledgerOffset ->
+                Math.abs(ledgerOffset - serverOffset) <= Math.abs(ledgerOffset) ? serverOffset : 0);
   }
 }
