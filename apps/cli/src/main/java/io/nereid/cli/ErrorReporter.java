@@ -62,7 +62,7 @@ final class ErrorReporter
       cause.printStackTrace(command.getErr());
       command.getErr().flush();
     }
-    return ExitCode.SOFTWARE;
+    return command.getCommandSpec().exitCodeOnExecutionException();
   }
 
   private static Throwable unwrap(Throwable exception) {

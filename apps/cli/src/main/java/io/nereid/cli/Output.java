@@ -27,6 +27,14 @@ public final class Output {
   /** Like {@link #printResult}, for one element of a stream: its JSON is a single line. */
   public void printEvent(Object event, String text) {
     printLine(getOut(), json ? Json.MAPPER.writeValueAsString(event) : text);
+    requireWritten(getOut());
+  }
+
+  /** Throws if any write to {@code out} has failed, which a {@link PrintWriter} hides. */
+  static void requireWritten(PrintWriter out) {
+    if (out.checkError()) {
+      throw new CommandException("a write to standard output failed, so the output is incomplete");
+    }
   }
 
   public void printProgress(String text) {

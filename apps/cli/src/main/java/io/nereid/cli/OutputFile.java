@@ -1,6 +1,7 @@
 package io.nereid.cli;
 
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.merchant.QrCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Writer;
@@ -39,6 +40,11 @@ public record OutputFile(Path path) {
     Kind(String pattern) {
       this.pattern = pattern;
     }
+
+    private boolean matches(Path file, String start) throws IOException {
+      return Pattern.compile(pattern, Pattern.DOTALL).matcher(start).matches()
+          && (this != QR_CODE || QrCode.isInvoiceImage(file));
+    }
   }
 
   /** Writes the content of a file. */
@@ -63,8 +69,7 @@ public record OutputFile(Path path) {
     }
     try (InputStream in = Files.newInputStream(path)) {
       String start = new String(in.readNBytes(RECOGNIZED_BYTES), StandardCharsets.ISO_8859_1);
-      if (!start.isEmpty()
-          && !Pattern.compile(kind.pattern, Pattern.DOTALL).matcher(start).matches()) {
+      if (!start.isEmpty() && !kind.matches(path, start)) {
         throw new CommandException(
             "%s is %s, which holds something other than a %s; name another file, or delete it first"
                 .formatted(option, path, kind.name().toLowerCase(Locale.ROOT).replace('_', ' ')));

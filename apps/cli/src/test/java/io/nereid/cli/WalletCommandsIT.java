@@ -10,6 +10,8 @@ import io.nereid.client.merchant.WebhookSecret;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
+import java.awt.image.BufferedImage;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,6 +28,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.imageio.ImageIO;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,8 +76,8 @@ class WalletCommandsIT {
                 + "/hooks/a%2Fb?tag=1&tag=2&flag");
     NodeId leader = cluster.waitForLeader(1);
     try {
-      runCommand(1, "wallet pay -w @alice " + invoice);
-      runCommand(1, "wallet pay -w @alice " + invoice + " 12");
+      runCommand(6, "wallet pay -w @alice " + invoice);
+      runCommand(6, "wallet pay -w @alice " + invoice + " 12");
       runCommand(0, "wallet pay -w @alice " + invoice + " 12.50 --receipt @receipt.json");
       assertThat(events.take().data().reference()).isEqualTo("order-1");
       assertThat(getBalance("-w @shop --offline")).isEqualTo("12.50");
@@ -136,7 +139,7 @@ class WalletCommandsIT {
     try {
       runCommand(0, "wallet watch -w @payee --from 1 --count 1");
       assertThat(
-              runCommand(1, "wallet pay -w @employer " + payee + " 1")
+              runCommand(6, "wallet pay -w @employer " + payee + " 1")
                   .at("/error/message")
                   .asString())
           .contains("in use");
@@ -170,7 +173,7 @@ class WalletCommandsIT {
         .isTrue();
     runCommand(1, "wallet create -w @original --zone 0" + network);
     runCommand(1, "wallet balance -w @original --passphrase-file @wrong");
-    runCommand(1, "wallet deposit " + original + " 50 --from faucet");
+    runCommand(6, "wallet deposit " + original + " 50 --from faucet");
     runCommand(
         0, "wallet deposit " + original + " 50 --from " + cluster.getManifest().treasuryKey());
     runCommand(0, "wallet export " + original + " --key @key.json --evidence @evidence.json");
@@ -238,7 +241,7 @@ class WalletCommandsIT {
             "wallet invoice -w @payer 1 -r order --qr-file",
             "wallet payouts -w @payer @payouts.csv --batch second --results")) {
       for (String target : List.of(" @payee/key.json", " @link", " @payer/store/log/new")) {
-        runCommand(1, command + target);
+        runCommand(command.startsWith("wallet pay") ? 6 : 1, command + target);
       }
       runCommand(0, command + " @output");
       runCommand(0, command + " @output");
@@ -261,6 +264,65 @@ class WalletCommandsIT {
     assertThat(directory.resolve("payee/key.json")).hasContent(key);
     assertThat(directory.resolve("results.csv.1")).hasContent(firstResults);
     assertThat(getBalance("-w @payee")).isEqualTo("4.00");
+  }
+
+  @Test
+  void noFailureIsReportedAsAbandoned() throws Exception {
+    createWallet("payer", 0, "100");
+    String payee = createWallet("payee", 1, null);
+    runCommand(0, "wallet pay -w @payer " + payee + " 1 -r paid");
+    runCommand(6, "wallet pay -w @payer " + payee + " 2 -r paid");
+    try (Wallet _ = Wallet.open(directory.resolve("payer"), () -> new char[0])) {
+      runCommand(0, "wallet status -w @payer " + payee + " -r paid");
+      runCommand(4, "wallet status -w @payer " + payee + " -r unpaid");
+    }
+
+    Files.writeString(
+        directory.resolve("payouts.csv"), "recipient,amount\n" + (payee + ",0.01\n").repeat(5_000));
+    ProcessBuilder payouts = createProcess("wallet payouts -w @payer @payouts.csv --batch b");
+    payouts.command().addAll(0, List.of("prlimit", "--fsize=2000000"));
+    assertThat(payouts.start().waitFor()).isEqualTo(4);
+    assertThat(directory.resolve("process.log")).content().contains("File too large");
+  }
+
+  @Test
+  void failedWriteToStandardOutputFailsTheCommand() throws Exception {
+    createWallet("shop", 0, "1");
+    for (String command : List.of("statement", "balance", "watch --from 1")) {
+      Process process =
+          createProcess("wallet " + command + " -w @shop")
+              .redirectErrorStream(false)
+              .redirectOutput(new File("/dev/full"))
+              .start();
+      try {
+        assertThat(process.errorReader().lines()).anyMatch(line -> line.contains("incomplete"));
+        assertThat(process.waitFor()).as(command).isEqualTo(1);
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void outputReplacesNoOtherImageAndNoOtherPayoutsResults() throws IOException {
+    createWallet("payer", 0, "10");
+    String payee = createWallet("payee", 1, null);
+    ImageIO.write(
+        new BufferedImage(64, 64, BufferedImage.TYPE_BYTE_BINARY),
+        "png",
+        directory.resolve("logo.png").toFile());
+    runCommand(1, "wallet invoice -w @payer 1 -r order --qr-file @logo.png");
+
+    String unsent =
+        "line,recipient,amount,reference,status,already_paid,transfer_id,message\n2,%s,5.00,other,not_sent,false,,\n"
+            .formatted(payee);
+    Files.writeString(directory.resolve("results.csv"), unsent);
+    Files.writeString(directory.resolve("payouts.csv"), "recipient,amount\n" + payee + ",1.00");
+    String payouts = "wallet payouts -w @payer @payouts.csv --batch b --results @results.csv";
+    runCommand(0, payouts);
+    runCommand(0, payouts);
+    assertThat(directory.resolve("results.csv.1")).hasContent(unsent);
+    assertThat(directory.resolve("results.csv.2")).doesNotExist();
   }
 
   @Test
@@ -361,6 +423,10 @@ class WalletCommandsIT {
   }
 
   private Process startProcess(String commandLine) throws IOException {
+    return createProcess(commandLine).start();
+  }
+
+  private ProcessBuilder createProcess(String commandLine) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -371,8 +437,7 @@ class WalletCommandsIT {
     command.addAll(parseArguments(commandLine));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
-        .redirectOutput(directory.resolve("process.log").toFile())
-        .start();
+        .redirectOutput(directory.resolve("process.log").toFile());
   }
 
   private JsonNode runCommand(int expectedExitCode, String commandLine) {

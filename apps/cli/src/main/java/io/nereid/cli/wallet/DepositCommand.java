@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code nereid wallet deposit}. */
 @Command(
+    exitCodeOnExecutionException = PaymentReport.ERROR_EXIT_CODE,
     description =
         "Moves money from a ledger account to the channel. A development cluster has a faucet.")
 @SuppressWarnings("NullAway.Init")

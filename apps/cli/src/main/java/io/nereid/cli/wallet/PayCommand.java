@@ -19,7 +19,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code nereid wallet pay}. */
-@Command(description = "Pays an address or an invoice, once per recipient and reference.")
+@Command(
+    exitCodeOnExecutionException = PaymentReport.ERROR_EXIT_CODE,
+    description = "Pays an address or an invoice, once per recipient and reference.")
 @SuppressWarnings("NullAway.Init")
 final class PayCommand implements Callable<Integer> {
   @Mixin Output output;

@@ -25,6 +25,9 @@ record PaymentReport(
     @Nullable Hash transferId,
     @Nullable Long sequence,
     @Nullable Receipt receipt) {
+  /** Of a failure, which says nothing about the payment. The usual 1 would mean abandoned. */
+  static final int ERROR_EXIT_CODE = 6;
+
   static PaymentReport fromResult(PaymentResult result, Amounts amounts) {
     Payment payment = result.payment();
     DebitEvidence debit = result.debit();

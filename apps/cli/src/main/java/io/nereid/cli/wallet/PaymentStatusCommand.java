@@ -3,6 +3,7 @@ package io.nereid.cli.wallet;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Wallet;
+import io.nereid.client.WalletDirectory;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentLookup;
@@ -11,9 +12,16 @@ import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +30,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code nereid wallet status}. */
 @Command(
+    exitCodeOnExecutionException = PaymentReport.ERROR_EXIT_CODE,
     description = "Shows what became of a payment, or lists the unresolved ones. It never pays.")
 @SuppressWarnings("NullAway.Init")
 final class PaymentStatusCommand implements Callable<Integer> {
@@ -51,24 +60,54 @@ final class PaymentStatusCommand implements Callable<Integer> {
   @Nullable String reference;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     if ((recipient != null && !recipient.contains(":")) != (reference != null)) {
       throw new CommandException("give an address with --reference, an invoice, or neither");
     }
-    try (Wallet wallet = options.open()) {
-      if (recipient == null) {
+    if (recipient == null) {
+      try (Wallet wallet = options.open()) {
         return printUnresolved(wallet);
       }
-      if (reference != null) {
-        return printPayment(wallet, Address.parse(recipient), reference);
-      }
-      Invoice.Terms terms = Invoice.parseUri(recipient).terms();
-      return printPayment(wallet, terms.merchant(), terms.reference());
+    }
+    if (reference != null) {
+      return printPayment(Address.parse(recipient), reference);
+    }
+    Invoice.Terms terms = Invoice.parseUri(recipient).terms();
+    return printPayment(terms.merchant(), terms.reference());
+  }
+
+  private PaymentLookup findPayment(Address address, String text) throws IOException {
+    try (Wallet wallet = options.open()) {
+      return wallet.getPayment(address, text);
+    } catch (WalletDirectory.LockedException locked) {
+      PaymentLookup lookup = findWithTemporaryStore(address, text);
+      // The process that holds the lock may have sent a transfer that is not signed yet.
+      return lookup.status() == PaymentResult.Status.ABANDONED
+          ? new PaymentLookup(PaymentResult.Status.UNKNOWN, null, locked.getMessage(), null, null)
+          : lookup;
     }
   }
 
-  private int printPayment(Wallet wallet, Address address, String text) {
-    PaymentLookup lookup = wallet.getPayment(address, text);
+  private PaymentLookup findWithTemporaryStore(Address address, String text) throws IOException {
+    Path directory = Files.createTempDirectory("nereid-status");
+    try {
+      JsonFiles.writeSecret(
+          directory.resolve(ClientConfig.FILE_NAME), options.getDirectory().readConfig());
+      try (Wallet wallet = Wallet.open(new WalletDirectory(directory), options.unlock())) {
+        wallet.setTimeout(options.timeout);
+        return wallet.getPayment(address, text);
+      }
+    } finally {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  private int printPayment(Address address, String text) throws IOException {
+    PaymentLookup lookup = findPayment(address, text);
     DebitEvidence debit = lookup.debit();
     if (debit != null) {
       Receipt receipt = lookup.receipt();
@@ -82,7 +121,7 @@ final class PaymentStatusCommand implements Callable<Integer> {
                   null,
                   debit,
                   receipt == null ? null : receipt.credit()),
-              wallet.getAmounts())
+              options.readAmounts())
           .print(output);
     }
     output.printResult(

@@ -11,7 +11,9 @@ import io.nereid.client.merchant.PayoutPlan;
 import io.nereid.client.merchant.PayoutRow;
 import io.nereid.client.merchant.PayoutRun;
 import io.nereid.client.merchant.PayoutRun.RowResult;
+import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Hash;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -34,7 +36,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code nereid wallet payouts}. */
-@Command(description = "Pays each row of a CSV file once. Run it again to resume.")
+@Command(
+    exitCodeOnExecutionException = PaymentReport.ERROR_EXIT_CODE,
+    description = "Pays each row of a CSV file once. Run it again to resume.")
 @SuppressWarnings("NullAway.Init")
 final class PayoutsCommand implements Callable<Integer> {
   private static final int MAX_LISTED_FAILURES = 10;
@@ -117,15 +121,17 @@ final class PayoutsCommand implements Callable<Integer> {
                     .map(problem -> "\n" + Terminal.sanitize(problem))
                     .collect(Collectors.joining())
                 + "\nNothing was paid.");
-        return plan.problems().isEmpty() ? 0 : 1;
+        return plan.problems().isEmpty() ? 0 : PaymentReport.ERROR_EXIT_CODE;
       }
       output.printProgress(planText);
+      // From here on, a failure leaves rows whose outcome is not reported.
+      options.command.exitCodeOnExecutionException(PaymentReport.getExitCode(Status.UNKNOWN));
       ProgressBar bar = new ProgressBar(output.getErr(), "Paying", rows.size());
       List<RowResult> results =
           wallet.await(core -> PayoutRun.start(core, rows, plan, options.timeout, bar::update));
       bar.finish();
       if (resultsOutput != null) {
-        keepEarlierResults(resultsOutput.path(), results);
+        keepEarlierResults(resultsOutput.path(), results, amounts);
         resultsOutput.write(
             out -> {
               PayoutRun.writeCsv(results, amounts, out);
@@ -136,22 +142,15 @@ final class PayoutsCommand implements Callable<Integer> {
     }
   }
 
-  /** Copies {@code file} to a numbered name if it records a transfer that {@code results} lack. */
-  private void keepEarlierResults(Path file, List<RowResult> results) throws IOException {
-    if (!Files.exists(file)) {
+  /**
+   * Copies {@code file} to a numbered name if it has a row or a transfer that {@code results} lack.
+   */
+  private void keepEarlierResults(Path file, List<RowResult> results, Amounts amounts)
+      throws IOException {
+    if (!Files.exists(file)
+        || Files.size(file) == 0
+        || (hasEveryTransfer(results, file) && hasEveryRow(results, file, amounts))) {
       return;
-    }
-    Set<Hash> transferIds =
-        results.stream()
-            .map(RowResult::transferId)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toSet());
-    try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
-      if (lines
-          .flatMap(line -> TRANSFER_ID_CELL.matcher(line).results())
-          .allMatch(cell -> transferIds.contains(Hash.parse(cell.group(1))))) {
-        return;
-      }
     }
     Path backup =
         IntStream.iterate(1, number -> number + 1)
@@ -161,6 +160,34 @@ final class PayoutsCommand implements Callable<Integer> {
             .orElseThrow();
     Files.copy(file, backup);
     output.printProgress("Kept the results of another payout in " + backup + ".");
+  }
+
+  private static boolean hasEveryTransfer(List<RowResult> results, Path file) throws IOException {
+    Set<Hash> transferIds =
+        results.stream()
+            .map(RowResult::transferId)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
+    try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
+      return lines
+          .flatMap(line -> TRANSFER_ID_CELL.matcher(line).results())
+          .allMatch(cell -> transferIds.contains(Hash.parse(cell.group(1))));
+    }
+  }
+
+  private static boolean hasEveryRow(List<RowResult> results, Path file, Amounts amounts)
+      throws IOException {
+    Set<Payment> payments =
+        results.stream().map(result -> result.row().payment()).collect(Collectors.toSet());
+    PayoutFile.Options format =
+        new PayoutFile.Options(
+            amounts, Amounts.DecimalSeparator.POINT, StandardCharsets.UTF_8, null);
+    try {
+      return PayoutFile.read(file, format).stream()
+          .allMatch(row -> payments.contains(row.payment()));
+    } catch (MalformedException edited) {
+      return false;
+    }
   }
 
   private int printSummary(int rowCount, List<RowResult> results) {
@@ -174,7 +201,7 @@ final class PayoutsCommand implements Callable<Integer> {
             count.apply(Status.PENDING),
             count.apply(Status.ABANDONED) + count.apply(Status.RECLAIMED),
             count.apply(Status.UNKNOWN),
-            rowCount - results.size() + count.apply(Status.NOT_SENT));
+            count.apply(Status.NOT_SENT));
     results.stream()
         .filter(row -> row.status() != Status.FINAL)
         .limit(MAX_LISTED_FAILURES)
@@ -196,8 +223,8 @@ final class PayoutsCommand implements Callable<Integer> {
               .formatted(result.pending, result.abandoned, result.unknown, result.notStarted);
     }
     output.printResult(result, text);
-    // An unknown row matters more than one that was not sent.
-    return result.unknown > 0
+    // The code of not_sent would say that the run paid nothing.
+    return result.unknown > 0 || (result.notStarted > 0 && result.finalCount + result.pending > 0)
         ? PaymentReport.getExitCode(Status.UNKNOWN)
         : results.stream().mapToInt(row -> PaymentReport.getExitCode(row.status())).max().orElse(0);
   }

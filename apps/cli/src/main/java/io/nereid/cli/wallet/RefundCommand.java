@@ -22,7 +22,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code nereid wallet refund}. */
-@Command(description = "Returns all or part of a received payment. Its refunds never exceed it.")
+@Command(
+    exitCodeOnExecutionException = PaymentReport.ERROR_EXIT_CODE,
+    description = "Returns all or part of a received payment. Its refunds never exceed it.")
 @SuppressWarnings("NullAway.Init")
 final class RefundCommand implements Callable<Integer> {
   /** The ways to name the payment. */

@@ -10,6 +10,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code nereid wallet withdraw}. */
 @Command(
+    exitCodeOnExecutionException = PaymentReport.ERROR_EXIT_CODE,
     description =
         "Moves money from the channel to the wallet's ledger account. The channel stays open.")
 @SuppressWarnings("NullAway.Init")

@@ -1,13 +1,23 @@
 package io.nereid.client.merchant;
 
 import com.google.zxing.BarcodeFormat;
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.DecodeHintType;
+import com.google.zxing.LuminanceSource;
+import com.google.zxing.RGBLuminanceSource;
+import com.google.zxing.ReaderException;
 import com.google.zxing.WriterException;
 import com.google.zxing.common.BitMatrix;
+import com.google.zxing.common.GlobalHistogramBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
 import com.google.zxing.qrcode.QRCodeWriter;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.codec.MalformedException;
 import java.awt.image.BufferedImage;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Map;
 import javax.imageio.ImageIO;
 
 /** The QR code of an invoice's URI. */
@@ -26,6 +36,29 @@ public final class QrCode {
       modules = new QRCodeWriter().encode(invoice.toUri(), BarcodeFormat.QR_CODE, 0, 0);
     } catch (WriterException e) {
       throw new AssertionError("the largest invoice fits a QR code", e);
+    }
+  }
+
+  /** Returns whether {@code file} is an image of nothing but an invoice's code. */
+  public static boolean isInvoiceImage(Path file) throws IOException {
+    BufferedImage image = ImageIO.read(file.toFile());
+    if (image == null) {
+      return false;
+    }
+    int width = image.getWidth();
+    int height = image.getHeight();
+    LuminanceSource pixels =
+        new RGBLuminanceSource(width, height, image.getRGB(0, 0, width, height, null, 0, width));
+    try {
+      Invoice.parseUri(
+          new QRCodeReader()
+              .decode(
+                  new BinaryBitmap(new GlobalHistogramBinarizer(pixels)),
+                  Map.of(DecodeHintType.PURE_BARCODE, true))
+              .getText());
+      return true;
+    } catch (ReaderException | MalformedException e) {
+      return false;
     }
   }
 
