@@ -6,6 +6,7 @@ import { describeValue, InputError } from '../errors.js';
 import { MAX_REFERENCE_BYTES, referenceText } from '../protocol/channel-types.js';
 
 const REFUND_PREFIX = 'refund:';
+const WHITE_SPACE_BEFORE_REFUND_KEY = /^(refund:[0-9a-f]{64}:)\s+/;
 
 /** What identifies a payment among those of one key. */
 export interface PaymentKey {
@@ -13,7 +14,8 @@ export interface PaymentKey {
   readonly reference: string;
 }
 
-export const canonicalizeReference = (reference: string): string => reference.normalize('NFC').trim();
+export const canonicalizeReference = (reference: string): string =>
+  reference.normalize('NFC').trim().replace(WHITE_SPACE_BEFORE_REFUND_KEY, '$1');
 
 export const formatPaymentKey = ({ recipient, reference }: PaymentKey): string =>
   recipient + canonicalizeReference(reference);

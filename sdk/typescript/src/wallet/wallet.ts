@@ -193,7 +193,7 @@ export class Wallet extends Channel {
         recipient: payment.sender,
         amount: amount ?? payment.amount,
         reference: formatRefundReference(id, canonicalKey),
-        givenReference: formatRefundReference(id, key.trimStart()),
+        givenReference: formatRefundReference(id, key),
         refundOf: { id, amount: payment.amount },
       },
       options,

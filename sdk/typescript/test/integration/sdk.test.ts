@@ -17,10 +17,14 @@ import {
   TimeoutError,
   VerificationError,
 } from '../../src/index.js';
+import { mergeTotals } from '../../src/client/channel.js';
 import { signInvoice } from '../../src/merchant/invoice.js';
 import { createFetch, FileStore, loadClient, loadKey } from '../../src/node/index.js';
+import { Submission } from '../../src/protocol/channel-types.js';
+import { hashInitialState } from '../../src/protocol/hashes.js';
+import { buildTransfer, signTransfer } from '../../src/protocol/signing.js';
 import { DriverProcess } from '../scenarios/driver-process.js';
-import { TestCluster } from '../support/test-cluster.js';
+import { TestCluster, waitUntil } from '../support/test-cluster.js';
 import { assertStatus, listEntries, openWallet, runConcurrently } from '../support/test-wallets.js';
 
 const cluster = await TestCluster.startDev('--gateways', '0');
@@ -67,6 +71,39 @@ describe('payments', () => {
       await assert.rejects(wallet.pay(request), /may have been paid as/);
     assertStatus(await payer.pay({ ...request, amount: 8n }), 'final');
     assert.equal((await listEntries(payer.debits)).length, 2);
+  });
+
+  test('a refund key that the first release signed with a leading space refunds once', async () => {
+    const key = SigningKey.generate();
+    const [payer, shop] = await Promise.all([
+      openWallet(cluster, { balance: 100n }),
+      openWallet(cluster, { key }),
+    ]);
+    const payment = await payer.pay({ recipient: shop.address, amount: 100n });
+    assertStatus(payment, 'final');
+    const { networkId } = nereid;
+    const terms = {
+      networkId,
+      sender: shop.address,
+      recipient: payer.address,
+      amount: 20n,
+      sequence: 1n,
+      priorStateHash: hashInitialState(networkId, shop.address),
+      expiresAt: BigInt(Date.now() + 25_000),
+      reference: `refund:${await nereid.verifier.verifyReceipt(payment.receipt)}: cup`,
+    };
+    const totals = { ...mergeTotals(await shop.getEvidence()), debitTotal: 20n };
+    const submission = await signTransfer(key, buildTransfer(terms, totals));
+    const { url } = await cluster.waitForLeader(0);
+    await fetch(`${url}/v1/transfers`, {
+      method: 'POST',
+      body: JSON.stringify(Submission.toJson(submission)),
+    });
+    await waitUntil('the refund', async () => (await payer.getBalance()) === 20n);
+
+    const restored = await openWallet(cluster, { key });
+    assertStatus(await restored.refund({ receipt: payment.receipt, amount: 20n, key: ' cup' }), 'final');
+    assert.equal(await payer.getBalance(), 20n);
   });
 
   test('a reference pays a recipient once, also concurrently and from the key alone', async () => {

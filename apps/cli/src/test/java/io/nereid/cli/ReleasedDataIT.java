@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.protocol.codec.Json;
 import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,10 @@ class ReleasedDataIT {
         for (JsonNode command : network.expected().get("repeatable_commands")) {
           network.runCommand(command.asString());
         }
+        // Only the migrated index finds the batch's last row without the earlier ones.
+        List<String> rows = Files.readAllLines(directory.resolve("payouts.csv"));
+        Files.write(directory.resolve("last.csv"), List.of(rows.getFirst(), rows.getLast()));
+        network.runWalletCommand("alice", "payouts @last.csv --batch january");
         for (String wallet : List.of("alice", "bob", "shop", "vault")) {
           assertWalletIsIntact(network, wallet, 0);
         }

@@ -1,14 +1,9 @@
 package io.nereid.client;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -35,19 +30,10 @@ final class BooleanWords {
 
   private static Map<String, Set<String>> loadWords() {
     Map<String, Set<String>> numbers = new HashMap<>();
-    try (InputStream input =
-        Objects.requireNonNull(BooleanWords.class.getResourceAsStream("boolean-words.txt"))) {
-      new String(input.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> !line.startsWith("#"))
-          .map(line -> foldWord(line).split(",", 2))
-          .forEach(
-              pair -> {
-                numbers.computeIfAbsent(pair[0], unused -> new TreeSet<>()).add("1");
-                numbers.computeIfAbsent(pair[1], unused -> new TreeSet<>()).add("0");
-              });
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (String line : ResourceTables.readLines("boolean-words.txt")) {
+      String[] pair = foldWord(line).split(",", 2);
+      numbers.computeIfAbsent(pair[0], unused -> new TreeSet<>()).add("1");
+      numbers.computeIfAbsent(pair[1], unused -> new TreeSet<>()).add("0");
     }
     return numbers;
   }

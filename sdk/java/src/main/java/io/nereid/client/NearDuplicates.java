@@ -20,6 +20,8 @@ public final class NearDuplicates {
   private static final int SPREADSHEET_DIGITS = 15;
 
   private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
+  private static final String WINDOWS_CHARACTERS = decodeEveryByte();
+  private static final char NO_BREAK_SPACE = '\u00a0';
   private static final Pattern PLAIN = Pattern.compile("[a-z][a-z0-9_:/-]*");
   private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}'\"\\u2018-\\u201f]");
   private static final Pattern DASHES = Pattern.compile("\\p{Pd}+");
@@ -31,13 +33,16 @@ public final class NearDuplicates {
   /** The forms in which a reference may be read or saved, and those that also lose a part of it. */
   private record Forms(String text, Set<String> exact, Set<String> dates, Set<String> lossy) {
     static Forms parse(String reference) {
-      String text = foldText(reference);
+      String text = foldText(repairEncoding(reference));
       SpreadsheetValues values = SpreadsheetValues.read(text);
       Set<String> exact = new TreeSet<>(values.numbers());
       Set<String> lossy = new TreeSet<>(values.shortenedDates());
       exact.add(text);
+      exact.add(text.replace(" ", ""));
+      exact.add(foldText(repairEncoding(restoreNoBreakSpaces(reference))).replace(" ", ""));
       values.numbers().forEach(number -> lossy.addAll(listRoundedNumbers(number)));
       lossy.addAll(listNarrowEncodings(text));
+      lossy.addAll(listNarrowEncodings(text.replace(" ", "")));
       return new Forms(text, exact, values.dates(), lossy);
     }
 
@@ -94,26 +99,54 @@ public final class NearDuplicates {
         .toList();
   }
 
-  /** Removes the differences of encoding, letter case, spacing, quotes and dashes. */
+  /** Removes the differences of letter case, spacing, quotes and dashes. */
   private static String foldText(String reference) {
     if (PLAIN.matcher(reference).matches() && !reference.contains("--")) {
       return reference;
     }
-    String text =
-        Normalizer.normalize(repairEncoding(reference), Normalizer.Form.NFKC)
-            .toLowerCase(Locale.ROOT);
+    String text = Normalizer.normalize(reference, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     text = DASHES.matcher(INVISIBLE.matcher(text).replaceAll("")).replaceAll("-");
     return SPACES.matcher(text).replaceAll(" ").strip();
   }
 
   /** Undoes a program's reading of UTF-8 as Windows-1252, as Excel opens a file without a BOM. */
   private static String repairEncoding(String text) {
-    byte[] bytes = text.getBytes(WINDOWS_1252);
+    byte[] bytes = new byte[text.length()];
+    for (int i = 0; i < bytes.length; i++) {
+      int value = WINDOWS_CHARACTERS.indexOf(text.charAt(i));
+      if (value < 0) {
+        return text;
+      }
+      bytes[i] = (byte) value;
+    }
     String repaired = new String(bytes, StandardCharsets.UTF_8);
-    return new String(bytes, WINDOWS_1252).equals(text)
-            && repaired.indexOf(MisdecodedText.REPLACEMENT) < 0
-        ? repaired
-        : text;
+    return repaired.indexOf(MisdecodedText.REPLACEMENT) < 0 ? repaired : text;
+  }
+
+  /** A misdecoded byte A0 is a no-break space, which programs trim or replace with a space. */
+  private static String restoreNoBreakSpaces(String text) {
+    StringBuilder restored = new StringBuilder();
+    int missingByteCount = 0;
+    for (int i = 0; i < text.length(); i++) {
+      char character = text.charAt(i);
+      restored.append(missingByteCount > 0 && character == ' ' ? NO_BREAK_SPACE : character);
+      // The leading ones of a UTF-8 sequence's first byte count its bytes.
+      missingByteCount =
+          character >= 0xc2 && character <= 0xf4
+              ? Integer.numberOfLeadingZeros(~(character << 24)) - 1
+              : Math.max(0, missingByteCount - 1);
+    }
+    return restored + String.valueOf(NO_BREAK_SPACE).repeat(missingByteCount);
+  }
+
+  /** Windows maps the five bytes that Java's table lacks to the controls of the same value. */
+  private static String decodeEveryByte() {
+    StringBuilder characters = new StringBuilder();
+    for (char value = 0; value <= 0xff; value++) {
+      char character = new String(new byte[] {(byte) value}, WINDOWS_1252).charAt(0);
+      characters.append(character == MisdecodedText.REPLACEMENT ? value : character);
+    }
+    return characters.toString();
   }
 
   private static List<String> listNarrowEncodings(String text) {

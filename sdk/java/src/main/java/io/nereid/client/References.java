@@ -1,10 +1,13 @@
 package io.nereid.client;
 
+import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -13,19 +16,40 @@ public final class References {
   private static final Pattern OUTER_WHITE_SPACE =
       Pattern.compile("^[\\s\\p{Z}\\uFEFF]+|[\\s\\p{Z}\\uFEFF]+\\z");
 
+  private static final Pattern WHITE_SPACE_BEFORE_REFUND_KEY =
+      Pattern.compile("^(" + RefundReference.PREFIX + "[0-9a-f]{64}:)[\\s\\p{Z}\\uFEFF]+");
+  private static final Pattern BATCH_ROW = Pattern.compile("(?s)(.+)/[1-9]\\d{0,6}");
+
   private References() {}
 
-  /** Returns the NFC of {@code reference}, without white space at either end. */
+  /**
+   * Returns the NFC of {@code reference}, without white space at either end, or before a refund's
+   * key.
+   */
   public static String canonicalize(String reference) {
     boolean isCanonical = true;
     for (int i = 0; i < reference.length() && isCanonical; i++) {
       isCanonical = reference.charAt(i) > ' ' && reference.charAt(i) < 0x7f;
     }
-    return isCanonical
-        ? reference
-        : OUTER_WHITE_SPACE
+    if (isCanonical) {
+      return reference;
+    }
+    String trimmed =
+        OUTER_WHITE_SPACE
             .matcher(Normalizer.normalize(reference, Normalizer.Form.NFC))
             .replaceAll("");
+    return WHITE_SPACE_BEFORE_REFUND_KEY.matcher(trimmed).replaceFirst("$1");
+  }
+
+  /** Returns the canonical {@code NAME} of a reference {@code NAME/NUMBER}. */
+  public static Optional<String> findBatchName(String reference) {
+    Matcher row = BATCH_ROW.matcher(reference);
+    return row.matches() ? Optional.of(canonicalize(row.group(1))) : Optional.empty();
+  }
+
+  /** Returns whether a payout with the canonical {@code batchName} generates {@code reference}. */
+  public static boolean isInBatch(String reference, String batchName) {
+    return reference.equals(batchName) || findBatchName(reference).equals(Optional.of(batchName));
   }
 
   /** Returns the canonical form of a new {@code reference}, or throws if it is invalid. */

@@ -97,6 +97,11 @@ record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> sho
     if (hasTime && dateText.isEmpty()) {
       dates.add("\0" + minute);
     }
+    readDate(dateText, minute);
+    LocalizedDates.listTranslations(dateText).forEach(english -> readDate(english, minute));
+  }
+
+  private void readDate(String dateText, int minute) {
     Matcher date = DATE.matcher(dateText);
     if (!date.matches()) {
       return;

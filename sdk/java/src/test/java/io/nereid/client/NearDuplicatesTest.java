@@ -2,7 +2,13 @@ package io.nereid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +31,21 @@ class NearDuplicatesTest {
         "a\u200bb - \"c\"     | ab \u2013 \u201cc\u201d | true",
         "M\u00e4rz            | M\u00c3\u00a4rz      | true",
         "\u0141ukasz          | ?ukasz               | true",
+        "prime \u00e0 verser  | prime \u00c3\u00a0 verser | true",
+        "prime \u00e0 verser  | prime \u00c3  verser | true",
+        "indennit\u00e0       | indennit\u00c3       | true",
+        "\u00c1lvarez         | \u00c3\u0081lvarez   | true",
+        "CAF\u00c9 1          | caf\u00e9 1          | true",
+        "INV 001              | INV001               | true",
+        "PO-7                 | PO - 7               | true",
+        "2027-10-05           | 5 pa\u017adziernika 2027 | true",
+        "2027-01-05           | 5 de enero de 2027   | true",
+        "2027-01-05           | 5 \u044f\u043d\u0432\u0430\u0440\u044f 2027 \u0433. | true",
+        "2027-01-05           | 2027\u5e741\u67085\u65e5 | true",
+        "2027-01-05           | 2027. jan. 5.        | true",
+        "2027-01-05           | January 5, 2027      | true",
+        "2027-01-05 10:30     | 5 sty 2027 10:30     | true",
+        "2027-01-05           | 5 lut 2027           | false",
         "M\u00e4rz            | M\u00f6rz            | false",
         "2027-01-05           | 1/5/2027             | true",
         "2027-01-05           | 05.01.27             | true",
@@ -81,6 +102,43 @@ class NearDuplicatesTest {
     if (expected) {
       assertThat(NearDuplicates.listKeys(first))
           .containsAnyElementsOf(NearDuplicates.listKeys(second));
+    }
+  }
+
+  @Test
+  void recognizesAMonthsNameInEveryLocale() {
+    for (Locale locale : Locale.getAvailableLocales()) {
+      for (String pattern : List.of("d MMMM yyyy", "dd-MMM-yy", "LLLL yyyy", "LLL-yy")) {
+        for (Month month : Month.values()) {
+          LocalDate date = LocalDate.of(2032, month, pattern.startsWith("d") ? 25 : 1);
+          String text = DateTimeFormatter.ofPattern(pattern, locale).format(date);
+          // A letter and a number, such as M01, is far more often an ordinary reference.
+          if (text.matches("(?i).*(ky|mun #|o\\.|\\b(m|ng)|\u014b|\u0256u)\\d.*|.*\\d-?ky.*")) {
+            continue;
+          }
+          assertThat(NearDuplicates.isNearDuplicate(date.toString(), text))
+              .as("'%s' of the locale %s", text, locale)
+              .isTrue();
+        }
+      }
+    }
+  }
+
+  /** Excel reads a file without a byte order mark as Windows-1252. */
+  @Test
+  void recognizesEveryMisdecodedLetter() {
+    for (char letter = 0xc0; letter < 0x3100; letter++) {
+      String original = References.canonicalize("x" + letter + "y" + letter);
+      StringBuilder misdecoded = new StringBuilder();
+      for (byte value : original.getBytes(StandardCharsets.UTF_8)) {
+        char decoded = new String(new byte[] {value}, Charset.forName("windows-1252")).charAt(0);
+        misdecoded.append(decoded == MisdecodedText.REPLACEMENT ? (char) (value & 0xff) : decoded);
+      }
+      assertThat(
+              NearDuplicates.isNearDuplicate(
+                  original, References.canonicalize(misdecoded.toString())))
+          .as("U+%04X", (int) letter)
+          .isTrue();
     }
   }
 

@@ -53,6 +53,7 @@ public final class PayoutFile {
       @Nullable String batchName) {}
 
   private final Options options;
+  private final @Nullable String batchName;
   private final PayoutHeader header;
   private final PayoutLayout layout;
   private final List<PayoutRow> rows = new ArrayList<>();
@@ -64,6 +65,7 @@ public final class PayoutFile {
   private PayoutFile(Options options, PayoutHeader header, PayoutUnits units) {
     this.layout = new PayoutLayout(header, units, options.batchName != null);
     this.options = options;
+    this.batchName = options.batchName == null ? null : References.canonicalize(options.batchName);
     this.header = header;
   }
 
@@ -84,12 +86,14 @@ public final class PayoutFile {
   }
 
   private static PayoutHeader findHeader(BufferedReader in, PayoutUnits units) throws IOException {
+    StringBuilder precedingText = new StringBuilder();
     String line;
     for (int number = 1;
         number <= PayoutHeader.MAX_LINES_SEARCHED && (line = in.readLine()) != null;
         number++) {
       Optional<PayoutHeader> header = PayoutHeader.parse(line, number, units);
       if (header.isPresent()) {
+        header.get().requireNoPayout(precedingText.toString());
         return header.get();
       }
       if (line.toLowerCase(Locale.ROOT).matches(".*nrd1[a-z2-7]{64}.*\\d.*")
@@ -97,6 +101,7 @@ public final class PayoutFile {
         break; // Skipping a row above the header would lose a payout.
       }
       units.checkTitle(line, number);
+      precedingText.append(line).append('\n');
     }
     throw new MalformedException(
         "no header row with the columns 'recipient' and 'amount' (in %s) precedes the payouts"
@@ -144,6 +149,7 @@ public final class PayoutFile {
     }
     String recipientText = header.getCell(cells, Column.RECIPIENT);
     if (isTotalRow(cells, recipientText)) {
+      layout.checkCurrencyCells(cells, line);
       checkTotal(parseAmount(cells));
       return;
     }
@@ -152,7 +158,8 @@ public final class PayoutFile {
     }
     layout.checkRow(cells, line);
     Address recipient = Address.parse(recipientText);
-    String referenceCell = header.getCell(cells, Column.REFERENCE);
+    String referenceCell =
+        References.canonicalize(header.getUntrimmedCell(cells, Column.REFERENCE)).strip();
     Payment payment =
         new Payment(
             recipient,
@@ -165,8 +172,19 @@ public final class PayoutFile {
           "line %d has the same recipient and reference '%s'"
               .formatted(earlierLine, payment.reference()));
     }
-    rows.add(new PayoutRow(line, payment, referenceCell.isEmpty()));
+    rows.add(
+        referenceCell.isEmpty()
+            ? new PayoutRow(line, payment, batchName, List.of())
+            : new PayoutRow(line, payment, null, listEarlierSpellings(cells, payment)));
     total = total.add(payment.amount());
+  }
+
+  /** Both earlier releases replaced no-break spaces, and the first kept a leading apostrophe. */
+  private List<String> listEarlierSpellings(List<String> cells, Payment payment) {
+    String cell = header.getCell(cells, Column.REFERENCE);
+    return cell.equals(payment.reference())
+        ? List.of()
+        : List.of(CsvWriter.unprotectText(cell), cell);
   }
 
   private static boolean isTotalRow(List<String> cells, String recipientText) {
@@ -191,7 +209,12 @@ public final class PayoutFile {
               + cell
               + "' may have been rounded by a spreadsheet; format the column as a number with all its decimals");
     }
-    return options.amounts.parse(cell, options.decimalSeparator);
+    // Results have a decimal point, whatever the separator of the file that they came from.
+    return options.amounts.parse(
+        cell,
+        header.headings().equals(PayoutRun.RESULT_HEADINGS) && !cell.contains(",")
+            ? Amounts.DecimalSeparator.POINT
+            : options.decimalSeparator);
   }
 
   private String chooseReference(String cell, Address recipient) {
@@ -212,10 +235,9 @@ public final class PayoutFile {
     if (!cell.isEmpty()) {
       return CsvWriter.unprotectText(cell);
     }
-    if (options.batchName == null) {
+    if (batchName == null) {
       throw new MalformedException("reference is empty; fill it in or give a batch name");
     }
-    String batchName = References.canonicalize(options.batchName);
     int occurrence = unnamedCounts.merge(recipient, 1, Integer::sum);
     return occurrence == 1 ? batchName : batchName + "/" + occurrence;
   }

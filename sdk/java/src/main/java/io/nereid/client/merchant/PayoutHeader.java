@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 
 /** Where a payout file's table starts, its delimiter, and the index of each known column. */
 record PayoutHeader(
@@ -80,8 +81,27 @@ record PayoutHeader(
 
   /** Returns the trimmed cell, which is empty if the row or the file has no such column. */
   String getCell(List<String> row, Column column) {
+    return trimCell(getUntrimmedCell(row, column));
+  }
+
+  String getUntrimmedCell(List<String> row, Column column) {
     Integer index = columns.get(column);
-    return index == null || index >= row.size() ? "" : trimCell(row.get(index));
+    return index == null || index >= row.size() ? "" : row.get(index);
+  }
+
+  /** Throws if {@code precedingText} has a row with an address and an amount. */
+  void requireNoPayout(String precedingText) throws IOException {
+    try (CSVParser parser =
+        CSVParser.parse(precedingText, CSVFormat.EXCEL.builder().setDelimiter(delimiter).get())) {
+      for (CSVRecord record : parser) {
+        if (getCell(record.toList(), Column.RECIPIENT).matches("(?is)\"?nrd1.*")
+            && getCell(record.toList(), Column.AMOUNT).matches("(?s)[^:]*\\d[^:]*")) {
+          throw new MalformedException(
+              "line %d is a payout above the header; move the header of line %d to the top"
+                  .formatted(parser.getCurrentLineNumber(), lineNumber));
+        }
+      }
+    }
   }
 
   static String trimCell(String cell) {

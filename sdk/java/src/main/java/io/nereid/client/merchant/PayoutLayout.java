@@ -17,15 +17,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class PayoutLayout {
   /** An amount and the next cell, if a comma in one number may have separated them. */
-  private static final Pattern SPLIT_AMOUNT =
-      Pattern.compile(
-          "[^\\d.]*(\\d{1,3},\\d{3}(\\.\\d+)?|[\\d. ]*\\d,\\d{1,2})(\\h?([A-Z]{3}|\\p{Sc}))?");
+  private static final String SPLIT_AMOUNT =
+      "[^\\d.]*(\\d{1,3},\\d{3}(\\.\\d+)?|[\\d. ]*\\d,\\d{1,%d})(\\h?([A-Z]{3}|\\p{Sc}))?";
 
-  private static final Pattern SPLIT_THOUSANDS = Pattern.compile(".*,\\d{3}\\.\\d\\d\\D*");
+  private static final String SPLIT_THOUSANDS = ".*,\\d{3}\\.\\d{2,%d}\\D*";
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("(?i)\\P{L}*|n/?a|none|null|total:?");
+  private static final Pattern NAME_HEADING = Pattern.compile("(?is).*name.*");
 
   private final PayoutHeader header;
   private final PayoutUnits units;
   private final boolean hasBatchName;
+  private final Pattern splitAmount;
+  private final Pattern splitThousands;
   private final int namedCellCount;
   private final boolean[] isCurrencyColumn;
 
@@ -33,6 +37,10 @@ final class PayoutLayout {
   private final boolean[] hasOtherText;
 
   private final Map<Integer, String> foreignCurrencyByColumn = new TreeMap<>();
+
+  /** A currency's code is an error whatever else its column holds, unless that is of names. */
+  private final Map<Integer, String> foreignCodeByColumn = new TreeMap<>();
+
   private @Nullable String splitAmountError;
   private @Nullable String longRowError;
   private int minCellCount = Integer.MAX_VALUE;
@@ -42,13 +50,15 @@ final class PayoutLayout {
     this.hasBatchName = hasBatchName;
     this.header = header;
     this.units = units;
+    String maxDecimals = Integer.toString(Math.max(2, units.getDecimals()));
+    this.splitAmount = Pattern.compile(SPLIT_AMOUNT.replace("%d", maxDecimals));
+    this.splitThousands = Pattern.compile(SPLIT_THOUSANDS.replace("%d", maxDecimals));
     List<String> headings = header.headings();
     this.isCurrencyColumn = new boolean[headings.size()];
     this.hasOtherText = new boolean[headings.size()];
     int count = 0;
     for (int i = 0; i < headings.size(); i++) {
       isCurrencyColumn[i] = PayoutUnits.isCurrencyHeading(headings.get(i));
-      hasOtherText[i] = header.columns().containsValue(i);
       count = headings.get(i).isBlank() ? count : i + 1;
     }
     this.namedCellCount = count;
@@ -66,8 +76,12 @@ final class PayoutLayout {
     minCellCount = Math.min(minCellCount, cells.size());
     maxCellCount = Math.max(maxCellCount, cells.size());
     checkAmountCell(cells, line);
-    for (int i = 0; i < Math.min(cells.size(), headingCount); i++) {
-      if (isCurrencyColumn[i] || !hasOtherText[i]) {
+    checkCurrencyCells(cells, line);
+  }
+
+  void checkCurrencyCells(List<String> cells, long line) {
+    for (int i = 0; i < Math.min(cells.size(), header.headings().size()); i++) {
+      if (isCurrencyColumn[i] || !header.columns().containsValue(i)) {
         checkCurrencyCell(i, PayoutHeader.trimCell(cells.get(i)), line);
       }
     }
@@ -75,7 +89,8 @@ final class PayoutLayout {
 
   /** Returns the problems that only all the rows together show. */
   List<String> listErrors() {
-    List<String> errors = new ArrayList<>(foreignCurrencyByColumn.values());
+    List<String> errors = new ArrayList<>(foreignCodeByColumn.values());
+    errors.addAll(foreignCurrencyByColumn.values());
     // Where rows differ in length, a shifted row can look complete.
     if (minCellCount < maxCellCount) {
       Stream.of(longRowError, splitAmountError).filter(Objects::nonNull).forEach(errors::add);
@@ -89,13 +104,13 @@ final class PayoutLayout {
       return;
     }
     String joined = cells.get(index) + "," + cells.get(index + 1);
-    if (SPLIT_AMOUNT.matcher(joined).matches()) {
+    if (splitAmount.matcher(joined).matches()) {
       String error =
           "the amount is '%s' or '%s'; quote it if it has a comma, and otherwise write its decimals"
               .formatted(cells.get(index), joined);
       if (cells.size() > namedCellCount
           || isValidIfJoined(cells, index)
-          || SPLIT_THOUSANDS.matcher(joined).matches()) {
+          || splitThousands.matcher(joined).matches()) {
         throw new MalformedException(error);
       }
       splitAmountError =
@@ -121,18 +136,28 @@ final class PayoutLayout {
     if (cell.isEmpty() || units.isOwnCurrency(cell) || cell.matches("source|target")) {
       return;
     }
-    String error =
-        "%s is '%s', expected %s".formatted(header.headings().get(column), cell, units.getCode());
+    String heading = header.headings().get(column);
     if (isCurrencyColumn[column]) {
-      throw new MalformedException(error);
-    } else if (PayoutUnits.isUnit(cell)) {
-      foreignCurrencyByColumn.putIfAbsent(
-          column,
-          "line " + line + ": " + error + "; delete the column if it is not the amounts' unit");
-    } else {
-      hasOtherText[column] = true;
-      foreignCurrencyByColumn.remove(column);
+      throw new MalformedException(describeForeignUnit(heading, cell));
+    } else if (!PayoutUnits.isUnit(cell)) {
+      if (!hasOtherText[column] && !PLACEHOLDER.matcher(cell).matches()) {
+        hasOtherText[column] = true;
+        foreignCurrencyByColumn.remove(column);
+      }
+      return;
     }
+    String error =
+        "line %d: %s; delete the column if it is not the amounts' unit"
+            .formatted(line, describeForeignUnit(heading, cell));
+    if (PayoutUnits.isCode(cell) && !NAME_HEADING.matcher(heading).matches()) {
+      foreignCodeByColumn.putIfAbsent(column, error);
+    } else if (!hasOtherText[column]) {
+      foreignCurrencyByColumn.putIfAbsent(column, error);
+    }
+  }
+
+  private String describeForeignUnit(String heading, String cell) {
+    return "%s is '%s', expected %s".formatted(heading, cell, units.getCode());
   }
 
   private String describeCellCount(List<String> cells) {

@@ -3,26 +3,23 @@ package io.nereid.client.merchant;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nereid.client.Amounts;
 import io.nereid.client.NearDuplicates;
+import io.nereid.client.References;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
 import io.nereid.protocol.codec.MalformedException;
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +43,7 @@ public record PayoutPlan(
   public sealed interface Step {}
 
   /** The row is unpaid, or its payment is not final yet. */
-  record Pay(AsyncWallet.ValidPayment payment) implements Step {}
+  record Pay(Payment payment, AsyncWallet.ValidPayment validPayment) implements Step {}
 
   /** An earlier run's payment is final. */
   record Skip(Payment payment, Hash transferId) implements Step {}
@@ -65,67 +62,15 @@ public record PayoutPlan(
         .thenCompose(unused -> wallet.synchronize(timeout))
         .thenCompose(
             balance -> {
-              List<PayoutRow> matched = matchBatchReferences(wallet, rows);
+              List<Payment> unknownPayments =
+                  wallet.listUnresolvedPayments().stream()
+                      .filter(result -> result.status() == PaymentResult.Status.UNKNOWN)
+                      .map(PaymentResult::payment)
+                      .toList();
+              List<PayoutRow> matched = PayoutMatcher.matchRows(wallet, rows, unknownPayments);
               return validateRows(wallet, matched, steps)
-                  .thenApply(unused -> checkRows(wallet, matched, steps, balance));
+                  .thenApply(unused -> checkRows(wallet, matched, unknownPayments, steps, balance));
             });
-  }
-
-  /**
-   * Gives each paid batch reference to a row with its amount, so that the order of rows is free.
-   */
-  private static List<PayoutRow> matchBatchReferences(AsyncWallet wallet, List<PayoutRow> rows) {
-    Map<Address, List<Integer>> indexesByRecipient = new HashMap<>();
-    for (int i = 0; i < rows.size(); i++) {
-      if (rows.get(i).hasBatchReference()) {
-        indexesByRecipient
-            .computeIfAbsent(rows.get(i).payment().recipient(), unused -> new ArrayList<>())
-            .add(i);
-      }
-    }
-    List<PayoutRow> matched = new ArrayList<>(rows);
-    for (List<Integer> indexes : indexesByRecipient.values()) {
-      if (indexes.size() > 1) {
-        List<String> references =
-            assignReferences(wallet, indexes.stream().map(i -> rows.get(i).payment()).toList());
-        for (int i = 0; i < indexes.size(); i++) {
-          PayoutRow row = rows.get(indexes.get(i));
-          matched.set(
-              indexes.get(i),
-              new PayoutRow(
-                  row.line(),
-                  new Payment(row.payment().recipient(), row.payment().amount(), references.get(i)),
-                  true));
-        }
-      }
-    }
-    return matched;
-  }
-
-  private static List<String> assignReferences(AsyncWallet wallet, List<Payment> payments) {
-    Map<Long, Deque<String>> paidByAmount = new HashMap<>();
-    for (Payment payment : payments) {
-      wallet
-          .findTransfer(payment.toKey())
-          .ifPresent(
-              paid ->
-                  paidByAmount
-                      .computeIfAbsent(
-                          paid.transfer().terms().amount(), unused -> new ArrayDeque<>())
-                      .add(payment.reference()));
-    }
-    List<Optional<String>> paidReferences = new ArrayList<>();
-    Set<String> unassigned =
-        new LinkedHashSet<>(payments.stream().map(Payment::reference).toList());
-    for (Payment payment : payments) {
-      Optional<String> paid =
-          Optional.ofNullable(paidByAmount.get(payment.amount())).map(Deque::poll);
-      paid.ifPresent(unassigned::remove);
-      paidReferences.add(paid);
-    }
-    return paidReferences.stream()
-        .map(paid -> paid.orElseGet(() -> Backports.removeFirst(unassigned)))
-        .toList();
   }
 
   /** Fills {@code steps} on worker threads, since each recipient's key takes a curve operation. */
@@ -163,17 +108,22 @@ public record PayoutPlan(
     }
     try {
       Payment.requireKnownZone(payment.recipient(), wallet.getNetwork().getTopology());
-      return new Pay(wallet.validatePayment(payment));
+      return new Pay(payment, wallet.validatePayment(payment));
     } catch (MalformedException e) {
       return new Reject(String.valueOf(e.getMessage()));
     }
   }
 
   private static PayoutPlan checkRows(
-      AsyncWallet wallet, List<PayoutRow> rows, Step[] steps, Balance balance) {
+      AsyncWallet wallet,
+      List<PayoutRow> rows,
+      List<Payment> unknownPayments,
+      Step[] steps,
+      Balance balance) {
     Amounts amounts = new Amounts(wallet.getNetwork().getGenesis().currency());
     List<String> problems = new ArrayList<>();
     Map<Payment.Key, PayoutRow> unpaidRowsByKey = new HashMap<>();
+    unknownPayments.forEach(payment -> addUnpaidRow(new PayoutRow(0, payment), unpaidRowsByKey));
     int paidCount = 0;
     Int128 unpaidAmount = Int128.ZERO;
     for (int i = 0; i < steps.length; i++) {
@@ -223,19 +173,48 @@ public record PayoutPlan(
       AsyncWallet wallet, PayoutRow row, Map<Payment.Key, PayoutRow> unpaidRowsByKey) {
     Payment payment = row.payment();
     String original =
-        wallet.findNearDuplicate(payment).map(paid -> "the paid '" + paid + "'").orElse(null);
-    for (String key : NearDuplicates.listKeys(payment.reference())) {
-      PayoutRow earlier =
-          unpaidRowsByKey.putIfAbsent(new Payment.Key(payment.recipient(), key), row);
-      if (earlier != null
-          && earlier.line() != row.line()
-          && NearDuplicates.isNearDuplicate(earlier.payment().reference(), payment.reference())) {
-        original = "'" + earlier.payment().reference() + "' in line " + earlier.line();
-      }
-    }
+        addUnpaidRow(row, unpaidRowsByKey)
+            .map(
+                earlier ->
+                    "'%s' %s"
+                        .formatted(
+                            earlier.payment().reference(),
+                            earlier.line() == 0
+                                ? "of an unresolved payment"
+                                : "in line " + earlier.line()))
+            .or(
+                () ->
+                    wallet.listNearDuplicates(payment).stream()
+                        .filter(paid -> !isInSameBatch(paid, row))
+                        .findFirst()
+                        .map(paid -> "the paid '" + paid + "'"))
+            .orElse(null);
     return original == null
         ? null
         : "reference '%s' may be a rewritten form of %s; restore that text, or use a different one for a new payment"
             .formatted(payment.reference(), original);
+  }
+
+  /** Adds {@code row} under each of its keys, and returns an earlier near-duplicate. */
+  private static Optional<PayoutRow> addUnpaidRow(
+      PayoutRow row, Map<Payment.Key, PayoutRow> unpaidRowsByKey) {
+    Payment payment = row.payment();
+    PayoutRow original = null;
+    for (String key : NearDuplicates.listKeys(payment.reference())) {
+      PayoutRow earlier =
+          unpaidRowsByKey.putIfAbsent(new Payment.Key(payment.recipient(), key), row);
+      if (earlier != null
+          && !earlier.payment().toKey().equals(payment.toKey())
+          && !isInSameBatch(earlier.payment().reference(), row)
+          && NearDuplicates.isNearDuplicate(earlier.payment().reference(), payment.reference())) {
+        original = earlier;
+      }
+    }
+    return Optional.ofNullable(original);
+  }
+
+  /** No spreadsheet has seen a generated reference, although {@code may/2} looks like a date. */
+  private static boolean isInSameBatch(String reference, PayoutRow row) {
+    return row.batchName() != null && References.isInBatch(reference, row.batchName());
   }
 }

@@ -27,7 +27,20 @@ import org.jspecify.annotations.Nullable;
 public final class PayoutRun {
   private static final int MAX_OPEN_PAYMENTS = 2_048;
 
-  /** The outcome of one row. {@code message} is empty unless it is abandoned or unknown. */
+  static final List<String> RESULT_HEADINGS =
+      List.of(
+          "line",
+          "recipient",
+          "amount",
+          "reference",
+          "status",
+          "already_paid",
+          "transfer_id",
+          "message");
+
+  /**
+   * The outcome of one row. {@code message} is empty unless it is abandoned, unknown or not sent.
+   */
   public record RowResult(
       PayoutRow row, Status status, boolean duplicate, @Nullable Hash transferId, String message) {}
 
@@ -58,7 +71,7 @@ public final class PayoutRun {
 
   /**
    * Returns the results in the order of {@code rows}. Once the zone has been silent for {@code
-   * timeout}, no later row is started, and the list ends there.
+   * timeout}, no later row is started, and each that is not final yet is {@code NOT_SENT}.
    *
    * @param plan the plan of {@code rows}, whose final rows are not looked up again
    * @param progress receives the number of finished rows
@@ -77,15 +90,7 @@ public final class PayoutRun {
 
   public static void writeCsv(List<RowResult> results, Amounts amounts, Writer out) {
     CsvWriter csv = new CsvWriter(out);
-    csv.writeRow(
-        "line",
-        "recipient",
-        "amount",
-        "reference",
-        "status",
-        "already_paid",
-        "transfer_id",
-        "message");
+    csv.writeRow(RESULT_HEADINGS.toArray());
     for (RowResult result : results) {
       Payment payment = result.row.payment();
       csv.writeRow(
@@ -101,14 +106,17 @@ public final class PayoutRun {
   }
 
   private void startPayments() {
-    while (!zoneSilent
-        && !done.isDone()
+    while (!done.isDone()
         && startedCount < rows.size()
         && startedCount - finishedCount < MAX_OPEN_PAYMENTS) {
       int index = startedCount++;
       PayoutPlan.Step step = plan.steps().get(index);
-      if (step instanceof PayoutPlan.Pay pay) {
-        startPayment(index, pay.payment());
+      if (step instanceof PayoutPlan.Pay pay && zoneSilent) {
+        PayoutRow row = new PayoutRow(rows.get(index).line(), pay.payment());
+        results[index] = new RowResult(row, Status.NOT_SENT, false, null, "not started");
+        finishedCount++;
+      } else if (step instanceof PayoutPlan.Pay pay) {
+        startPayment(index, pay.validPayment());
       } else if (step instanceof PayoutPlan.Skip skip) {
         PayoutRow row = new PayoutRow(rows.get(index).line(), skip.payment());
         results[index] = new RowResult(row, Status.FINAL, true, skip.transferId(), "");
@@ -120,7 +128,7 @@ public final class PayoutRun {
       }
     }
     if (finishedCount == startedCount) {
-      done.complete(Arrays.asList(results).subList(0, finishedCount));
+      done.complete(Arrays.asList(results));
     }
   }
 

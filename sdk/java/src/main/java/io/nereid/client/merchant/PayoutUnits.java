@@ -6,16 +6,20 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds text in a payout file that gives its amounts another unit than the network's currency. */
 final class PayoutUnits {
   private static final Pattern CURRENCY =
       Pattern.compile("(?<![\\p{L}\\d])[A-Z]{3}(?![\\p{L}\\d])|[A-Z]{0,2}\\p{Sc}");
-  private static final String SCALES = "cents|pence|minor units|thousands|millions|'?000s|'000";
+  private static final String SCALES =
+      "cents|pence|centavos|centimes|fils|baisa|millimes|paise|kobo|"
+          + "minor units|thousands|millions|'?000s|'000";
   private static final Pattern CURRENCY_HEADING =
       Pattern.compile("(?iu).*(currency|ccy|w\u00e4hrung|moneda|moeda).*|curr?\\.?");
 
@@ -50,11 +54,19 @@ final class PayoutUnits {
   private static final Pattern UNIT_IN_TITLE =
       Pattern.compile("(?i)\\bin (" + UNIT_NAME + "|[a-z]{3})\\b");
 
+  private static final Pattern CELL_SEPARATOR = Pattern.compile("[,;\\t|:=()\\[\\]\"\\uFEFF]| - ");
+  private static final Pattern CURRENCY_LABEL = Pattern.compile("(?i)currency( code)?|ccy");
+
+  private static final Pattern DECLARED_UNIT =
+      Pattern.compile("(?i)\\b(?:amounts?|figures|values) (?:are )?in ((\\p{L}+)(?: \\p{L}+)?)");
+
+  private final int decimals;
   private final String code;
   private final String symbol;
   private final String name;
 
   PayoutUnits(Amounts amounts) {
+    this.decimals = amounts.currency().decimals();
     this.code = amounts.currency().code();
     this.symbol = amounts.getSymbol();
     this.name =
@@ -73,6 +85,10 @@ final class PayoutUnits {
     return code;
   }
 
+  int getDecimals() {
+    return decimals;
+  }
+
   static boolean isCurrencyHeading(String heading) {
     return CURRENCY_HEADING.matcher(heading).matches();
   }
@@ -84,6 +100,10 @@ final class PayoutUnits {
         || (" " + name).endsWith(" " + cell.toUpperCase(Locale.ROOT).replaceFirst("S$", ""));
   }
 
+  static boolean isCode(String cell) {
+    return CODES.contains(cell);
+  }
+
   /** Returns whether {@code cell} is nothing but a currency's code, symbol or name, or a scale. */
   static boolean isUnit(String cell) {
     return CODES.contains(cell.toUpperCase(Locale.ROOT))
@@ -93,10 +113,32 @@ final class PayoutUnits {
 
   /** Throws if the title or note {@code line} names another currency, or a scale. */
   void checkTitle(String line, int lineNumber) {
-    Stream.concat(
-            CURRENCY.matcher(line).results().map(MatchResult::group),
-            UNIT_IN_TITLE.matcher(line).results().map(match -> match.group(1)))
-        .filter(unit -> isUnit(unit) && !isOwnCurrency(unit))
+    List<String> cells =
+        CELL_SEPARATOR
+            .splitAsStream(line)
+            .map(cell -> PayoutHeader.trimCell(cell).replaceFirst("(?i)^in ", ""))
+            .filter(cell -> !cell.isEmpty())
+            .toList();
+    Stream<String> units =
+        Stream.of(
+                CURRENCY.matcher(line).results().map(MatchResult::group),
+                UNIT_IN_TITLE.matcher(line).results().map(match -> match.group(1)),
+                cells.stream())
+            .flatMap(Function.identity())
+            .filter(PayoutUnits::isUnit);
+    Stream<String> labelledValues =
+        IntStream.range(1, cells.size())
+            .filter(i -> CURRENCY_LABEL.matcher(cells.get(i - 1)).matches())
+            .mapToObj(cells::get);
+    Stream<String> declaredUnits =
+        DECLARED_UNIT
+            .matcher(line)
+            .results()
+            .filter(match -> !isOwnCurrency(match.group(2)))
+            .map(match -> match.group(1));
+    Stream.of(units, labelledValues, declaredUnits)
+        .flatMap(Function.identity())
+        .filter(unit -> !isOwnCurrency(unit))
         .findFirst()
         .ifPresent(
             unit -> {

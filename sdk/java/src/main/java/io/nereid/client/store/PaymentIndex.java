@@ -10,9 +10,9 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.StateRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +45,10 @@ public final class PaymentIndex {
         : null;
   }
 
-  /** Returns a paid reference of which the unpaid, canonical {@code reference} may be a rewrite. */
-  public Optional<String> findNearDuplicate(Address recipient, String reference) {
+  /**
+   * Returns the paid references that the unpaid, canonical {@code reference} may be a rewrite of.
+   */
+  public List<String> listNearDuplicates(Address recipient, String reference) {
     List<String> candidates = new ArrayList<>();
     for (String key : NearDuplicates.listKeys(reference)) {
       if (!key.equals(reference) && findPayment(recipient, key) != null) {
@@ -56,13 +58,38 @@ public final class PaymentIndex {
     }
     return candidates.stream()
         .filter(paid -> NearDuplicates.isNearDuplicate(paid, reference))
-        .findFirst();
+        .toList();
+  }
+
+  /** Returns the paid references {@code batchName/NUMBER}, oldest first. */
+  public List<String> listNumberedReferences(Address recipient, String batchName) {
+    List<String> references = new ArrayList<>();
+    for (String reference = findLastNumbered(recipient, batchName);
+        !reference.isEmpty();
+        reference =
+            Objects.requireNonNull(
+                log.get(createKey("previous-numbered", recipient, reference), String.class))) {
+      references.add(reference);
+    }
+    Collections.reverse(references);
+    return references;
   }
 
   /** Returns the sum of the stored refunds of {@code paymentId} to {@code payer}. */
   public Int128 getRefundedAmount(Address payer, Hash paymentId) {
     return Objects.requireNonNullElse(
         log.get(createKey("refunded", payer, paymentId), Int128.class), Int128.ZERO);
+  }
+
+  /** Adds the keys that version 2 of the store did not write for a state of the channel. */
+  void addMissingKeys(Transfer terms) {
+    String reference = References.canonicalize(terms.reference());
+    if (log.get(createKey("reference", terms.recipient(), reference), Long.class) == null) {
+      addReference(terms);
+    } else {
+      addSimilarReference(terms.recipient(), reference);
+      addNumberedReference(terms.recipient(), reference);
+    }
   }
 
   /** Indexes a state of the wallet's channel. Call it once for each. */
@@ -81,6 +108,7 @@ public final class PaymentIndex {
     String reference = References.canonicalize(terms.reference());
     log.put(createKey("reference", terms.recipient(), reference), Long.class, terms.sequence());
     addSimilarReference(terms.recipient(), reference);
+    addNumberedReference(terms.recipient(), reference);
   }
 
   void putStateOfOtherChannel(StateRecord record) {
@@ -89,15 +117,37 @@ public final class PaymentIndex {
     hasOtherChannels = true;
     log.put(createKey("other-channel", recipient, reference), StateRecord.class, record);
     addSimilarReference(recipient, reference);
+    addNumberedReference(recipient, reference);
+  }
+
+  /** The references of one batch name and recipient are a linked list, which ends with "". */
+  private void addNumberedReference(Address recipient, String reference) {
+    String batchName = References.findBatchName(reference).orElse(null);
+    if (batchName == null) {
+      return;
+    }
+    TrieKey link = createKey("previous-numbered", recipient, reference);
+    if (log.get(link, String.class) == null) {
+      log.put(link, String.class, findLastNumbered(recipient, batchName));
+      log.put(createKey("last-numbered", recipient, batchName), String.class, reference);
+    }
+  }
+
+  private String findLastNumbered(Address recipient, String batchName) {
+    return Objects.requireNonNullElse(
+        log.get(createKey("last-numbered", recipient, batchName), String.class), "");
   }
 
   /** A reference that is its own key needs no entry, since the exact index finds it. */
   private void addSimilarReference(Address recipient, String reference) {
     for (String key : NearDuplicates.listKeys(reference)) {
-      if (!key.equals(reference)) {
+      if (key.equals(reference)) {
+        continue;
+      }
+      List<String> stored = listSimilarReferences(recipient, key);
+      if (!stored.contains(reference)) {
         List<String> references =
-            Stream.concat(Stream.of(reference), listSimilarReferences(recipient, key).stream())
-                .distinct()
+            Stream.concat(Stream.of(reference), stored.stream())
                 .limit(MAX_SIMILAR_REFERENCES)
                 .toList();
         log.put(

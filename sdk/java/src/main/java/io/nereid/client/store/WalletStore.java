@@ -483,7 +483,11 @@ public final class WalletStore implements AutoCloseable {
   private void migrateFromVersion2() {
     for (long sequence = 1; sequence <= latestSequence; sequence++) {
       StateRecord record = findState(sequence);
-      if (record != null && record.terms().isWithdrawal()) {
+      if (record == null) {
+        continue;
+      }
+      index.addMissingKeys(record.terms());
+      if (record.terms().isWithdrawal()) {
         withdrawals.addMigrated(sequence);
       }
     }

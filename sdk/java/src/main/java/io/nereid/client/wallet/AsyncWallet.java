@@ -232,17 +232,22 @@ public final class AsyncWallet implements AutoCloseable {
   }
 
   /**
-   * Returns a paid reference of which that of the unpaid {@code payment} may be a rewritten form.
-   * {@link #synchronize} makes the answer complete.
+   * Returns the paid references of which that of the unpaid {@code payment} may be a rewritten
+   * form. {@link #synchronize} makes the answer complete.
    */
-  public Optional<String> findNearDuplicate(Payment payment) {
-    return Optional.ofNullable(payments.getChecks().findMisdecodedPayment(payment))
-        .map(unused -> MisdecodedText.decodeAsAscii(payment.toKey().reference()))
-        .or(
-            () ->
-                store
-                    .getIndex()
-                    .findNearDuplicate(payment.recipient(), payment.toKey().reference()));
+  public List<String> listNearDuplicates(Payment payment) {
+    String reference = payment.toKey().reference();
+    return payments.getChecks().findMisdecodedPayment(payment) == null
+        ? store.getIndex().listNearDuplicates(payment.recipient(), reference)
+        : List.of(MisdecodedText.decodeAsAscii(reference));
+  }
+
+  /**
+   * Returns the paid references that append {@code /NUMBER} to that of {@code batch}. {@link
+   * #synchronize} makes the answer complete.
+   */
+  public List<String> listNumberedReferences(Payment.Key batch) {
+    return store.getIndex().listNumberedReferences(batch.recipient(), batch.reference());
   }
 
   /**

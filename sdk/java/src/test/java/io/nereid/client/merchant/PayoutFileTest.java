@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.Amounts;
 import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,13 +30,14 @@ class PayoutFileTest {
       new Address(1, new SigningKey(new Hash(2, 0, 0, 0)).getPublicKey());
 
   @TempDir Path directory;
+  private Genesis.Currency currency = new Genesis.Currency("EUR", 2);
 
   private List<Payment> readPayments(String content, String batchName) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("payouts.csv"),
             content.replace("@1", FIRST.toString()).replace("@2", SECOND.toString()));
-    Amounts amounts = new Amounts(new Genesis.Currency("EUR", 2));
+    Amounts amounts = new Amounts(currency);
     return PayoutFile.read(
             file,
             new PayoutFile.Options(
@@ -65,6 +68,54 @@ class PayoutFileTest {
     assertThat(readPayments("recipient,amount,reference\n@1,1,caf\u00e9\n@2,1,cafe\u0301", null))
         .extracting(Payment::reference)
         .containsExactly("caf\u00e9", "caf\u00e9");
+  }
+
+  @Test
+  void keepsANoBreakSpaceInsideAReference() throws IOException {
+    assertThat(readPayments("recipient,amount,reference\n@1,1,\u00a0no\u00a012\u00a0", null))
+        .containsExactly(new Payment(FIRST, 100, "no\u00a012"));
+  }
+
+  @Test
+  void readsTitlesThatNameThePayerAndTheOwnCurrency() throws IOException {
+    String titles = "Payer:,@2\nCurrency: euro\nAmounts in euros only.\nPaid from: @2, on 5 May\n";
+    assertThat(readPayments(titles + "amount,recipient,reference\n1,@1,a", null))
+        .containsExactly(new Payment(FIRST, 100, "a"));
+  }
+
+  @Test
+  void readsResultsWithADecimalPointWhateverTheOption() throws IOException {
+    Amounts amounts = new Amounts(new Genesis.Currency("KWD", 3));
+    PayoutRow row = new PayoutRow(2, new Payment(FIRST, 12_500, "a"));
+    StringWriter results = new StringWriter();
+    PayoutRun.writeCsv(
+        List.of(new PayoutRun.RowResult(row, PaymentResult.Status.NOT_SENT, false, null, "")),
+        amounts,
+        results);
+
+    assertThat(
+            PayoutFile.read(
+                Files.writeString(directory.resolve("results.csv"), results.toString()),
+                new PayoutFile.Options(
+                    amounts, Amounts.DecimalSeparator.COMMA, StandardCharsets.UTF_8, null)))
+        .extracting(PayoutRow::payment)
+        .containsExactly(row.payment());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "recipient,amount,reference,note/@1,1250,750,a      # the amount is '1250' or '1250,750'",
+        "recipient,amount,reference,note/@1,1,250.750,a     # the amount is '1' or '1,250.750'",
+        "Amounts in fils/recipient,amount,reference/@1,25,a # line 1 says 'fils'",
+        "All amounts in mills/recipient,amount,ref/@1,25,a  # line 1 says 'mills'",
+        "recipient,amount,unit,reference/@1,25,baisa,a      # line 2: unit is 'baisa'"
+      })
+  void rejectsFileOfThreeDecimals(String lines, String expectedMessage) {
+    currency = new Genesis.Currency("KWD", 3);
+    assertThatThrownBy(() -> readPayments(lines.replace('/', '\n'), null))
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
@@ -118,6 +169,18 @@ class PayoutFileTest {
         "recipient,amount,unit,reference/@1,5,cents,a     # line 2: unit is 'cents'",
         "recipient,amount,in,reference/@1,5,usd,a         # line 2: in is 'usd'",
         "recipient,amount,paid in,reference/@1,5,Yen,a    # line 2: paid in is 'Yen'",
+        "Currency: Japanese yen/recipient,amount,reference/@1,5,a # line 1 says 'Japanese yen'",
+        "currency,usd/recipient,amount,reference/@1,5,a   # line 1 says 'usd'",
+        "Currency: Bitcoin/recipient,amount,reference/@1,5,a # line 1 says 'Bitcoin'",
+        "Salaries (cents)/recipient,amount,reference/@1,5,a # line 1 says 'cents'",
+        "Unit: cents/recipient,amount,reference/@1,5,a    # line 1 says 'cents'",
+        "recipient,amount,unit,reference/@1,5,JPY,a/@2,5,-,b # line 2: unit is 'JPY'",
+        "recipient,amount,unit,reference/@1,5,-,a/@2,5,yen,b # line 3: unit is 'yen'",
+        "recipient,amount,note,reference/@1,5,late,a/@2,5,JPY,b # line 3: note is 'JPY'",
+        "recipient,amount,ref,currency/@1,5,a,/Total,5,,USD # line 3: currency is 'USD'",
+        "5,a,@1/amount,reference,recipient/5,b,@2         # line 1 is a payout above the header",
+        "@1,5,bonus:2/recipient,amount,reference/@2,5,a   # line 1 is a payout above the header",
+        "Q1/5,\"a/b\",@1/amount,ref,recipient/5,b,@2      # line 3 is a payout above the header",
         "recipient,amount,reference/@1,5,+49-151          # with its result",
         "recipient,amount,reference/@1,5,Err:502          # is a spreadsheet's error value",
         "recipient,amount,reference/@1,5,M\ufffdrz        # U+FFFD",

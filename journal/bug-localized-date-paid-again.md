@@ -1,0 +1,15 @@
+# A payout reference that is a date in another language was paid again
+
+**Found by** a model-run review of the code.
+
+**How it showed.** `2027-01-05` and `5 stycznia 2027` were two payments, although a Polish spreadsheet turns one into the other.
+
+**Cause.** Month names came from seven languages, and the pattern allowed no connecting words, as in `5 de enero de 2027`.
+
+**Fix.** `LocalizedDates` translates the date first, with a table of the month names of Unicode CLDR. Asking the JDK for every locale would
+slow each command that pays, and would change the stored keys with the JDK. Names that are a letter and a number, such as `M01`, are left out,
+since `m-2027-01` is far more often an ordinary reference.
+
+**Test.** `NearDuplicatesTest.recognizesAMonthsNameInEveryLocale` formats dates with the JDK. No spreadsheet was run.
+
+**Cost.** 38 KB in the SDK, and more refusals: two references are near-duplicates if their words name one month in any two languages.

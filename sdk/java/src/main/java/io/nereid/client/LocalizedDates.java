@@ -1,0 +1,77 @@
+package io.nereid.client;
+
+import java.time.Month;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** Translates a date that a spreadsheet has written in any locale. */
+final class LocalizedDates {
+  private static final Pattern PART = Pattern.compile("\\d+|\\D+");
+  private static final Pattern NOT_ALPHANUMERIC = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]");
+
+  /** Words for "of", "year", "month" and "day" between the parts of a date. */
+  private static final Pattern CONNECTIVE =
+      Pattern.compile(
+          "(?<!\\p{L})(del?|thg|th\u00e1ng|\u0440 \u0441\u0430\u0440|[\u5e74\u6708\u65e5\ub144\uc6d4\uc77c])(?!\\p{L})");
+
+  private static final Pattern YEAR_SUFFIX =
+      Pattern.compile("(?<=\\d{4}) ?[r\u0433\u0436\u0440]\\.?$");
+
+  /** A table, since the JDK takes seconds to load its locales, and they vary with its version. */
+  private static final Map<String, Set<Month>> MONTHS_BY_NAME = loadMonthNames();
+
+  private LocalizedDates() {}
+
+  /**
+   * Returns the English readings of {@code text}, such as {@code 5-january-2027}. One name can be
+   * different months in two languages.
+   */
+  static List<String> listTranslations(String text) {
+    List<String> parts = new ArrayList<>();
+    Set<Month> months = Set.of();
+    for (MatchResult part :
+        PART.matcher(YEAR_SUFFIX.matcher(text).replaceAll("")).results().toList()) {
+      String word = removePunctuation(part.group());
+      if (!MONTHS_BY_NAME.containsKey(word) || !months.isEmpty()) {
+        word = removePunctuation(CONNECTIVE.matcher(part.group()).replaceAll(""));
+      }
+      if (months.isEmpty() && MONTHS_BY_NAME.containsKey(word)) {
+        months = MONTHS_BY_NAME.get(word);
+        parts.add("%s");
+      } else if (word.matches("\\d+")) {
+        parts.add(word);
+      } else if (!word.isEmpty()) {
+        return List.of();
+      }
+    }
+    String template = String.join("-", parts);
+    if (months.isEmpty()) {
+      return text.codePoints().anyMatch(Character::isLetter) ? List.of(template) : List.of();
+    }
+    return months.stream()
+        .map(month -> template.replace("%s", month.name().toLowerCase(Locale.ROOT)))
+        .toList();
+  }
+
+  private static String removePunctuation(String text) {
+    return NOT_ALPHANUMERIC.matcher(text).replaceAll("");
+  }
+
+  private static Map<String, Set<Month>> loadMonthNames() {
+    Map<String, Set<Month>> months = new HashMap<>();
+    List<String> lines = ResourceTables.readLines("month-names.txt");
+    for (Month month : Month.values()) {
+      for (String name : lines.get(month.getValue() - 1).split(" ", -1)) {
+        months.computeIfAbsent(name, unused -> EnumSet.noneOf(Month.class)).add(month);
+      }
+    }
+    return months;
+  }
+}
