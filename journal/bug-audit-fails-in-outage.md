@@ -15,4 +15,4 @@ asserts it for two lost watchtowers. `mass-exit` and `lost-group` make the stric
 is still the partial one, since its faults include the loss of two watchtowers.
 
 **Cost.** A new peer message and a signature domain. Released verifiers ignore the field, and still fail in an outage. A watchtower that restarts
-during the outage cannot sign, because it does not know that it has the zone's last block.
+while a peer is lost cannot sign, because it does not know that it has the zone's last block.

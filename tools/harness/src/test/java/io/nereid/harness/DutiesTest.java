@@ -168,7 +168,7 @@ class DutiesTest {
     simulation.getNetwork().heal();
 
     assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(400);
-    assertThat(ledger.verifyNextPartialCut(4).listUnprovedZones()).containsExactly(0);
+    assertThat(ledger.verifyNextCut(4).zonesWithoutCheckpoint()).containsExactly(0);
   }
 
   @ParameterizedTest
