@@ -18,6 +18,8 @@ closed, and then it searches at each call. A store that did not sign the first p
 own has paid; before, dust in every zone would have made each payment depend on all of them.
 
 A first version searched again for calls made while the first transfer was in flight. They then waited a second for that transfer's evidence, which `LostCreditsTest` caught.
+An exited channel's search then waited over 3 s for a dead zone at each call, so calls with a timeout of 4 s got no verdict (simulation seed 42). A repeated search now asks
+the watchtowers after 0.5 s, and a sealed zone once.
 
 **Tests.** `TwoZoneKeyTest`, `moves-and-exits.test.ts`, and the moves in `scenarios/table.ts`.
 

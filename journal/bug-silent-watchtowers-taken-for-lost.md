@@ -13,6 +13,6 @@ recorded for good that the key had no channel there.
 Two tests of each SDK had asserted the old behaviour after a seal, and now assert it in the fallback.
 
 **Cost.** After a zone is lost with its watchtowers, a new store with an imported key, in any zone, waits for the fallback (7 days by default) instead of the seal (2 h).
-The simulation's `Progress` check found that in two seeds. Its wallets now record that they generated their keys, and one that lost its store is allowed until shortly after the fallback.
+The simulation's `Progress` check found that in two seeds. Its wallets now record that they generated their keys, and one that lost its store or has exited is allowed until shortly after the fallback.
 A store could skip the wait if its channel first paid before the seal and the ledger has no exit in that zone. That was not built: it is unsound for a key that paid from two
 zones at once under an earlier release.

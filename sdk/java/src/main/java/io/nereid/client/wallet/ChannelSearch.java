@@ -11,8 +11,10 @@ import io.nereid.client.store.WalletStore.OtherChannel;
 import io.nereid.protocol.api.ErrorCode;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ final class ChannelSearch {
   /** A third of it for each of a zone, its watchtowers and the ledger. */
   private static final Duration OPTIONAL_SEARCH_TIMEOUT = Duration.ofSeconds(6);
 
-  /** A first payment must not wait long for an unrelated zone whose watchtowers answer. */
+  /** A repeated search must not wait long for an unrelated zone whose watchtowers answer. */
   private static final Duration WATCHTOWER_DELAY = Duration.ofMillis(500);
 
   private static final Duration CONNECTION_CHECK_TIMEOUT = Duration.ofSeconds(2);
@@ -41,6 +43,9 @@ final class ChannelSearch {
   private final Map<Integer, Deadline> answeredZones = new HashMap<>();
 
   private final Map<Integer, Deadline> silentZones = new HashMap<>();
+
+  /** The sealed zones that have been searched, where no channel can appear any more. */
+  private final Set<Integer> sealedZones = new HashSet<>();
 
   ChannelSearch(NetworkClient network, ReadCredentials owner, WalletStore store) {
     this.network = network;
@@ -98,14 +103,18 @@ final class ChannelSearch {
 
   private CompletableFuture<Void> searchZones(IntPredicate isSelected, Deadline deadline) {
     boolean needsEveryZone = needsEveryZone();
-    ChannelLocator locator = new ChannelLocator(network, owner.key(), deadline);
+    ChannelLocator locator =
+        new ChannelLocator(
+            network, owner.key(), deadline, store.hasSearchedZones() ? WATCHTOWER_DELAY : null);
     CompletableFuture<Integer> zoneCount =
         network.getTopologyFollower().fetchListedZoneCount(deadline.getRemaining());
     CompletableFuture<Void> searches =
         locator.forEachZone(
             zoneCount,
             zone -> {
-              if (!isSelected.test(zone) || isRecent(answeredZones.get(zone))) {
+              if (!isSelected.test(zone)
+                  || sealedZones.contains(zone)
+                  || isRecent(answeredZones.get(zone))) {
                 return CompletableFuture.completedFuture(null);
               } else if (isKnownZone(zone)) {
                 store.getZoneSearch().setSearched(zone, true);
@@ -155,6 +164,9 @@ final class ChannelSearch {
         search,
         found -> {
           answeredZones.put(zone, createExpiry());
+          if (found.isEmpty() && network.getSeals().isSealed(zone)) {
+            sealedZones.add(zone);
+          }
           store.getZoneSearch().setSearched(zone, true);
           // Anyone can open a channel for the key, and only its owner can pay from it.
           if (found.filter(it -> it.mayHavePaid() || !isOwnChannelPaying()).isPresent()

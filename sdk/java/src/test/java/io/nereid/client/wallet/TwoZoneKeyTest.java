@@ -67,6 +67,16 @@ class TwoZoneKeyTest {
   }
 
   @Test
+  void exitedStoreDoesNotWaitForADeadZoneWhoseWatchtowersAnswer() {
+    exit(alice);
+    cluster.listReplicas(1).forEach(Host::crash);
+    Payment rent = new Payment(shop.getAddress(), 70, "rent");
+
+    assertThat(alice.join(alice.getCore().pay(rent, Duration.ofSeconds(2))).reason())
+        .isEqualTo(AbandonReason.CHANNEL_EXITING);
+  }
+
+  @Test
   void storeWhoseFirstPaymentWasAnotherDevicesFindsAClosedChannel() {
     TestWallet moved = alice.restoreInZone(1).fund(500);
     moved.pay(shop, 70, "rent");

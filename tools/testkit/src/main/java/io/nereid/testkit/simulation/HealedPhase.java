@@ -267,12 +267,13 @@ final class HealedPhase {
   }
 
   /**
-   * A key without its store may have paid in a zone whose watchtowers are lost, and only that
-   * zone's fallback shows that nobody can tell (docs/payments.md).
+   * A key without its store, or after its exit, may have paid in a zone whose watchtowers are lost,
+   * and only that zone's fallback shows that nobody can tell (docs/payments.md).
    */
   private Duration getProgressBound(HonestWallet wallet) {
     Duration bound = PROGRESS_BOUND;
-    for (int zone = 0; zone < context.getZoneCount() && wallet.hasLostStore(); zone++) {
+    boolean needsEveryZone = wallet.hasLostStore() || wallet.isExiting();
+    for (int zone = 0; zone < context.getZoneCount() && needsEveryZone; zone++) {
       if (context.scenario().incidents().get(zone).losesWatchtowerQuorum()) {
         Duration freeze = deliveryDeadlines.getOrDefault(zone, getSettlementDeadline());
         bound = Collections.max(List.of(bound, freeze.plus(SEARCH_BOUND)));
