@@ -80,16 +80,21 @@ export class Shop {
   }
 
   /**
-   * The idempotency key names the item, so a repeated request refunds it once.
+   * The idempotency key names the item, so a repeated request refunds it once, or retries its failure.
    * @param {Order} order
    * @param {unknown} itemIndex
    */
-  refundItem(order, itemIndex) {
+  async refundItem(order, itemIndex) {
     const item = typeof itemIndex === 'number' ? order.items[itemIndex] : undefined;
     if (item === undefined) throw new HttpError(400, `itemIndex: expected 0 to ${order.items.length - 1}`);
     if (order.status !== 'paid') throw new HttpError(409, `order ${order.id} is not paid`);
     const refund = { payment_sequence: order.paymentSequence, amount: this.#getPrice(item) };
-    return this.merchant.post('/v1/refunds', refund, `${order.id}.${itemIndex}`);
+    const key = `${order.id}.${itemIndex}`;
+    // Without a wait, only a refund of an earlier request can have failed.
+    const { status } = await this.merchant.post('/v1/refunds?wait_millis=0', refund, key);
+    return status === 'failed'
+      ? this.merchant.post(`/v1/refunds/${key}/retry`, {})
+      : this.merchant.post('/v1/refunds', refund, key);
   }
 
   /** @param {string} item */

@@ -10,6 +10,7 @@ import { fileURLToPath } from 'node:url';
 import { loadClient } from '@nereid/sdk/node';
 import { TestCluster, waitUntil } from '../../sdk/typescript/dist/test/support/test-cluster.js';
 import { openWallet } from '../../sdk/typescript/dist/test/support/test-wallets.js';
+import { Shop } from './shop.js';
 
 const SHOP_ZONE = 1;
 const ADMIN_TOKEN = 'test-token';
@@ -139,4 +140,25 @@ test("the shop sells, refunds and reconciles while its zone's leader is killed",
     ],
   );
   assert.equal(statement.rows[4].refunded_payment_id, statement.rows[3].id);
+});
+
+test('a repeated request retries a refund that has failed', async () => {
+  /** @type {string[]} */
+  const paths = [];
+  const merchant = {
+    /** @param {string} path */
+    post: async (path) => {
+      paths.push(path);
+      return { id: 'order.0', status: path.endsWith('/retry') ? 'final' : 'failed' };
+    },
+  };
+  const shop = new Shop(/** @type {any} */ (merchant), cluster.directory, 'whsec_AAAA');
+
+  const refund = await shop.refundItem(
+    { id: 'order', items: ['teacup'], total: 650, invoice: '', status: 'paid', paymentSequence: '1' },
+    0,
+  );
+
+  assert.equal(refund.status, 'final');
+  assert.equal(paths.at(-1), '/v1/refunds/order.0/retry');
 });
