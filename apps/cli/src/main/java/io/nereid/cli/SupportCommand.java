@@ -75,7 +75,7 @@ final class SupportCommand implements Callable<Integer> {
       }
       report.payments().forEach(payment -> lines.add(formatPayment(payment, amounts)));
       if (report.hasMore()) {
-        lines.add("Further payments are not shown.");
+        lines.add("There may be further payments.");
       }
       report.channels().forEach(channel -> lines.add(formatChannel(channel, amounts)));
       report.warnings().forEach(warning -> lines.add("warning: " + warning));

@@ -16,6 +16,7 @@ import io.nereid.protocol.api.SupportLookup;
 import io.nereid.protocol.api.SupportLookup.Answer;
 import io.nereid.protocol.api.SupportLookup.ByChannel;
 import io.nereid.protocol.api.SupportLookup.ByTransfer;
+import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
@@ -83,7 +84,9 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
                   .discoverZone(byChannel.channel().zone(), timeout)
                   .thenCompose(_ -> readChannel(byChannel, true, findings));
         };
-    return reads.thenApply(_ -> findings.toReport(query));
+    return reads
+        .thenCompose(_ -> checkWithdrawals(findings))
+        .thenApply(_ -> findings.toReport(query));
   }
 
   private CompletableFuture<?> findTransfer(Hash id, Findings findings) {
@@ -129,8 +132,54 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
           if (!unchecked.isEmpty()) {
             findings.warnings.add("no current watchtower of the zones " + unchecked + " answered");
           }
-          return CompletableFuture.completedFuture(null);
+          return checkDeposit(id, findings);
         });
+  }
+
+  /** Watchtowers find a deposit only by its channel, which the ledger does not name. */
+  private CompletableFuture<Void> checkDeposit(Hash id, Findings findings) {
+    return Futures.emptyOn(ErrorCode.UNAVAILABLE, network.getLedger().findDeposit(id, timeout))
+        .thenAccept(
+            answer -> {
+              if (answer.isEmpty()) {
+                findings.warnings.add("the ledger did not say whether " + id + " is a deposit");
+              } else {
+                answer
+                    .get()
+                    .ifPresent(
+                        deposit ->
+                            findings.warnings.add(
+                                "%s is a deposit in ledger block %d; search for its channel's address"
+                                    .formatted(id, deposit.includedAt())));
+              }
+            });
+  }
+
+  /** Adds each withdrawal, as pending unless the ledger says that it has paid it. */
+  private CompletableFuture<Void> checkWithdrawals(Findings findings) {
+    return Futures.joinAll(
+        findings.withdrawals.stream()
+            .map(
+                record ->
+                    Futures.emptyOn(
+                            ErrorCode.UNAVAILABLE,
+                            network.getLedger().findWithdrawal(record.state().debit(), timeout))
+                        .thenAccept(
+                            answer ->
+                                findings.addWithdrawal(
+                                    SupportReport.Payment.fromEntry(
+                                        record.terms().sender(),
+                                        HistoryEntry.fromState(record, getAmounts())),
+                                    answer)))
+            .toList());
+  }
+
+  private void addState(StateRecord record, Findings findings) {
+    if (record.terms().isWithdrawal()) {
+      findings.withdrawals.add(record);
+    } else {
+      findings.addPayment(record.terms().sender(), HistoryEntry.fromState(record, getAmounts()));
+    }
   }
 
   private static List<Integer> listUnchecked(int zoneCount, Set<Integer> checkedZones) {
@@ -158,7 +207,7 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
         record.state().debit().transfer().id().equals(id),
         "the watchtower sent another transfer than %s",
         id);
-    findings.addPayment(terms.sender(), HistoryEntry.fromState(record, getAmounts()));
+    addState(record, findings);
     List<Address> channels =
         Stream.of(terms.sender(), terms.recipient()).filter(it -> !it.isLedgerAccount()).toList();
     int lastZone = channels.stream().mapToInt(Address::zone).max().orElseThrow();
@@ -239,9 +288,7 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
   }
 
   private void addPayments(Address channel, Answer answer, Findings findings) {
-    answer
-        .states()
-        .forEach(it -> findings.addPayment(channel, HistoryEntry.fromState(it, getAmounts())));
+    answer.states().forEach(it -> addState(it, findings));
     answer
         .credits()
         .forEach(it -> findings.addPayment(channel, HistoryEntry.fromCredit(it, getAmounts())));
@@ -280,11 +327,22 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
     final List<SupportReport.Payment> payments = new ArrayList<>();
     final List<SupportReport.Channel> channels = new ArrayList<>();
     final List<String> warnings = new ArrayList<>();
+    final List<StateRecord> withdrawals = new ArrayList<>();
     SupportReport.@Nullable Refusal refusal;
     boolean hasMore;
 
     void addPayment(Address channel, HistoryEntry entry) {
       payments.add(SupportReport.Payment.fromEntry(channel, entry));
+    }
+
+    /** An empty {@code answer} means that the ledger did not answer. */
+    void addWithdrawal(
+        SupportReport.Payment withdrawal, Optional<Optional<WithdrawalView>> answer) {
+      if (answer.isEmpty()) {
+        warnings.add("the ledger did not say whether it has paid " + withdrawal.id());
+      }
+      boolean isPaid = answer.flatMap(it -> it).filter(WithdrawalView::paid).isPresent();
+      payments.add(isPaid ? withdrawal : withdrawal.withStatus(StateRecord.Status.PENDING));
     }
 
     /** An empty {@code totals} or {@code exitAnswer} means that nobody answered. */
@@ -309,6 +367,12 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
     }
 
     SupportReport toReport(SupportLookup.Query query) {
+      if (payments.isEmpty()
+          && query instanceof ByChannel byChannel
+          && byChannel.reference() != null) {
+        warnings.add(
+            "a payment that is pending, or that the ledger delivered, is found only by its payer's address or its id");
+      }
       payments.sort(
           Comparator.comparing((SupportReport.Payment it) -> Instant.parse(it.time())).reversed());
       if (query instanceof ByTransfer && !payments.isEmpty()) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a support lookup found. Its payments and refusal are verified. Amounts are in minor units.
  *
  * @param payments newest first
- * @param hasMore whether further payments match
+ * @param hasMore whether further payments may match
  * @param warnings what could not be read, so that the rest may be incomplete
  */
 public record SupportReport(
@@ -45,6 +45,10 @@ public record SupportReport(
           Math.abs(entry.amount()),
           entry.reference(),
           entry.status());
+    }
+
+    Payment withStatus(StateRecord.Status newStatus) {
+      return new Payment(id, time, sender, recipient, amount, reference, newStatus);
     }
   }
 

@@ -111,6 +111,35 @@ class SupportClientTest {
   }
 
   @Test
+  void warnsThatAPayeesChannelLacksAPendingPayment() {
+    NodeId.listReplicas(1).forEach(replica -> simulation.getHost(replica).crash());
+    pay(5, "in flight");
+
+    assertThat(search(shop.getAddress(), "in flight").warnings())
+        .anyMatch(warning -> warning.contains("pending"));
+  }
+
+  @Test
+  void saysThatAnIdIsADeposit() {
+    Hash id = search(alice.getAddress(), null).payments().getLast().id();
+
+    assertThat(search(id, null).warnings()).anyMatch(warning -> warning.contains("is a deposit"));
+  }
+
+  @Test
+  void withdrawalIsPendingUntilTheLedgerHasPaidIt() {
+    simulation.getHost(NodeId.LEDGER).crash();
+    Hash id = cluster.await(alice.withdraw(5_000, "cash", TIMEOUT)).debit().transfer().id();
+    assertThat(search(id, null).payments().getFirst().status())
+        .isEqualTo(StateRecord.Status.PENDING);
+
+    simulation.getHost(NodeId.LEDGER).start();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(search(id, null).payments().getFirst().status())
+        .isEqualTo(StateRecord.Status.WITHDRAWAL);
+  }
+
+  @Test
   void explainsARefusedTransfer() {
     SigningKey owner = SigningKey.generate(simulation.getRandom());
     Address sender = new Address(0, owner.getPublicKey());
