@@ -23,15 +23,22 @@ test('netting cancels pairs, then cycles', () => {
   assert.equal(summarizeNetting(subtractFlows(flows, flows)).gross, 0n);
 });
 
-test('a reclaimed payment is no flow, and a lost zone keeps the flows that its peers received', () => {
+test('a payment that the ledger delivered is a flow, and a lost zone keeps the flows that its peers received', () => {
   const peers = [{}, { sentAmount: 700n, receivedAmount: 40n }];
   const proof = {
     zones: [{ position: { type: 'latest_block', books: { peers } } }, { position: { type: 'no_block' } }],
-    ledger: { summary: { zones: [{ reclaimed: [{ recipientZone: 1, amount: 500n }] }, { reclaimed: [] }] } },
+    ledger: {
+      summary: {
+        zones: [
+          { reclaimed: [{ recipientZone: 1, amount: 500n }] },
+          { reclaimed: [{ recipientZone: 0, amount: 2n }] },
+        ],
+      },
+    },
   };
   assert.deepEqual(extractFlows(proof as unknown as AuditProof), [
-    [0n, 200n],
-    [40n, 0n],
+    [0n, 700n],
+    [42n, 0n],
   ]);
 });
 

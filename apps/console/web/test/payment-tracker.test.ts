@@ -10,7 +10,10 @@ test('an unanswered payment does not take the outcome of an earlier amount for i
     listUnresolvedPayments: () => [],
     getPayment: () => Promise.resolve({ ...terms, amount: 4000n, status: 'final', duplicate: true }),
   };
-  const tracker = new PaymentTracker(wallet as unknown as Wallet);
+  const tracker = new PaymentTracker(wallet as unknown as Wallet, {
+    getItem: () => null,
+    setItem: () => undefined,
+  });
   await tracker.trackPayment(terms, () => Promise.resolve({ ...terms, status: 'unknown' } as PaymentResult));
 
   while (tracker.listPayments()[0]?.outcome.status === 'unknown') {

@@ -33,6 +33,13 @@ export function assessAudit({
       title: 'This audit is not current:',
       message: delays.join('; '),
     };
+  if (value.incompleteness !== undefined)
+    return {
+      tone: 'warning',
+      label: 'Audit partial',
+      title: 'This audit does not prove solvency:',
+      message: value.incompleteness,
+    };
   const { unverifiedZones } = result;
   if (unverifiedZones.length === 0) return { tone: 'good', label: 'Audit verified' };
   const isSealed = unverifiedZones.every((zone) => result.zones[zone]?.status === 'sealed');

@@ -67,6 +67,8 @@ export interface ValidAudit {
   readonly isValid: true;
   readonly proof: AuditProof;
   readonly result: AuditResult;
+  /** Why `nereid audit` rejects the proof, whatever its age, although all that it holds is valid. */
+  readonly incompleteness?: string;
   readonly flows: Flows;
   readonly verificationMillis: number;
 }
@@ -126,11 +128,16 @@ export async function fetchAudit({ verifier }: Network, cut: 'newest' | 'next' =
   const startTime = performance.now();
   try {
     const proof = AuditProof.fromJson(body);
-    const result = await verifier.verifyPartialAudit(proof);
+    let incompleteness: string | undefined;
+    const result = await verifier.verifyAudit(proof, { epoch: proof.epoch }).catch((error: unknown) => {
+      incompleteness = describeError(error);
+      return verifier.verifyPartialAudit(proof);
+    });
     return {
       isValid: true,
       proof,
       result,
+      incompleteness,
       flows: extractFlows(proof),
       verificationMillis: performance.now() - startTime,
     };

@@ -19,7 +19,7 @@ export const computeFraction = (part: bigint, whole: bigint) =>
   whole > 0n ? Number(part) / Number(whole) : 0;
 const clampToZero = (amount: bigint) => (amount > 0n ? amount : 0n);
 
-/** A payment that the ledger returned to its payer is no flow. */
+/** The ledger's `reclaimed` counts the payments that it delivered. */
 export function extractFlows({ zones, ledger }: Pick<AuditProof, 'zones' | 'ledger'>): Flows {
   const books = zones.map(({ position }) => {
     if (position.type === 'checkpoint') return position.evidence.checkpoint.books;
@@ -30,10 +30,9 @@ export function extractFlows({ zones, ledger }: Pick<AuditProof, 'zones' | 'ledg
       const reclaimed = ledger.summary.zones[sender]?.reclaimed.find(
         ({ recipientZone }) => recipientZone === recipient,
       );
-      // If the sender's books are lost, the recipient's still show what arrived.
-      return senderBooks
-        ? clampToZero((senderBooks.peers[recipient]?.sentAmount ?? 0n) - (reclaimed?.amount ?? 0n))
-        : (recipientBooks?.peers[sender]?.receivedAmount ?? 0n);
+      // If the sender's books are lost or old, the recipient's and the ledger still show what arrived.
+      const arrived = (recipientBooks?.peers[sender]?.receivedAmount ?? 0n) + (reclaimed?.amount ?? 0n);
+      return findMaximum([senderBooks?.peers[recipient]?.sentAmount ?? 0n, arrived]);
     }),
   );
 }

@@ -1,5 +1,5 @@
 import { AuditProof, type ZoneAudit } from '@nereid/sdk';
-import { AuditNotices } from '../components/audit-notices.js';
+import { assessAudit, AuditNotices } from '../components/audit-notices.js';
 import { Badge, Bar, Card, Details, Legend } from '../components/basic.js';
 import { type Column, Table } from '../components/table.js';
 import { downloadJson } from '../download.js';
@@ -12,7 +12,7 @@ import {
   formatDateTime,
 } from '../format.js';
 import type { Network, ValidAudit } from '../model/api.js';
-import type { ZoneAccount } from '../model/health.js';
+import type { Status, ZoneAccount } from '../model/health.js';
 import { computeFraction, findMaximum } from '../model/netting.js';
 import type { PageProps } from './props.js';
 
@@ -21,7 +21,9 @@ export function SolvencyPage(props: PageProps) {
   return (
     <>
       <AuditNotices {...props} />
-      {audit.value?.isValid && <AuditReport network={network} audit={audit.value} />}
+      {audit.value?.isValid && (
+        <AuditReport network={network} audit={audit.value} status={assessAudit(props)} />
+      )}
     </>
   );
 }
@@ -29,10 +31,13 @@ export function SolvencyPage(props: PageProps) {
 function AuditReport({
   network,
   audit: { proof, result, verificationMillis },
+  status,
 }: {
   network: Network;
   audit: ValidAudit;
+  status?: Status;
 }) {
+  const isProved = status?.tone === 'good';
   const { currency } = network.client.genesis;
   const rows = result.zones.map((terms, zone) => ({
     ...terms,
@@ -88,7 +93,10 @@ function AuditReport({
   return (
     <>
       <div class="columns">
-        <Card title="The pool equation" aside={<Badge tone="good">Balanced</Badge>}>
+        <Card
+          title="The pool equation"
+          aside={<Badge tone={status?.tone ?? 'warning'}>{isProved ? 'Balanced' : status?.label}</Badge>}
+        >
           <Details
             entries={{
               Titles: formatMoney(result.titles, currency),
@@ -103,7 +111,7 @@ function AuditReport({
           />
         </Card>
         <Card
-          title="Verified in this browser"
+          title={isProved ? 'Verified in this browser' : 'What this browser checked'}
           aside={
             <button onClick={() => downloadJson(`audit-${proof.epoch}.json`, AuditProof.toJson(proof))}>
               Download proof
@@ -131,6 +139,12 @@ function AuditReport({
           Titles move with each payment and slices with each netting, so they differ while payments flow. The
           bond caps a zone's net outflow between two nettings.
         </p>
+        {rows.some(({ titles }) => titles < 0n) && (
+          <p class="muted">
+            A lost zone's titles are negative if its exits have paid deposits or deliveries that it never
+            credited. The same amount stays under “Deposits not yet credited”, so the two cancel.
+          </p>
+        )}
         <Table columns={columns} rows={rows} />
       </Card>
     </>

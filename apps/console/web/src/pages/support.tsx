@@ -85,7 +85,7 @@ function Report({
           />
         </Card>
       ))}
-      {report.has_more && <p class="muted">Further payments are not shown.</p>}
+      {report.has_more && <p class="muted">There may be further payments.</p>}
     </>
   );
 }

@@ -1,5 +1,5 @@
 import type { Address, Credit, Debit, Nereid, Wallet } from '@nereid/sdk';
-import { useState } from 'preact/hooks';
+import { useRef, useState } from 'preact/hooks';
 import { ActionButton, Card, Details, ErrorNotice, TextField } from '../components/basic.js';
 import { type Column, Table } from '../components/table.js';
 import { formatDateTime, formatMoney, NO_VALUE, shortenAddress } from '../format.js';
@@ -68,6 +68,11 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
     describeWalletError,
   );
 
+  const formText = JSON.stringify([recipient, amountText, referenceText]);
+  const latestFormText = useRef(formText);
+  latestFormText.current = formText;
+  const sentFormText = useRef(formText);
+
   const payAddress = () => {
     const amount = parsePositiveAmount(client, amountText);
     // Entering an unresolved payment again repeats it, and so cannot pay twice.
@@ -84,8 +89,10 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
     return tracker.trackPayment(terms, (options) => tracker.wallet.pay(terms, options));
   };
   const payment = useAction(async () => {
+    sentFormText.current = formText;
     const result = await (invoice.value ? payInvoice(client, tracker, invoice.value) : payAddress());
     if (result?.status === 'abandoned' || result?.status === 'not_sent') return;
+    if (latestFormText.current !== formText) return;
     // An empty form cannot be sent, so a second click pays nothing however late it comes.
     if (isInvoice) setRecipientText('');
     setAmountText('');
@@ -123,6 +130,9 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
         >
           Pay
         </ActionButton>
+        {payment.isRunning && formText !== sentFormText.current && (
+          <p class="muted">Another payment is in progress. Wait for it, or cancel it.</p>
+        )}
       </form>
       <ErrorNotice error={payment.error} />
     </Card>

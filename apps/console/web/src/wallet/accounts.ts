@@ -1,5 +1,5 @@
 // The development cluster's two demonstration accounts. Their keys are unencrypted in localStorage.
-import { IndexedDbStore, type Nereid, SigningKey } from '@nereid/sdk';
+import { IndexedDbStore, MemoryStore, type Nereid, SigningKey, type Wallet } from '@nereid/sdk';
 import { PaymentTracker } from './payment-tracker.js';
 
 export type Role = 'shopper' | 'shop';
@@ -13,7 +13,7 @@ export function openAccount(client: Nereid, role: Role): Promise<PaymentTracker>
   const account =
     accounts.get(role) ??
     openWallet(client, role).then(
-      (wallet) => new PaymentTracker(wallet),
+      (wallet) => new PaymentTracker(wallet, localStorage),
       (error: unknown) => {
         accounts.delete(role);
         throw error;
@@ -34,18 +34,32 @@ export function replaceAccount(client: Nereid, role: Role): void {
 
 async function openWallet(client: Nereid, role: Role) {
   const name = getStorageKey(client, role);
-  // The shop is in the last zone, so that a checkout crosses zones.
-  const chooseZone = (zones: number[]) => zones.at(role === 'shop' ? -1 : 0) ?? 0;
   let newKey: SigningKey | undefined;
   if (localStorage.getItem(name) === null) {
-    const zone = chooseZone(await client.ledger.listOpenZones());
+    const zone = chooseZone(role, await client.ledger.listOpenZones());
     if (localStorage.getItem(name) === null) {
       localStorage.setItem(`${name}:zone`, String(zone));
       newKey = SigningKey.generate();
       localStorage.setItem(name, newKey.exportSeed());
     }
   }
-  const key = newKey ?? SigningKey.fromSeed(localStorage.getItem(name) ?? '');
-  const zone = Number(localStorage.getItem(`${name}:zone`) ?? chooseZone([...client.genesis.zones.keys()]));
-  return client.openWallet({ key, zone, store: await IndexedDbStore.open(key.publicKey) });
+  const { key, zone } = readAccount(client, role);
+  return client.openWallet({ key: newKey ?? key, zone, store: await IndexedDbStore.open(key.publicKey) });
 }
+
+/** Opens the account of `role` for reading, if it exists. It needs no lock, so any tab can. */
+export async function openReader(client: Nereid, role: Role): Promise<Wallet | undefined> {
+  if (localStorage.getItem(getStorageKey(client, role)) === null) return undefined;
+  return client.openWallet({ ...readAccount(client, role), store: new MemoryStore() });
+}
+
+function readAccount(client: Nereid, role: Role) {
+  const name = getStorageKey(client, role);
+  return {
+    key: SigningKey.fromSeed(localStorage.getItem(name) ?? ''),
+    zone: Number(localStorage.getItem(`${name}:zone`) ?? chooseZone(role, [...client.genesis.zones.keys()])),
+  };
+}
+
+/** The shop is in the last zone, so that a checkout crosses zones. */
+const chooseZone = (role: Role, zones: number[]) => zones.at(role === 'shop' ? -1 : 0) ?? 0;

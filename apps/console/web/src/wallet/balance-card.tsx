@@ -1,7 +1,7 @@
 import { type Nereid, type Wallet, ZoneSealedError } from '@nereid/sdk';
 import type { ComponentChildren } from 'preact';
 import { ActionButton, Card, ErrorNotice, Notice } from '../components/basic.js';
-import { formatMoney } from '../format.js';
+import { describeError, formatMoney } from '../format.js';
 import { useAction, usePoll } from '../hooks.js';
 import { requestDeposit } from '../model/api.js';
 import { replaceAccount, type Role } from './accounts.js';
@@ -25,7 +25,10 @@ export function BalanceCard({ client, role, wallet, children }: Props) {
       ),
     500,
   );
-  const faucet = useAction(() => requestDeposit(wallet.address));
+  const faucet = useAction(
+    () => requestDeposit(wallet.address),
+    (error) => `The ledger has not confirmed the test money: ${describeError(error)}`,
+  );
   const isSealed = reading?.error instanceof ZoneSealedError;
   return (
     <Card title={role === 'shop' ? 'The shop' : 'Your wallet'} aside={`Zone ${wallet.zone}`}>

@@ -43,6 +43,12 @@ export function describeWalletError(error: unknown): string {
       ? 'The address is not valid. Check it for a typing error.'
       : `The address ${error.problem}.`;
   if (error instanceof InputError && error.field === 'amount') return `The amount ${error.problem}.`;
+  if (error instanceof InputError && ['reference', 'description'].includes(error.field)) {
+    const limit = /^expected at most (\d+) bytes/.exec(error.problem)?.[1];
+    return limit
+      ? `The ${error.field} is too long: at most ${limit} bytes fit.`
+      : `The ${error.field} ${error.problem}.`;
+  }
   if (error instanceof InputError && error.field.startsWith('invoice'))
     return 'The invoice is incomplete or damaged.';
   return describeError(error);

@@ -13,6 +13,8 @@ export interface TrackedPayment extends Terms {
   readonly cancel?: () => void;
 }
 
+type StoredTerms = PaymentKey & { readonly amount: string };
+
 export const isUnresolved = ({ outcome }: TrackedPayment) =>
   ['sending', 'unknown', 'pending'].includes(outcome.status);
 
@@ -24,7 +26,17 @@ export class PaymentTracker {
   readonly #payments = new Map<string, TrackedPayment>();
   readonly #listeners = new Set<() => void>();
 
-  constructor(readonly wallet: Wallet) {
+  /** `storage` keeps the payments in progress, since the wallet knows only those that it has signed. */
+  constructor(
+    readonly wallet: Wallet,
+    private readonly storage: Pick<Storage, 'getItem' | 'setItem'>,
+  ) {
+    for (const terms of JSON.parse(storage.getItem(this.#getStorageKey()) ?? '[]') as StoredTerms[])
+      this.#payments.set(getPaymentId(terms), {
+        ...terms,
+        amount: BigInt(terms.amount),
+        outcome: { status: 'unknown' },
+      });
     for (const { status, ...terms } of wallet.listUnresolvedPayments())
       this.#update({ ...terms, outcome: { status } });
     void this.#pollForever();
@@ -59,7 +71,12 @@ export class PaymentTracker {
     this.#update({ ...terms, outcome: { status: 'sending' }, cancel: () => controller.abort() });
     try {
       const outcome = await pay({ signal: controller.signal });
-      this.#update({ ...terms, outcome });
+      // A repeat that was not sent says nothing about the earlier call.
+      this.#update(
+        outcome.status === 'not_sent' && previous && isUnresolved(previous)
+          ? previous
+          : { ...terms, outcome },
+      );
       return outcome;
     } catch (error) {
       this.#payments.delete(id);
@@ -70,7 +87,19 @@ export class PaymentTracker {
 
   #update(payment: TrackedPayment | undefined): void {
     if (payment) this.#payments.set(getPaymentId(payment), payment);
+    const unresolved = this.listPayments()
+      .filter(isUnresolved)
+      .map(({ recipient, reference, amount }): StoredTerms => ({
+        recipient,
+        reference,
+        amount: String(amount),
+      }));
+    this.storage.setItem(this.#getStorageKey(), JSON.stringify(unresolved.reverse()));
     for (const listener of this.#listeners) listener();
+  }
+
+  #getStorageKey(): string {
+    return `nereid:${this.wallet.address}:unresolved`;
   }
 
   async #pollForever(): Promise<never> {

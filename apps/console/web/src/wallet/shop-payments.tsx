@@ -1,4 +1,4 @@
-import { type Credit, type Nereid, Receipt, type Wallet } from '@nereid/sdk';
+import { type Credit, type Currency, type Nereid, Receipt, type Wallet } from '@nereid/sdk';
 import { useState } from 'preact/hooks';
 import { ActionButton, Badge, Card, ErrorNotice } from '../components/basic.js';
 import { type Column, Table } from '../components/table.js';
@@ -53,7 +53,7 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
           >
             Receipt
           </button>
-          <RefundButton key={row.credit.id} shop={shop} row={row} />
+          <RefundButton key={row.credit.id} shop={shop} row={row} currency={currency} />
         </div>
       ),
     },
@@ -84,22 +84,36 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
   );
 }
 
-function RefundButton({ shop, row: { credit, receipt, refundedTotal } }: { shop: PaymentTracker; row: Row }) {
+function RefundButton({
+  shop,
+  row: { credit, receipt, refundedTotal },
+  currency,
+}: {
+  shop: PaymentTracker;
+  row: Row;
+  currency: Currency;
+}) {
+  const amount = credit.amount - refundedTotal;
+  // The key names the remainder, so that a repeated click refunds it once.
+  const key = refundedTotal === 0n ? 'full' : `rest-${amount}`;
   const terms = {
     recipient: receipt.debit.transfer.terms.sender,
-    amount: credit.amount,
-    reference: `refund:${credit.id}:full`,
+    amount,
+    reference: `refund:${credit.id}:${key}`,
   };
   const refund = useAction(
-    () => shop.trackPayment(terms, (options) => shop.wallet.refund({ receipt }, options)),
+    () => shop.trackPayment(terms, (options) => shop.wallet.refund({ receipt, amount, key }, options)),
     describeWalletError,
   );
-  const isRefunded = refundedTotal > 0n || refund.value?.status === 'final';
+  const isRefunded = amount <= 0n || refund.value?.status === 'final';
   return (
     <>
       <ActionButton action={refund} isDisabled={isRefunded}>
-        {isRefunded ? 'Refunded' : 'Refund'}
+        {isRefunded ? 'Refunded' : refundedTotal > 0n ? 'Refund the rest' : 'Refund'}
       </ActionButton>
+      {!isRefunded && refundedTotal > 0n && (
+        <span class="muted">{formatMoney(refundedTotal, currency)} refunded</span>
+      )}
       <ErrorNotice error={refund.error} />
     </>
   );

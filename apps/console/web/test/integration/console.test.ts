@@ -4,6 +4,7 @@ import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { MemoryStore, Nereid, SigningKey } from '@nereid/sdk';
 import { build } from 'esbuild';
 import jsqr from 'jsqr';
 import {
@@ -452,4 +453,90 @@ test('a notice names the amount that moved, whatever is typed later with its ref
   assert.equal(await page.getByText('Paying 4.00 USD').count(), 0);
   await page.unrouteAll({ behavior: 'ignoreErrors' });
   await waitForText('Paid 40.00 USD.');
+});
+
+test('a partial refund is shown, and the rest can be refunded', async () => {
+  await openPage('Checkout');
+  const row = page
+    .getByRole('region', { name: 'Payments to the shop' })
+    .getByRole('row', { name: '4.00 USD' });
+  const reference = await row.getByRole('cell').nth(1).innerText();
+  const seed = await page.evaluate(
+    () => Object.entries(localStorage).find(([name]) => name.endsWith(':shop'))?.[1] as string,
+  );
+  const nereid = new Nereid(cluster.clientJson, { timeoutMillis: 120_000 });
+  const copy = await nereid.openWallet({ key: SigningKey.fromSeed(seed), zone: 0, store: new MemoryStore() });
+  const { entries } = await copy.credits.getPage({ reference: reference.trim() });
+  assert.ok(entries[0]?.receipt);
+  await copy.refund({ receipt: entries[0].receipt, amount: 150n, key: 'part' });
+  await copy.close();
+
+  await row.getByText('1.50 USD refunded').waitFor();
+  await row.getByRole('button', { name: 'Refund the rest' }).click();
+  await waitForText('Paid 2.50 USD.', 'Payments to the shop');
+  await row.getByRole('button', { name: 'Refunded' }).waitFor();
+});
+
+test('an invoice that is paid in an outage gets an outcome', async () => {
+  await page.getByLabel('Amount').fill('0.10');
+  await clickButton('Create invoice');
+  await waitForText('0.10 USD', 'Invoice');
+  await waitForText('Awaiting payment');
+  await page.route(API_PATTERN, (route) => route.abort());
+  await clickButton('Pay with your wallet');
+  await clickButton('Cancel');
+  await waitForText('0.10 USD was not sent.');
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+});
+
+test('a payment that a reload interrupts before its signature gets an outcome', async () => {
+  const recipient = (await cluster.runCli('wallet', 'address', '-w', 'landlord')).trim();
+  await openPage('Wallet');
+  await page.reload();
+  await waitForText('Your wallet');
+  await page.route(API_PATTERN, (route) => route.abort());
+  await enterPayment(recipient, '0.20');
+  await clickButton('Pay');
+  await waitForText('Paying 0.20 USD…');
+  await page.reload();
+  await waitForText('No answer yet about 0.20 USD.');
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+  await waitForText('0.20 USD was not paid.');
+});
+
+test("an invoice is paid while another tab has the shop's wallet", async () => {
+  await page.reload();
+  await waitForText('Your wallet');
+  const secondTab = await browserContext.newPage();
+  await secondTab.goto(`${consoleUrl}#checkout`);
+  await secondTab.getByText('This wallet is open in another tab.').waitFor();
+  const uri = await page.evaluate(
+    () => Object.entries(localStorage).find(([name]) => name.endsWith(':invoice'))?.[1] as string,
+  );
+  await page.getByLabel('Address or invoice').fill(uri);
+  await clickButton('Pay');
+  await waitForText('Paid 0.10 USD.');
+  await secondTab.close();
+});
+
+test('the form explains a bad reference, and keeps what is typed during another payment', async () => {
+  const recipient = (await cluster.runCli('wallet', 'address', '-w', 'landlord')).trim();
+  for (const [reference, expected] of [
+    ['x'.repeat(129), 'The reference is too long'],
+    ['refund:1', 'The reference "refund:1" starts with the reserved'],
+  ] as const) {
+    await enterPayment(recipient, '0.30', reference);
+    await clickButton('Pay');
+    await waitForText(expected);
+  }
+  const { submission } = await startOutageAtSubmission();
+  await enterPayment(recipient, '0.30');
+  await clickButton('Pay');
+  await submission;
+  await enterPayment(recipient, '0.40');
+  await waitForText('Another payment is in progress.');
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+  await waitForText('Paid 0.30 USD.');
+  await page.getByText('Another payment is in progress.').waitFor({ state: 'detached' });
+  assert.equal(await page.getByLabel('Amount').inputValue(), '0.40');
 });

@@ -14,6 +14,8 @@ test('the console shows every zone of a group, and the server of each replica', 
   await waitForText(/^zone-3-\d$/, 'Zones');
   await openPage('Nodes');
   await waitForText(/^zone-3-0 on server-\d$/);
+  for (const zone of [0, 1, 2, 3])
+    assert.match(await page.getByRole('row', { name: `zone-${zone}-0 on` }).innerText(), /MiB|GiB/);
 });
 
 test('the SDK pays from a zone whose URL has a path', async () => {
@@ -28,4 +30,20 @@ test('the SDK pays from a zone whose URL has a path', async () => {
   assert.equal((await payer.pay({ recipient: payee.address, amount: 30n })).status, 'final');
   assert.deepEqual([await payer.getBalance(), await payee.getBalance()], [70n, 30n]);
   await Promise.all([payer.close(), payee.close()]);
+});
+
+test('an audit that proves no zone is not called balanced', async () => {
+  await page.route('**/api/audit', async (route) => {
+    const proof = (await (await route.fetch()).json()) as { zones: { exits: unknown }[] };
+    await route.fulfill({
+      json: {
+        ...proof,
+        zones: proof.zones.map(({ exits }) => ({ exits, position: { type: 'unavailable' } })),
+      },
+    });
+  });
+  await openPage('Solvency');
+  await waitForText('The signed books of 0 of 4 zones');
+  assert.equal(await page.getByText(/Balanced|Verified in this browser/).count(), 0);
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
 });

@@ -7,6 +7,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
@@ -131,6 +132,9 @@ final class ConsoleApi {
 
   private static ApiError describeFailure(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof MalformedException) {
+      return ApiError.of(ErrorCode.MALFORMED, String.valueOf(cause.getMessage()));
+    }
     return cause instanceof ApiException error
         ? error.getError()
         : ApiError.of(ErrorCode.UNAVAILABLE, String.valueOf(cause));

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,11 +35,16 @@ final class Monitor {
   /** Ten minutes. */
   private static final int MAX_SAMPLES = 300;
 
+  /** A zone server reports these only on the port of its first group. */
+  private static final Pattern PROCESS_GAUGES =
+      Pattern.compile(
+          "process_start_time_seconds|nereid_(heap_.*|disk_.*|(gateway_)?certificate_.*)");
+
   /** The series that the page shows. */
   private static final Pattern GAUGES =
       Pattern.compile(
-          "process_start_time_seconds|nereid_(heap_.*|disk_.*|(gateway_)?certificate_.*|ledger_queue_depth.*"
-              + "|zone_(serving|height|released_height|channels|pending_transfers|unsettled_outflow))");
+          PROCESS_GAUGES.pattern()
+              + "|nereid_(ledger_queue_depth.*|zone_(serving|height|released_height|channels|pending_transfers|unsettled_outflow))");
 
   /** The last two scrapes of one node. */
   private static final class Target {
@@ -165,6 +171,24 @@ final class Monitor {
         });
   }
 
+  /** Gives each replica that has answered the gauges of its server's process. */
+  private static void shareProcessGauges(List<Overview.Node> nodes) {
+    Map<String, Map<String, Double>> gaugesByServer = new HashMap<>();
+    List<Overview.Node> replicas =
+        nodes.stream().filter(node -> node.server() != null && node.error() == null).toList();
+    for (Overview.Node replica : replicas) {
+      Map<String, Double> shared =
+          gaugesByServer.computeIfAbsent(replica.server(), _ -> new HashMap<>());
+      shared.putAll(replica.gauges());
+      shared.keySet().removeIf(PROCESS_GAUGES.asMatchPredicate().negate());
+    }
+    replicas.forEach(
+        replica ->
+            gaugesByServer
+                .getOrDefault(replica.server(), Map.of())
+                .forEach(replica.gauges()::putIfAbsent));
+  }
+
   private void finishRequest() {
     if (--openRequestCount > 0) {
       return;
@@ -183,6 +207,7 @@ final class Monitor {
       history.removeFirst();
     }
     nodes = targets.stream().map(Target::describeNode).toList();
+    shareProcessGauges(nodes);
     zoneTraffic = zones.stream().map(Traffic::summarize).toList();
   }
 }
