@@ -140,14 +140,21 @@ test('the shop finds a payment by its reference, downloads the receipt and refun
 });
 
 test('an expired invoice cannot be paid, and shows no outcome of an earlier one', async () => {
-  // An invoice lasts an hour from the network's time.
+  // An invoice lasts an hour from the time on which a node and the browser agree.
   const json = { time_micros: String(1000 * (Date.now() - 3_601_000)) };
   await page.route(
     '**/v1/time',
     (route) => route.fulfill({ json, headers: { 'access-control-allow-origin': '*' } }),
     { times: 1 },
   );
+  const shiftClock = (offsetMillis: number) =>
+    page.evaluate((offset) => {
+      Date.now = () => new Date().getTime() + offset;
+    }, offsetMillis);
+  await shiftClock(-3_601_000);
   await clickButton('Create invoice');
+  await waitForText('7.50 USD', 'Invoice');
+  await shiftClock(0);
   await waitForText('Expired', 'Invoice');
   assert.equal(await getButton('Pay with your wallet').getAttribute('aria-disabled'), 'true');
   assert.equal(
