@@ -10,7 +10,7 @@ pages.
 **Fix.** Evidence, lookups and pages of one record run at the priority of resubmissions. Within a priority, channels take turns, and a read is refused on
 arrival only by the wait of its own channel. The watchtower derives both from the query.
 
-**Test.** `ReadFairnessTest`.
+**Test.** `ReadFairnessTest`, and the Java SDK's `HistoryFloodTest`.
 
 **Rejected.** A new priority in the peer message: it needs a version, and a flood would move there.
 

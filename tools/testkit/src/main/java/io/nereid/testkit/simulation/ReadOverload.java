@@ -39,7 +39,7 @@ record ReadOverload(
 
   /**
    * P4: a transfer that is submitted while the queues are full gets its verdict. Wallets are not
-   * used, since one that must first read its history has the lowest priority.
+   * used, since this flood takes the turns of their own channels.
    */
   void checkProgress() {
     context.traceEvent("the read overload begins");
