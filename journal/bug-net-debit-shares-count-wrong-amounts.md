@@ -11,6 +11,10 @@ recorded a loan at the proposal, in the leader's memory.
 **Fix.** It decides at once only if the verdict is the same whether all unapplied proposals become debits or none does. Otherwise the payment waits until they
 are applied. Shares are charged for debits only. Every replica notes the time of a loan when it executes the debit.
 
+**The first fix caused a new bug**, which a model-run tester of the fixes found. It counted any proposal whose opening had a balance, so a channel with 0.01 could
+claim a deposit and delay every larger payment of its zone by 1 to 3 s. A sender now counts only up to its title. A transfer above both its title and its share
+waits once for the proposals before it, which may fund it, and is then refused.
+
 **Test.** `NetDebitCapTest`.
 
 **Rejected.** Predicting the state machine's verdict: it depends on credits in the same batch. Starting the interval at each election: a payment of the whole

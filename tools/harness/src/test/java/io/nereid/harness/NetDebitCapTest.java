@@ -2,13 +2,18 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +59,42 @@ class NetDebitCapTest {
   }
 
   @Test
+  void transfersWithFalseOpeningsDelayNobody() {
+    ChannelView view = shopper.readView();
+    Totals claimed = view.totals().addDeposit(BOND);
+    Submission honest = first.sign(merchant, BOND / 500);
+    NodeId leader = cluster.waitForLeader(0);
+    List<Submission> flood = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      long amount = BOND >> (1 + index % 10);
+      flood.add(
+          shopper.sign(
+              merchant.address, amount, 1, view.stateHash(), claimed, shopper.getTime() + 20_000));
+    }
+
+    CompletableFuture<List<Outcome>> refusals = shopper.sendBatch(leader, flood);
+    simulation.runFor(Duration.ofMillis(2));
+    Duration startTime = simulation.getElapsedTime();
+
+    assertThat(submitBatch(honest)).containsExactly("final");
+    assertThat(simulation.getElapsedTime().minus(startTime)).isLessThan(Duration.ofMillis(100));
+    assertThat(cluster.await(refusals)).allMatch(Outcome.Refused.class::isInstance);
+  }
+
+  @Test
+  void creditInTheSameRoundFundsAPaymentButNotTheReserve() {
+    Account neighbor = new Account(cluster, 0, 100);
+
+    assertThat(
+            submitBatch(
+                first.sign(shopper, BOND / 2),
+                second.sign(neighbor, BOND / 2),
+                signWithCredit(shopper, BOND / 2),
+                signWithCredit(neighbor, BOND / 2)))
+        .containsExactly("final", "final", "final", "net_debit_cap");
+  }
+
+  @Test
   void refusedPaymentUsesNoLoan() {
     simulation.getNetwork().partition(cluster.listReplicas(0), cluster.listReplicas(1));
     ledger.runForBlocks(2);
@@ -75,6 +116,18 @@ class NetDebitCapTest {
     assertThat(submitBatch(second.sign(merchant, BOND))).containsExactly("net_debit_cap");
     simulation.runFor(Duration.ofMinutes(10));
     assertThat(submitBatch(second.sign(merchant, BOND))).containsExactly("final");
+  }
+
+  /** Spends a credit of {@code amount} that {@code sender} has not received yet. */
+  private Submission signWithCredit(Account sender, long amount) {
+    ChannelView view = sender.readView();
+    return sender.sign(
+        merchant.address,
+        amount,
+        1,
+        view.stateHash(),
+        view.totals().addCredit(amount),
+        sender.getTime() + 20_000);
   }
 
   private List<String> submitBatch(Submission... batch) {

@@ -23,7 +23,8 @@ import java.util.function.Supplier;
  * refused.
  *
  * <p>The state machine may refuse or skip any proposal. So a payment whose verdict depends on
- * unapplied ones waits until they are applied. Owned by the event loop.
+ * unapplied ones waits until they are applied. A sender counts for no more than its title, so
+ * transfers that it cannot fund make nobody else wait. Owned by the event loop.
  */
 final class OutflowShares {
 
@@ -43,15 +44,25 @@ final class OutflowShares {
   private enum Verdict {
     BELOW_RESERVE,
     WITHIN_SHARE,
+
+    /** Within the share, but above the sender's title. It is left out of the total. */
+    UNFUNDED_SHARE,
+
+    /** Above both the share and the sender's title. */
+    UNFUNDED,
     LOAN,
     REFUSED,
     UNDECIDED
   }
 
+  /** A request that waits until {@code proposalCount} proposals have been applied. */
+  private record Waiter(Request request, long proposalCount) {}
+
   private final EventLoop loop;
   private final ZoneState state;
   private final Consumer<Request> onReady;
   private final Deque<Request> deferred = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final Supplier<Int128> netDebitCap;
 
   /** The requests that the applied state does not show yet, and that may become debits. */
@@ -65,6 +76,8 @@ final class OutflowShares {
   /** By sender, what it has sent since the outflow entered the reserve. */
   private final Map<Hash, Long> usedShares = new HashMap<>();
 
+  private long proposalCount;
+  private long appliedCount;
   private long loanStartTime;
   private boolean isReserveLent;
 
@@ -84,15 +97,20 @@ final class OutflowShares {
     if (!mayAddOutflow(request, batchTime)) {
       return false;
     }
-    boolean hasRoom = deferred.size() < MAX_DEFERRED_REQUESTS;
-    if (isReserveLent && hasRoom) {
+    if (isReserveLent && deferred.size() < MAX_DEFERRED_REQUESTS) {
       return deferred.add(request);
     }
-    if (decide(request.terms(), batchTime) != Verdict.UNDECIDED) {
+    Verdict verdict = decide(request.terms(), batchTime);
+    // A proposed credit may fund it. It waits only once, since each wait costs a verification.
+    boolean awaitsFunds =
+        verdict == Verdict.UNFUNDED && appliedCount < proposalCount && !request.hasAwaitedFunds;
+    if (verdict != Verdict.UNDECIDED && !awaitsFunds) {
       return false;
     }
-    if (hasRoom && loop.nanoTime() - request.arrivalNanos < MAX_UNDECIDED_TIME.toNanos()) {
-      deferred.add(request);
+    request.hasAwaitedFunds |= awaitsFunds;
+    if (waiters.size() < MAX_DEFERRED_REQUESTS
+        && loop.nanoTime() - request.arrivalNanos < MAX_UNDECIDED_TIME.toNanos()) {
+      waiters.add(new Waiter(request, proposalCount));
     } else {
       request.fail(Admission.OVERLOADED);
     }
@@ -101,17 +119,21 @@ final class OutflowShares {
 
   /** Refuses a request that {@link #tryDefer} has passed, if it exceeds its sender's share. */
   void onProposed(Request request, long batchTime) {
+    proposalCount++;
     if (request.refusal != null || !mayAddOutflow(request, batchTime)) {
       return;
     }
     Transfer terms = request.terms();
     Verdict verdict = decide(terms, batchTime);
-    if (verdict == Verdict.REFUSED) {
-      request.refusal = RefusalReason.NET_DEBIT_CAP;
+    if (verdict == Verdict.REFUSED || verdict == Verdict.UNFUNDED) {
+      request.refusal =
+          verdict == Verdict.REFUSED
+              ? RefusalReason.NET_DEBIT_CAP
+              : RefusalReason.INSUFFICIENT_FUNDS;
       return;
     }
     proposals.put(request, verdict);
-    addProposedAmount(terms, Int128.of(terms.amount()));
+    addProposedAmount(terms, verdict, Int128.of(terms.amount()));
     if (verdict == Verdict.LOAN) {
       isReserveLent = true;
       loanStartTime = loop.nanoTime();
@@ -120,16 +142,20 @@ final class OutflowShares {
   }
 
   void onApplied(Request request, boolean isDebited) {
+    appliedCount++;
+    while (!waiters.isEmpty() && waiters.element().proposalCount <= appliedCount) {
+      onReady.accept(waiters.remove().request);
+    }
     Verdict verdict = proposals.remove(request);
     if (verdict == null) {
       return;
     }
     Transfer terms = request.terms();
-    addProposedAmount(terms, Int128.ZERO.subtract(terms.amount()));
-    if (verdict == Verdict.WITHIN_SHARE && isDebited && isReserveInUse()) {
+    addProposedAmount(terms, verdict, Int128.ZERO.subtract(terms.amount()));
+    boolean usesShare = verdict == Verdict.WITHIN_SHARE || verdict == Verdict.UNFUNDED_SHARE;
+    if (usesShare && isDebited && isReserveInUse()) {
       usedShares.merge(terms.sender().key().value(), terms.amount(), Long::sum);
     }
-    releaseDeferred();
   }
 
   private Verdict decide(Transfer terms, long batchTime) {
@@ -141,18 +167,21 @@ final class OutflowShares {
       usedShares.clear();
     }
     Int128 amount = Int128.of(terms.amount());
+    Hash sender = terms.sender().key().value();
+    Int128 senderTotal = proposedAmounts.getOrDefault(sender, Int128.ZERO).add(amount);
+    Int128 freeShare = Int128.of(share - usedShares.getOrDefault(sender, 0L));
+    if (senderTotal.isGreaterThan(state.getChannel(terms.sender()).computeTitle())) {
+      return senderTotal.isGreaterThan(freeShare) ? Verdict.UNFUNDED : Verdict.UNFUNDED_SHARE;
+    }
     if (!outflow.add(proposedTotal).add(amount).isGreaterThan(reserveStart)) {
       return Verdict.BELOW_RESERVE;
     }
-    Hash sender = terms.sender().key().value();
-    Int128 freeShare = Int128.of(share - usedShares.getOrDefault(sender, 0L));
-    if (!proposedAmounts.getOrDefault(sender, Int128.ZERO).add(amount).isGreaterThan(freeShare)) {
+    if (!senderTotal.isGreaterThan(freeShare)) {
       return Verdict.WITHIN_SHARE;
     }
     if (NetDebitReserve.needsLoan(terms, cap)
         && !isReserveLent
         && !outflow.add(amount).isGreaterThan(cap)
-        && !amount.isGreaterThan(state.getChannel(terms.sender()).computeTitle())
         && batchTime - state.getLastLoanTime() >= MIN_LOAN_INTERVAL.toMillis()) {
       return Verdict.LOAN;
     }
@@ -161,8 +190,10 @@ final class OutflowShares {
         : Verdict.UNDECIDED;
   }
 
-  private void addProposedAmount(Transfer terms, Int128 amount) {
-    proposedTotal = proposedTotal.add(amount);
+  private void addProposedAmount(Transfer terms, Verdict verdict, Int128 amount) {
+    if (verdict != Verdict.UNFUNDED_SHARE) {
+      proposedTotal = proposedTotal.add(amount);
+    }
     proposedAmounts.merge(
         terms.sender().key().value(),
         amount,
@@ -176,10 +207,6 @@ final class OutflowShares {
     if (isReserveLent) {
       loop.schedule(LOAN_CHECK_INTERVAL, () -> checkLoan(loan));
     }
-    releaseDeferred();
-  }
-
-  private void releaseDeferred() {
     while (!isReserveLent && !deferred.isEmpty()) {
       onReady.accept(deferred.remove());
     }
