@@ -6,7 +6,11 @@
 
 **Cause.** The watchtower measured the cut's age against its own last ledger block.
 
-**Fix.** It answers 503 once its zones' blocks have an epoch more than 2 s and two blocks beyond that, so gateways and clients move on. A limit by the local
-clock would also have refused the last cut whenever the ledger itself is down. A watchtower that no peer answers does the same instead of serving unproved zones.
+**Fix.** It answers 503 once its zones' blocks have an epoch more than 2 s and two blocks beyond that, so gateways and clients move on. A watchtower that no peer answers does the same instead
+of serving unproved zones. A model-run tester of this fix then cut a watchtower off from everything but the gateway, where neither sign appears. So it
+also refuses once no ledger block has arrived for the age limit.
 
-**Tests.** `AuditTest.watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers`, and the same without its peers.
+**Cost.** While the ledger is down, the newest cut is refused after 20 s, and only `?epoch=N` serves it. Verifiers rejected it after 30 s anyway.
+
+**Tests.** `AuditTest.watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers`, the same without its peers, and
+`isolatedWatchtowerStopsServingItsCutAtTheAgeLimit`.

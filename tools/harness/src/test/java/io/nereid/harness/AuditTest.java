@@ -167,6 +167,20 @@ class AuditTest {
   }
 
   @Test
+  void isolatedWatchtowerStopsServingItsCutAtTheAgeLimit() {
+    ledger.verifyNextCut(0);
+    Host isolated = simulation.getHost(NodeId.ofWatchtower(0));
+    List<Host> others =
+        simulation.listHosts().stream()
+            .filter(host -> host != isolated && host != cluster.getClientHost())
+            .toList();
+    simulation.getNetwork().partition(List.of(isolated), others);
+    simulation.runFor(Duration.ofMillis(verifier.getMaxAgeMillis() + 100));
+
+    assertThat(ledger.requestAudit(0, Map.of()).status()).isEqualTo(503);
+  }
+
+  @Test
   void watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers() {
     ledger.verifyNextCut(0);
     simulation

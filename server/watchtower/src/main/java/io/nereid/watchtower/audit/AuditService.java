@@ -70,6 +70,7 @@ public final class AuditService {
   private @Nullable Complete newestProved;
 
   private long provedAtNanos;
+  private long ledgerAdvancedAtNanos;
   private @Nullable String failure;
   private List<String> missing = List.of("the ledger has not closed an epoch yet");
 
@@ -83,6 +84,7 @@ public final class AuditService {
     this.ledger = ledger;
     this.verifier = new AuditVerifier(genesis);
     this.provedAtNanos = loop.nanoTime();
+    this.ledgerAdvancedAtNanos = provedAtNanos;
     this.source = source;
     this.exchange = new ReportExchange(env, topology, source);
     this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
@@ -201,8 +203,13 @@ public final class AuditService {
   private void sendNewest(Reply<AuditProof> reply) {
     Complete cut = awaitsProvedCut() ? newestProved : newest;
     long missedBlockCount = source.getHighestEpoch() - getLedgerHeight();
-    if (missedBlockCount > graceBlocks + MAX_RECENT_AGE_BLOCKS) {
-      // The cut would look recent beside this node's own head, and another node has a newer one.
+    long silenceMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - ledgerAdvancedAtNanos);
+    // An old cut would look recent beside this node's own head, and another may have a newer one.
+    if (silenceMillis > verifier.getMaxAgeMillis()) {
+      reply.fail(
+          createUnavailable(
+              List.of("no ledger block has arrived for " + silenceMillis / 1_000 + " s")));
+    } else if (missedBlockCount > graceBlocks + MAX_RECENT_AGE_BLOCKS) {
       reply.fail(
           createUnavailable(
               List.of("this watchtower is " + missedBlockCount + " blocks behind the ledger")));
@@ -323,7 +330,9 @@ public final class AuditService {
   }
 
   private void cacheHead(LedgerHead head) {
-    recentHeads.put(head.getHeight(), head);
+    if (recentHeads.put(head.getHeight(), head) == null) {
+      ledgerAdvancedAtNanos = loop.nanoTime();
+    }
     if (recentHeads.size() > MAX_CACHED_HEADS) {
       recentHeads.pollFirstEntry();
     }
