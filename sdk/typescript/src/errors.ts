@@ -21,6 +21,9 @@ export class VerificationError extends NereidError {
   override name = 'VerificationError';
 }
 
+/** Evidence is validly signed, but the known ledger head does not confirm it. A later head may. */
+export class UnconfirmedEvidenceError extends VerificationError {}
+
 /** The call's timeout elapsed or its signal was aborted. `cause` is the last failed attempt. */
 export class TimeoutError extends NereidError {
   override name = 'TimeoutError';

@@ -1,12 +1,19 @@
 import { type Address, address, parseAddress } from '../encoding/address.js';
 import { checkField, parseJson } from '../encoding/codec.js';
 import { hash, type Hex, positiveU64 } from '../encoding/primitives.js';
-import { InputError, requireEqual, requireEvidence, TimeoutError } from '../errors.js';
+import {
+  InputError,
+  requireEqual,
+  requireEvidence,
+  TimeoutError,
+  UnconfirmedEvidenceError,
+} from '../errors.js';
 import { ChannelView } from '../protocol/api-types.js';
 import { referenceText } from '../protocol/channel-types.js';
 import type { ChannelEndpoint } from './channel-endpoint.js';
+import { verifyWhenConfirmed } from './confirmation.js';
 import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js';
-import { type CallOptions, ignoreTimeout, sleep } from './deadline.js';
+import { type CallOptions, ignoreTimeout, sleep, waitUnlessAborted } from './deadline.js';
 import type { ChainEntry, ChainFormat } from './entries.js';
 import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
 import { splitLines } from './lines.js';
@@ -94,10 +101,14 @@ export class Chain<E extends ChainEntry> {
   async getPage(options: PageOptions = {}): Promise<Page<E>> {
     const { from = 1n, limit = 100 } = options;
     const path = `${this.format.path}?${formatQuery(from, limit, options)}`;
-    const { records, headSequence } = await this.endpoint.network.runCall(options, (signal) =>
-      this.endpoint.read(this.format.pageCodec, path, signal),
-    );
-    const entries = await this.#verifyRecords(records);
+    const { verified, headSequence } = await this.endpoint.network.runCall(options, async (signal) => {
+      const { records, headSequence } = await this.endpoint.read(this.format.pageCodec, path, signal);
+      return {
+        verified: await verifyWhenConfirmed(() => this.#verifyRecords(records), signal),
+        headSequence,
+      };
+    });
+    const entries = await this.#storeEntries(verified);
     const cursor = new Cursor(from, isSearch(options));
     for (const entry of entries) cursor.advance(entry);
     const isLastSearchPage = isSearch(options) && entries.length < Math.min(limit, MIN_FULL_SEARCH_PAGE);
@@ -156,7 +167,9 @@ export class Chain<E extends ChainEntry> {
             ? nodes.backOff(attemptIndex, new ConnectionError('the stream ended'), signal)
             : sleep(POLL_INTERVAL_MILLIS, signal, 'the next poll'));
         } catch (error) {
-          if (!isTransient(error) && !(error instanceof TimeoutError)) throw error;
+          // A page waits for the confirmation, which the monitor reports as an outage if it takes long.
+          const isUndecided = error instanceof TimeoutError || error instanceof UnconfirmedEvidenceError;
+          if (!isTransient(error) && !isUndecided) throw error;
           if (error instanceof SilenceError && !signal?.aborted) monitor.reportSilence(error);
           monitor.startConnecting();
           // An abort rejects these waits, and the loop's condition then ends the stream.
@@ -204,20 +217,24 @@ export class Chain<E extends ChainEntry> {
   async *#readStream(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
     const chunks = this.endpoint.streamChunks(`${this.format.path}/stream?from=${cursor.sequence}`, signal);
     for await (const lines of splitLines(chunks)) {
-      yield await this.#verifyRecords(
-        decodeAnswer('a stream', () => lines.map((line) => parseJson(this.format.recordCodec, line))),
+      const records = decodeAnswer('a stream', () =>
+        lines.map((line) => parseJson(this.format.recordCodec, line)),
       );
+      yield await this.#storeEntries(await waitUnlessAborted(this.#verifyRecords(records), signal));
     }
   }
 
-  async #verifyRecords(records: readonly unknown[]): Promise<readonly E[]> {
-    const entries = await Promise.all(
+  #verifyRecords(records: readonly unknown[]): Promise<readonly E[]> {
+    return Promise.all(
       records.map(async (record) => {
         const entry = await this.format.verifyRecord(this.endpoint.network.answerVerifier, record);
         requireEqual("the entry's channel", entry.channel, this.endpoint.address);
         return entry;
       }),
     );
+  }
+
+  async #storeEntries(entries: readonly E[]): Promise<readonly E[]> {
     return this.acceptEntries && entries.length > 0 ? this.acceptEntries(entries) : entries;
   }
 }

@@ -5,6 +5,7 @@ import { ChannelEvidence, TitleProof, type Totals } from '../protocol/channel-ty
 import type { Verifier } from '../protocol/verifier.js';
 import { Chain } from './chain.js';
 import { type ChannelAccess, ChannelEndpoint } from './channel-endpoint.js';
+import { verifyWhenConfirmed } from './confirmation.js';
 import { type CallOptions, ignoreTimeout } from './deadline.js';
 import { type Credit, CREDIT_CHAIN, type Debit, DEBIT_CHAIN } from './entries.js';
 import { Ledger } from './ledger.js';
@@ -94,10 +95,11 @@ export class Channel {
 
   /** Returns the verified head of each chain. */
   async getEvidence(options: CallOptions = {}): Promise<ChannelEvidence> {
-    const evidence = await this.network.runCall(options, (signal) =>
-      this.#endpoint.read(ChannelEvidence, '/evidence', signal),
-    );
-    const { debits, credits } = await verifyEvidence(this.network.answerVerifier, this.address, evidence);
+    const { evidence, debits, credits } = await this.network.runCall(options, async (signal) => {
+      const evidence = await this.#endpoint.read(ChannelEvidence, '/evidence', signal);
+      const verify = () => verifyEvidence(this.network.answerVerifier, this.address, evidence);
+      return { evidence, ...(await verifyWhenConfirmed(verify, signal)) };
+    });
     await this.#observer?.acceptEntries(debits, credits);
     return evidence;
   }
@@ -115,13 +117,13 @@ export class Channel {
   }
 
   /** Returns a verified proof that the channel's title is inside its zone's newest checkpoint. */
-  async getTitleProof(options: CallOptions = {}): Promise<TitleProof> {
-    const proof = await this.network.runCall(options, (signal) =>
-      this.#endpoint.read(TitleProof, '/title-proof', signal),
-    );
-    requireEqual("the title proof's channel", proof.channel, this.address);
-    await this.network.verifier.verifyTitleProof(proof);
-    return proof;
+  getTitleProof(options: CallOptions = {}): Promise<TitleProof> {
+    return this.network.runCall(options, async (signal) => {
+      const proof = await this.#endpoint.read(TitleProof, '/title-proof', signal);
+      requireEqual("the title proof's channel", proof.channel, this.address);
+      await verifyWhenConfirmed(() => this.network.verifier.verifyTitleProof(proof), signal);
+      return proof;
+    });
   }
 
   async #getExitPayout(options: CallOptions): Promise<bigint> {

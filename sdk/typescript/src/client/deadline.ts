@@ -8,13 +8,17 @@ export interface CallOptions {
   readonly signal?: AbortSignal;
 }
 
-const childrenBySignal = new WeakMap<AbortSignal, Set<Deadline>>();
+interface Abortable {
+  abort(): void;
+}
+
+const childrenBySignal = new WeakMap<AbortSignal, Set<Abortable>>();
 
 /** Many calls may share a signal, and Node warns about more than 10 listeners, so they share one. */
-function getChildren(signal: AbortSignal): Set<Deadline> {
+function getChildren(signal: AbortSignal): Set<Abortable> {
   const existing = childrenBySignal.get(signal);
   if (existing) return existing;
-  const children = new Set<Deadline>();
+  const children = new Set<Abortable>();
   childrenBySignal.set(signal, children);
   signal.addEventListener('abort', () => {
     for (const child of children) child.abort();
@@ -75,6 +79,17 @@ export async function runWithDeadline<T>(
     deadline.abort();
     deadline.dispose();
   }
+}
+
+/** Waits for `promise`, which other calls may share, or throws a `TimeoutError` once `signal` is aborted. */
+export function waitUnlessAborted<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  if (!signal) return promise;
+  return new Promise((resolve, reject) => {
+    const child = { abort: () => reject(new TimeoutError('timed out or aborted')) };
+    const children = getChildren(signal).add(child);
+    if (signal.aborted) child.abort();
+    void promise.then(resolve, reject).finally(() => children.delete(child));
+  });
 }
 
 /** Resolves to undefined if `promise` times out, unless `parent`, the caller's own deadline, has passed. */

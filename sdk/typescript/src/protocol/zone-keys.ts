@@ -1,5 +1,5 @@
 import type { Hex } from '../encoding/primitives.js';
-import { requireEqual, requireEvidence } from '../errors.js';
+import { requireEqual, requireEvidence, UnconfirmedEvidenceError } from '../errors.js';
 import type { BlockHeader } from './channel-types.js';
 import { verifySignature } from './ed25519.js';
 import { computeNetworkId } from './hashes.js';
@@ -83,7 +83,7 @@ export class ZoneKeys {
     problem: string,
   ): Promise<void> {
     await this.#refreshUntil(() => isConfirmed(this.#accounts));
-    requireEvidence(isConfirmed(this.#accounts), problem);
+    if (!isConfirmed(this.#accounts)) throw new UnconfirmedEvidenceError(problem);
   }
 
   /** Returns the key that must have signed `header`, or throws if no key is valid at its height. */

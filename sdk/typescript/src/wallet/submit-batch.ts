@@ -1,4 +1,5 @@
 import { concatBytes } from '@noble/hashes/utils.js';
+import { verifyWhenConfirmed } from '../client/confirmation.js';
 import { ApiError, BINARY_MEDIA_TYPE, ConnectionError, decodeAnswer, isTransient } from '../client/http.js';
 import type { NodeGroup } from '../client/node-group.js';
 import { decodeVersioned, encodeVersioned, list } from '../encoding/codec.js';
@@ -59,7 +60,7 @@ async function* readDecisions(
       const { index, outcome } = decodeAnswer('an outcome', () => decodeVersioned(IndexedOutcome, frame));
       const submission = submissions[index];
       requireEvidence(submission !== undefined, `outcome index ${index} is not below ${submissions.length}`);
-      const decision = verifyOutcome(submission, outcome, verifier);
+      const decision = verifyWhenConfirmed(() => verifyOutcome(submission, outcome, verifier), signal);
       // A rejection is reported when its index is reached, if ever.
       decision.catch(() => undefined);
       decisions.set(index, decision);
