@@ -22,7 +22,9 @@ test("a gateway's broken stream reopens at the next one after a random delay, wi
       return Promise.resolve(new Response(encodeVersioned(CreditPage, { records: [], headSequence: 0n })));
     if (host === 'streams-a')
       return Promise.resolve(
-        new Response(new ReadableStream({ pull: (body) => body.error(new Error('reset')) })),
+        new Response(new ReadableStream({ pull: (body) => body.error(new Error('reset')) }), {
+          headers: { 'content-type': 'application/x-ndjson' },
+        }),
       );
     if (host === 'streams-c') controller.abort();
     return Promise.reject(new Error('connection refused'));

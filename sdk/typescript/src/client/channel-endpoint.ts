@@ -60,6 +60,7 @@ export class ChannelEndpoint {
         headers: { authorization },
         signal,
         idleTimeoutMillis: this.network.streamIdleMillis,
+        expectedMediaType: 'application/x-ndjson',
       });
     } catch (error) {
       if (!(await this.#renewToken(error, authorization))) throw error;

@@ -16,6 +16,8 @@ interface BodyReader {
 
 export interface FetchResponse {
   readonly status: number;
+  /** Without them, a stream cannot tell a node from a proxy's page with status 200. */
+  readonly headers?: { get(name: string): string | null };
   /** Absent in React Native, which delivers only whole bodies. */
   readonly body?: { getReader(): BodyReader } | null;
   arrayBuffer?(): Promise<ArrayBuffer>;
@@ -76,6 +78,15 @@ export function decodeAnswer<T>(description: string, decodeBody: () => T): T {
     if (!(cause instanceof InputError)) throw cause;
     throw new ConnectionError(`${description} is not from a Nereid node: ${cause.message}`, { cause });
   }
+}
+
+/** Treats a successful response of another media type, such as a proxy's page, as a lost one. */
+export function requireMediaType(url: string, { status, headers }: FetchResponse, expected: string): void {
+  const contentType = headers?.get('content-type');
+  if (status === 200 && headers && !contentType?.startsWith(expected))
+    throw new ConnectionError(
+      `${url}: the answer is not from a Nereid node: content-type is ${contentType}, expected ${expected}`,
+    );
 }
 
 /** Yields the body of a successful response. Each chunk restarts `idleDeadline`. */

@@ -13,6 +13,7 @@ import {
   hasErrorCode,
   isTransient,
   readBody,
+  requireMediaType,
   SilenceError,
 } from './http.js';
 
@@ -29,6 +30,8 @@ export interface NodeRequest {
   readonly body?: Bytes | string;
   readonly signal: AbortSignal | undefined;
   readonly idleTimeoutMillis?: number;
+  /** Identifies a node's response if its body may stay empty for long. */
+  readonly expectedMediaType?: string;
 }
 
 /** The base URLs of a group, which may change. */
@@ -114,6 +117,7 @@ export class NodeGroup {
       });
       isUnanswered = false;
       this.canStream = response.body !== undefined;
+      if (request.expectedMediaType) requireMediaType(url, response, request.expectedMediaType);
       // The empty chunk says that a node has accepted the request.
       if (response.status === 200) yield new Uint8Array();
       yield* readBody(url, response, idleDeadline);

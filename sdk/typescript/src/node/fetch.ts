@@ -37,6 +37,10 @@ export function createFetch(caCertificate: string | undefined, publicHosts: read
       read: () => chunks.next(),
       cancel: () => Promise.resolve(void response.destroy()),
     };
-    return { status: response.statusCode ?? 0, body: { getReader: () => reader } };
+    return {
+      status: response.statusCode ?? 0,
+      headers: { get: (name) => response.headers[name]?.toString() ?? null },
+      body: { getReader: () => reader },
+    };
   };
 }
