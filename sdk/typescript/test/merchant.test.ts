@@ -3,7 +3,7 @@ import { createHmac } from 'node:crypto';
 import { test } from 'node:test';
 import { formatAmount, Genesis, InputError, parseAmount, VerificationError, Verifier } from '../src/index.js';
 import { parseInvoice } from '../src/merchant/invoice.js';
-import { verifyWebhook } from '../src/merchant/webhook.js';
+import { verifyWebhook, verifyWebhookBatch } from '../src/merchant/webhook.js';
 import { recorded, vectors } from './support/fixtures.js';
 
 const USD = { code: 'USD', decimals: 2 };
@@ -117,4 +117,32 @@ test("the CLI's webhook verifies only with its body, secret and time", async (co
 
   now.mock.mockImplementation(() => (Number(timestamp) + 301) * 1000);
   await assert.rejects(verifyWebhook(webhook, verifier), /webhook-timestamp/);
+});
+
+test('a batched webhook verifies each of its events', async () => {
+  const { secret, body: eventJson } = recorded.webhook;
+  const signBody = (body: string) => {
+    const timestamp = String(Math.floor(Date.now() / 1000));
+    const hmac = createHmac('sha256', Buffer.from(secret.slice(6), 'base64')).update(
+      `id.${timestamp}.${body}`,
+    );
+    const signature = `v1,${hmac.digest('base64')}`;
+    return {
+      body,
+      secret,
+      headers: { 'webhook-id': 'id', 'webhook-timestamp': timestamp, 'webhook-signature': signature },
+    };
+  };
+  const event = await verifyWebhook(signBody(eventJson), verifier);
+  const batch = signBody(`{"events":[${eventJson},${eventJson}]}`);
+  const wrongEventJson = eventJson.replace('"amount":"1250"', '"amount":"9250"');
+
+  assert.deepEqual(await verifyWebhookBatch(batch, verifier), [event, event]);
+  assert.deepEqual(await verifyWebhookBatch(signBody(eventJson), verifier), [event]);
+  await assert.rejects(verifyWebhookBatch({ ...batch, body: '{"events":[]}' }, verifier), /does not match/);
+  await assert.rejects(
+    verifyWebhookBatch(signBody(`{"events":[${eventJson},${wrongEventJson}]}`), verifier),
+    /data\.amount is 9250/,
+  );
+  await assert.rejects(verifyWebhook(batch, verifier), /call verifyWebhookBatch/);
 });

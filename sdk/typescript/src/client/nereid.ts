@@ -4,7 +4,12 @@ import { type Hex, u64 } from '../encoding/primitives.js';
 import { NereidError, requireEvidence } from '../errors.js';
 import { formatAmount, parseAmount } from '../merchant/amounts.js';
 import { type Invoice, parseInvoice } from '../merchant/invoice.js';
-import { verifyWebhook, type WebhookEvent, type WebhookRequest } from '../merchant/webhook.js';
+import {
+  verifyWebhook,
+  verifyWebhookBatch,
+  type WebhookEvent,
+  type WebhookRequest,
+} from '../merchant/webhook.js';
 import type { AuditResult } from '../protocol/audit.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { AuditProof, type Genesis } from '../protocol/ledger-types.js';
@@ -108,6 +113,11 @@ export class Nereid {
   /** Verifies a request from `nereid listen`: its signature, its age and the receipt in it. */
   verifyWebhook(request: WebhookRequest): Promise<WebhookEvent> {
     return verifyWebhook(request, this.verifier);
+  }
+
+  /** Like `verifyWebhook`, for any `--batch-size`. It returns the request's events in order. */
+  verifyWebhookBatch(request: WebhookRequest): Promise<WebhookEvent[]> {
+    return verifyWebhookBatch(request, this.verifier);
   }
 
   /** Converts a decimal amount such as `12.50` to minor units. An ambiguous one is an error. */

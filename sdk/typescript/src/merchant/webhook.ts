@@ -5,7 +5,7 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { concatBytes } from '@noble/hashes/utils.js';
 import { base64 } from '@scure/base';
 import { address } from '../encoding/address.js';
-import { optional, parseJson, struct, type ValueOf } from '../encoding/codec.js';
+import { list, optional, parseJson, struct, type ValueOf } from '../encoding/codec.js';
 import { decodeUtf8, hash, text, u64, utf8Encoder } from '../encoding/primitives.js';
 import { InputError, requireEqual, requireEvidence } from '../errors.js';
 import { Receipt } from '../protocol/channel-types.js';
@@ -31,6 +31,8 @@ const WebhookEvent = struct({
 });
 export type WebhookEvent = ValueOf<typeof WebhookEvent>;
 
+const WebhookBatch = struct({ events: optional(list(WebhookEvent)) });
+
 export interface WebhookRequest {
   /** The raw body. JSON that was parsed and serialized again does not verify. */
   readonly body: string | Uint8Array;
@@ -42,7 +44,22 @@ export interface WebhookRequest {
 }
 
 export async function verifyWebhook(request: WebhookRequest, verifier: Verifier): Promise<WebhookEvent> {
-  const event = parseJson(WebhookEvent, authenticateBody(request));
+  const body = authenticateBody(request);
+  if (parseJson(WebhookBatch, body).events)
+    throw new InputError('it is a batch of events; call verifyWebhookBatch', 'body');
+  return verifyEvent(parseJson(WebhookEvent, body), verifier);
+}
+
+export async function verifyWebhookBatch(
+  request: WebhookRequest,
+  verifier: Verifier,
+): Promise<WebhookEvent[]> {
+  const body = authenticateBody(request);
+  const events = parseJson(WebhookBatch, body).events ?? [parseJson(WebhookEvent, body)];
+  return Promise.all(events.map((event) => verifyEvent(event, verifier)));
+}
+
+async function verifyEvent(event: WebhookEvent, verifier: Verifier): Promise<WebhookEvent> {
   const { data, receipt } = event;
   requireEvidence(
     receipt !== undefined || !event.type.endsWith('_received'),
