@@ -69,12 +69,15 @@ export class ZoneKeys {
   }
 
   /** Requires that the ledger would act on an entry of the validly signed block `header`. */
-  requireUsable({ zone, generation, height }: BlockHeader): Promise<void> {
-    return this.requireConfirmed((accounts) => {
+  async requireUsable(header: BlockHeader): Promise<void> {
+    const { zone, generation, height } = header;
+    await this.requireConfirmed((accounts) => {
       const account = accounts[zone];
       const isStopped = account?.keys.at(-1)?.retired === true && account.sealedAt === 0n;
       return !isStopped || generation < account.keys.length - 1 || height <= account.booksHeight;
     }, `block ${height} of zone ${zone} is signed by the retired key of generation ${generation}; it counts only if a rebuild includes it or the zone is sealed`);
+    // The head that ended the retirement may hold a rebuild that omits the block.
+    this.#getKnownKey(header);
   }
 
   /** Requires `isConfirmed` of the ledger's zone accounts, in the known head or else in a new one. */
@@ -87,8 +90,8 @@ export class ZoneKeys {
   }
 
   /** Returns the key that must have signed `header`, or throws if no key is valid at its height. */
-  async findKey({ zone, generation, height }: BlockHeader): Promise<Hex> {
-    const isKnown = () => this.#keysByZone[zone]?.[generation] !== undefined;
+  async findKey(header: BlockHeader): Promise<Hex> {
+    const isKnown = () => this.#keysByZone[header.zone]?.[header.generation] !== undefined;
     if (!isKnown()) {
       await this.#refreshUntil(isKnown);
     } else if (Date.now() - this.#refreshedAt > REFRESH_INTERVAL_MILLIS) {
@@ -96,6 +99,10 @@ export class ZoneKeys {
       const refresh = this.#refreshHead().catch(() => undefined);
       if (!this.options.refreshesInBackground) await refresh;
     }
+    return this.#getKnownKey(header);
+  }
+
+  #getKnownKey({ zone, generation, height }: BlockHeader): Hex {
     const [current, ...successors] = this.#keysByZone[zone]?.slice(generation) ?? [];
     requireEvidence(current !== undefined, `zone ${zone} has no known key of generation ${generation}`);
     requireEvidence(
