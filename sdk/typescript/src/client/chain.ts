@@ -13,7 +13,7 @@ import { referenceText } from '../protocol/channel-types.js';
 import type { ChannelEndpoint } from './channel-endpoint.js';
 import { verifyWhenConfirmed } from './confirmation.js';
 import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js';
-import { type CallOptions, ignoreTimeout, sleep, waitUnlessAborted } from './deadline.js';
+import { type CallOptions, ignoreTimeout, linkSignals, sleep, waitUnlessAborted } from './deadline.js';
 import type { ChainEntry, ChainFormat } from './entries.js';
 import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
 import { splitLines } from './lines.js';
@@ -49,7 +49,7 @@ export interface PageOptions extends ListOptions {
 export interface StreamOptions {
   /** The first sequence: the last one processed, plus 1. Default: 1. */
   readonly from?: bigint;
-  /** Ends the stream, without an error. */
+  /** Ends the stream, without an error, as closing its wallet does. */
   readonly signal?: AbortSignal;
   /** Called at the first connection, and whenever it is lost or restored. */
   readonly onConnectionChange?: (state: ConnectionState) => void;
@@ -101,7 +101,7 @@ export class Chain<E extends ChainEntry> {
   async getPage(options: PageOptions = {}): Promise<Page<E>> {
     const { from = 1n, limit = 100 } = options;
     const path = `${this.format.path}?${formatQuery(from, limit, options)}`;
-    const { verified, headSequence } = await this.endpoint.network.runCall(options, async (signal) => {
+    const { verified, headSequence } = await this.endpoint.runCall(options, async (signal) => {
       const { records, headSequence } = await this.endpoint.read(this.format.pageCodec, path, signal);
       return {
         verified: await verifyWhenConfirmed(() => this.#verifyRecords(records), signal),
@@ -140,13 +140,16 @@ export class Chain<E extends ChainEntry> {
    * takes. It throws only if evidence is invalid or cannot be stored, a node rejects the request, or
    * the zone is sealed.
    */
-  async *stream({ from = 1n, signal, onConnectionChange }: StreamOptions = {}): AsyncGenerator<E, void> {
-    const { nodes, network } = this.endpoint;
+  async *stream({ from = 1n, onConnectionChange, ...options }: StreamOptions = {}): AsyncGenerator<E, void> {
+    const { nodes, network, access } = this.endpoint;
+    const link = linkSignals(options.signal, access.closeSignal);
+    const { signal } = link;
+    const isAborted = () => signal.aborted;
     const cursor = new Cursor(from);
     const monitor = new ConnectionMonitor(onConnectionChange, () => nodes.lastFailure);
     const resumption = new StreamResumption();
     try {
-      for (let attemptIndex = 0; !signal?.aborted; attemptIndex++) {
+      for (let attemptIndex = 0; !isAborted(); attemptIndex++) {
         monitor.startConnecting();
         try {
           const batches = resumption.isResuming
@@ -156,7 +159,7 @@ export class Chain<E extends ChainEntry> {
             monitor.acceptAnswer();
             resumption.acceptAnswer();
             for (const entry of entries) {
-              if (signal?.aborted) return;
+              if (isAborted()) return;
               cursor.advance(entry);
               attemptIndex = 0;
               yield entry;
@@ -170,7 +173,7 @@ export class Chain<E extends ChainEntry> {
           // A page waits for the confirmation, which the monitor reports as an outage if it takes long.
           const isUndecided = error instanceof TimeoutError || error instanceof UnconfirmedEvidenceError;
           if (!isTransient(error) && !isUndecided) throw error;
-          if (error instanceof SilenceError && !signal?.aborted) monitor.reportSilence(error);
+          if (error instanceof SilenceError && !isAborted()) monitor.reportSilence(error);
           monitor.startConnecting();
           // An abort rejects these waits, and the loop's condition then ends the stream.
           if (isTransient(error) && network.topology.gateways.length > 0)
@@ -180,6 +183,7 @@ export class Chain<E extends ChainEntry> {
       }
     } finally {
       monitor.stopTimer();
+      link.dispose();
     }
   }
 
@@ -205,7 +209,7 @@ export class Chain<E extends ChainEntry> {
     }
     if (!this.endpoint.nodes.canStream) {
       // Only the zone's leader serves the view.
-      await this.endpoint.network.runCall({ signal }, (readSignal) =>
+      await this.endpoint.runCall({ signal }, (readSignal) =>
         this.endpoint.read(ChannelView, '', readSignal),
       );
       yield [];

@@ -1,7 +1,9 @@
 import { type Address, parseAddress } from '../encoding/address.js';
 import type { Codec } from '../encoding/codec.js';
+import { NereidError } from '../errors.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { type Delegation, signReadRequest } from '../protocol/signing.js';
+import { type CallOptions, linkSignals } from './deadline.js';
 import { BINARY_MEDIA_TYPE, hasErrorCode } from './http.js';
 import type { Network, SingleWatchtower } from './network.js';
 import type { NodeGroup } from './node-group.js';
@@ -17,6 +19,8 @@ export interface ChannelAccess {
   readonly useWatchtowers?: boolean;
   /** Reads whatever this one watchtower holds, which may lack final payments. */
   readonly staleWatchtower?: SingleWatchtower;
+  /** Aborts when the channel's wallet is closed, and ends every call and stream. */
+  readonly closeSignal?: AbortSignal;
 }
 
 /** Makes the authorized requests for one channel. It verifies nothing. */
@@ -28,7 +32,7 @@ export class ChannelEndpoint {
 
   constructor(
     readonly network: Network,
-    private readonly access: ChannelAccess,
+    readonly access: ChannelAccess,
   ) {
     const { address, zone } = parseAddress(access.address);
     this.address = address;
@@ -36,6 +40,19 @@ export class ChannelEndpoint {
       access.staleWatchtower?.nodes ??
       network.getZone(zone)[access.useWatchtowers ? 'watchtowers' : 'replicas'];
     this.#streamNodes = access.useWatchtowers ? this.nodes : network.getZone(zone).streams;
+  }
+
+  /** Runs `run` with a signal that aborts at the call's deadline, or when the wallet is closed. */
+  async runCall<T>(options: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    // A step of a call that `close` has ended reports the abort.
+    if (this.access.closeSignal?.aborted && !options.signal?.aborted)
+      throw new NereidError('the wallet is closed');
+    const link = linkSignals(options.signal, this.access.closeSignal);
+    try {
+      return await this.network.runCall({ ...options, signal: link.signal }, run);
+    } finally {
+      link.dispose();
+    }
   }
 
   async read<T>(codec: Codec<T>, subpath: string, signal: AbortSignal | undefined): Promise<T> {

@@ -83,7 +83,7 @@ export class Channel {
 
   /** Returns the balance that the latest signed states prove, minus what an exit has paid. */
   getBalance(options: CallOptions = {}): Promise<bigint> {
-    return this.network.runCall(options, async (signal) => {
+    return this.runCall(options, async (signal) => {
       const callOptions = { ...options, signal };
       const [evidence, exitPayout] = await Promise.all([
         this.getEvidence(callOptions),
@@ -95,7 +95,7 @@ export class Channel {
 
   /** Returns the verified head of each chain. */
   async getEvidence(options: CallOptions = {}): Promise<ChannelEvidence> {
-    const { evidence, debits, credits } = await this.network.runCall(options, async (signal) => {
+    const { evidence, debits, credits } = await this.runCall(options, async (signal) => {
       const evidence = await this.#endpoint.read(ChannelEvidence, '/evidence', signal);
       const verify = () => verifyEvidence(this.network.answerVerifier, this.address, evidence);
       return { evidence, ...(await verifyWhenConfirmed(verify, signal)) };
@@ -109,21 +109,23 @@ export class Channel {
     // A gateway would hold the request for seconds, as it does during an election.
     const { zone } = parseAddress(this.address);
     if (this.network.isKnownSealed(zone)) throw new ZoneSealedError(zone);
-    const view = await this.network.runCall(options, (signal) =>
-      this.#endpoint.read(ChannelView, '', signal),
-    );
+    const view = await this.runCall(options, (signal) => this.#endpoint.read(ChannelView, '', signal));
     this.network.clock.advanceTo(view.zoneTime);
     return view;
   }
 
   /** Returns a verified proof that the channel's title is inside its zone's newest checkpoint. */
   getTitleProof(options: CallOptions = {}): Promise<TitleProof> {
-    return this.network.runCall(options, async (signal) => {
+    return this.runCall(options, async (signal) => {
       const proof = await this.#endpoint.read(TitleProof, '/title-proof', signal);
       requireEqual("the title proof's channel", proof.channel, this.address);
       await verifyWhenConfirmed(() => this.network.verifier.verifyTitleProof(proof), signal);
       return proof;
     });
+  }
+
+  protected runCall<T>(options: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    return this.#endpoint.runCall(options, run);
   }
 
   async #getExitPayout(options: CallOptions): Promise<bigint> {

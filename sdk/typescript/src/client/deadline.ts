@@ -81,6 +81,22 @@ export async function runWithDeadline<T>(
   }
 }
 
+/** A signal that aborts with any of `parents`, until `dispose`. React Native lacks `AbortSignal.any`. */
+export function linkSignals(...parents: (AbortSignal | undefined)[]): {
+  signal: AbortSignal;
+  dispose(): void;
+} {
+  const controller = new AbortController();
+  for (const parent of parents) {
+    if (parent?.aborted) controller.abort();
+    if (parent) getChildren(parent).add(controller);
+  }
+  const dispose = () => {
+    for (const parent of parents) if (parent) getChildren(parent).delete(controller);
+  };
+  return { signal: controller.signal, dispose };
+}
+
 /** Waits for `promise`, which other calls may share, or throws a `TimeoutError` once `signal` is aborted. */
 export function waitUnlessAborted<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
   if (!signal) return promise;

@@ -108,6 +108,7 @@ export class NodeGroup {
     let isUnanswered = true;
     let isComplete = false;
     try {
+      idleDeadline.throwIfAborted();
       const response = await this.fetch(url, {
         method: request.body === undefined ? 'GET' : 'POST',
         headers: request.headers ?? {},

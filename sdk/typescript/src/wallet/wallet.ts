@@ -1,4 +1,5 @@
 import { Channel, computeBalance, mergeTotals } from '../client/channel.js';
+import { verifyWhenConfirmed } from '../client/confirmation.js';
 import { type CallOptions, ignoreTimeout } from '../client/deadline.js';
 import type { Network } from '../client/network.js';
 import { type Address, address, formatAddress, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
@@ -10,6 +11,7 @@ import { type Invoice, parseInvoice, signInvoice } from '../merchant/invoice.js'
 import { type Receipt, referenceText } from '../protocol/channel-types.js';
 import type { ExitView } from '../protocol/claims.js';
 import { canSign, type SigningKey, unusedKeys } from '../protocol/ed25519.js';
+import { computeTransferId } from '../protocol/hashes.js';
 import {
   type Delegation,
   generateRandomHex,
@@ -90,9 +92,12 @@ export class Wallet extends Channel {
   readonly #lookup: PaymentLookup;
   readonly #queue: PaymentQueue;
   readonly #exit: ChannelExit;
+  readonly #closeController: AbortController;
 
   private constructor(network: Network, key: SigningKey, state: WalletState) {
-    super(network, { address: state.address, key }, state);
+    const closeController = new AbortController();
+    super(network, { address: state.address, key, closeSignal: closeController.signal }, state);
+    this.#closeController = closeController;
     this.zone = parseAddress(state.address).zone;
     this.ledgerAccount = formatAddress(LEDGER_ZONE, key.publicKey);
     this.#key = key;
@@ -183,21 +188,25 @@ export class Wallet extends Channel {
     key ??= amount === undefined ? 'full' : '';
     if (key === '') throw new InputError('a refund with an amount needs a non-empty key', 'key');
     const canonicalKey = checkKeyText('key', refundKeyText, key);
-    const id = await this.network.verifier.verifyReceipt(receipt);
-    const payment = receipt.debit.transfer.terms;
-    if (payment.recipient !== this.address) {
-      throw new InputError(`the payment went to ${payment.recipient}, not to ${this.address}`, 'receipt');
-    }
-    return this.#enqueuePayment(
-      {
-        recipient: payment.sender,
-        amount: amount ?? payment.amount,
-        reference: formatRefundReference(id, canonicalKey),
-        givenReference: formatRefundReference(id, key),
-        refundOf: { id, amount: payment.amount },
-      },
-      options,
-    );
+    return this.runCall(options, async (signal) => {
+      // After a timeout, the aborted signal makes the queue return a status without signing anything.
+      await ignoreTimeout(verifyWhenConfirmed(() => this.network.verifier.verifyReceipt(receipt), signal));
+      const payment = receipt.debit.transfer.terms;
+      const id = computeTransferId(payment);
+      if (payment.recipient !== this.address) {
+        throw new InputError(`the payment went to ${payment.recipient}, not to ${this.address}`, 'receipt');
+      }
+      return this.#enqueuePayment(
+        {
+          recipient: payment.sender,
+          amount: amount ?? payment.amount,
+          reference: formatRefundReference(id, canonicalKey),
+          givenReference: formatRefundReference(id, key),
+          refundOf: { id, amount: payment.amount },
+        },
+        { ...options, signal },
+      );
+    });
   }
 
   /** Finds out whether the key has paid `reference` to `recipient`. It never signs or sends a transfer. */
@@ -213,7 +222,7 @@ export class Wallet extends Channel {
       await checkUnpaidWithdrawals(this.network, this.#state, options.signal);
     if (stored) return stored;
     const wasPaying = this.#queue.isPaying(key);
-    const status = await this.network.runCall(options, (signal) => this.#lookup.getPayment(payment, signal));
+    const status = await this.runCall(options, (signal) => this.#lookup.getPayment(payment, signal));
     return status.status === 'abandoned' && (wasPaying || this.#queue.isPaying(key))
       ? { ...payment, status: 'unknown', cause: new NereidError('a call to pay it is in progress') }
       : status;
@@ -226,7 +235,7 @@ export class Wallet extends Channel {
 
   override async getBalance(options: CallOptions = {}): Promise<bigint> {
     try {
-      return await this.network.runCall(options, async (signal) => {
+      return await this.runCall(options, async (signal) => {
         const balance = await super.getBalance({ ...options, signal });
         const source = { channel: this, nodes: this.network.getZone(this.zone).replicas };
         await Promise.all([
@@ -241,7 +250,7 @@ export class Wallet extends Channel {
       });
     } catch (error) {
       // Keeps the stored balance right, since a sealed zone reports no exit.
-      if (error instanceof ZoneSealedError) await this.#exit.findExit(options).catch(() => undefined);
+      if (error instanceof ZoneSealedError) await this.findExit(options).catch(() => undefined);
       throw error;
     }
   }
@@ -257,7 +266,7 @@ export class Wallet extends Channel {
    */
   deposit({ from = this.#key, ...params }: DepositParams, options: CallOptions = {}): Promise<DepositResult> {
     const parts = { network: this.network, channel: this, keyChannels: this.#keyChannels };
-    return this.network.runCall(options, async (signal) => {
+    return this.runCall(options, async (signal) => {
       checkField('amount', positiveU64, params.amount);
       checkReference(params.reference);
       if (!this.#state.earlierZones) {
@@ -273,22 +282,22 @@ export class Wallet extends Channel {
 
   /** Closes the channel on the ledger, with the newest evidence from any source. It can never pay again. */
   exit(options: CallOptions = {}): Promise<ExitView> {
-    return this.network.runCall(options, (signal) => this.#exit.fileExit({ ...options, signal }));
+    return this.runCall(options, (signal) => this.#exit.fileExit({ ...options, signal }));
   }
 
   /** Returns the ledger's view of the channel's exit, if it has one. */
   findExit(options: CallOptions = {}): Promise<ExitView | undefined> {
-    return this.#exit.findExit(options);
+    return this.runCall(options, (signal) => this.#exit.findExit({ ...options, signal }));
   }
 
   /** Resolves once the ledger has paid the exit to `ledgerAccount`, which takes at least the challenge window. */
   waitForExit(options: CallOptions = {}): Promise<ExitView> {
-    return this.#exit.waitForPayout(options);
+    return this.runCall(options, (signal) => this.#exit.waitForPayout({ ...options, signal }));
   }
 
   /** Returns an evidence file for the CLI or `importEvidence`, refreshed from any server that answers. */
   async exportEvidence(options: CallOptions = {}): Promise<string> {
-    await this.#exit.refreshEvidence(options);
+    await this.runCall(options, (signal) => this.#exit.refreshEvidence({ ...options, signal }));
     return formatEvidenceFile(this.#state);
   }
 
@@ -343,12 +352,14 @@ export class Wallet extends Channel {
     const body = JSON.stringify(Revocation.toJson(await signRevocation(this.#key, terms)));
     const request = { path: '/v1/revocations', headers: { 'content-type': 'application/json' }, body };
     const { replicas } = this.network.getZone(parseAddress(this.address).zone);
-    await this.network.runCall(options, (signal) => replicas.fetchJson(Revocation, { ...request, signal }));
+    await this.runCall(options, (signal) => replicas.fetchJson(Revocation, { ...request, signal }));
   }
 
-  /** Ends the payments in progress with what is known, saves the state and closes the store. */
+  /** Ends every call and stream as an abort would, saves the state and closes the store. */
   async close(): Promise<void> {
-    await this.#queue.close();
+    const queueEnd = this.#queue.close();
+    this.#closeController.abort();
+    await queueEnd;
     await this.#state.close();
   }
 
@@ -362,12 +373,14 @@ export class Wallet extends Channel {
     if (recipient === this.address) throw new InputError(`${recipient} is this wallet`, 'recipient');
 
     if (!canSign(publicKey)) throw new InputError(`the key of ${recipient} can never sign`, 'recipient');
-    const enqueue = () => this.#queue.enqueuePayment({ ...request, recipient }, options);
+    const enqueue = (signal: AbortSignal | undefined) =>
+      this.#queue.enqueuePayment({ ...request, recipient }, { ...options, signal });
     const { topology } = this.network;
-    if (zone === LEDGER_ZONE || zone < topology.zoneCount) return enqueue();
-    return this.network
-      .runCall(options, (signal) => topology.requireZone(zone, 'recipient', signal))
-      .then(enqueue);
+    if (zone === LEDGER_ZONE || zone < topology.zoneCount) return enqueue(options.signal);
+    return this.runCall(options, async (signal) => {
+      await topology.requireZone(zone, 'recipient', signal);
+      return enqueue(signal);
+    });
   }
 
   async #computeExpiry(expiresInMillis: number): Promise<bigint> {
