@@ -23,7 +23,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The wallet and merchant commands on real processes. Each test has its own wallets. */
@@ -367,6 +371,33 @@ class WalletCommandsIT {
     runCommand(0, "wallet passphrase -w @tablet --new-passphrase-file @passphrase");
     runCommand(1, "wallet balance -w @tablet");
     assertThat(getBalance("-w @tablet --passphrase-file @passphrase")).isEqualTo("6.00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"balance", "export --evidence @evidence.json", "status"})
+  void paymentWaitsForACommandThatOnlyReads(String readCommand) {
+    createWallet("payer", 0, "10");
+    String payee = createWallet("payee", 1, null);
+    String[] readArguments =
+        parseArguments("wallet " + readCommand + " -w @payer").toArray(String[]::new);
+    AtomicBoolean isPaying = new AtomicBoolean(true);
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              while (isPaying.get()) {
+                CommandResult.runCommand(readArguments);
+              }
+            });
+    try {
+      for (int i = 0; i < 10; i++) {
+        runCommand(0, "wallet pay -w @payer " + payee + " 1 -r order-" + i);
+      }
+    } finally {
+      isPaying.set(false);
+      reader.join();
+    }
+
+    assertThat(getBalance("-w @payee")).isEqualTo("10.00");
   }
 
   private String createWallet(String name, int zone, String deposit) {

@@ -10,6 +10,7 @@ import io.nereid.client.WalletDirectory;
 import io.nereid.client.wallet.Balance;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,15 +63,12 @@ final class BalanceCommand implements Callable<Integer> {
   }
 
   private Balance readOwnBalance() {
-    try (Wallet wallet = options.open()) {
-      if (offline) {
-        return wallet.getStoredBalance();
-      }
-      return wallet.getBalance();
+    if (offline) {
+      return options.readWallet(options.timeout, Wallet::getStoredBalance);
+    }
+    try {
+      return options.readWallet(Duration.ZERO, Wallet::getBalance);
     } catch (WalletDirectory.LockedException e) {
-      if (offline) {
-        throw e;
-      }
       return readWithoutLock();
     }
   }

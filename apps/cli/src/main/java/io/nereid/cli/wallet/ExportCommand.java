@@ -85,14 +85,8 @@ final class ExportCommand implements Callable<Integer> {
     }
     EvidenceSource source = null;
     if (evidenceFile != null) {
-      try (Wallet wallet = options.open()) {
-        if (Files.exists(evidenceFile)) {
-          // This fails for any other file, and keeps a backup that is later than the wallet.
-          wallet.importEvidence(JsonFiles.read(evidenceFile, EvidenceBackup.class));
-        }
-        source = wallet.refreshEvidence();
-        JsonFiles.writeSecret(evidenceFile, wallet.exportEvidence());
-      }
+      Path file = evidenceFile;
+      source = options.readWallet(options.timeout, wallet -> writeEvidence(wallet, file));
       lines.add("Wrote the evidence to " + evidenceFile + ". " + describeSource(source));
     }
     output.printResult(
@@ -103,6 +97,16 @@ final class ExportCommand implements Callable<Integer> {
             source),
         String.join("\n", lines));
     return 0;
+  }
+
+  private static EvidenceSource writeEvidence(Wallet wallet, Path file) {
+    if (Files.exists(file)) {
+      // This fails for any other file, and keeps a backup that is later than the wallet.
+      wallet.importEvidence(JsonFiles.read(file, EvidenceBackup.class));
+    }
+    EvidenceSource source = wallet.refreshEvidence();
+    JsonFiles.writeSecret(file, wallet.exportEvidence());
+    return source;
   }
 
   static String describeSource(EvidenceSource source) {

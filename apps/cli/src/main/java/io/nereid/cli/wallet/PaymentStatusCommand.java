@@ -65,9 +65,7 @@ final class PaymentStatusCommand implements Callable<Integer> {
       throw new CommandException("give an address with --reference, an invoice, or neither");
     }
     if (recipient == null) {
-      try (Wallet wallet = options.open()) {
-        return printUnresolved(wallet);
-      }
+      return options.readWallet(options.timeout, this::printUnresolved);
     }
     if (reference != null) {
       return printPayment(Address.parse(recipient), reference);
@@ -77,8 +75,8 @@ final class PaymentStatusCommand implements Callable<Integer> {
   }
 
   private PaymentLookup findPayment(Address address, String text) throws IOException {
-    try (Wallet wallet = options.open()) {
-      return wallet.getPayment(address, text);
+    try {
+      return options.readWallet(options.timeout, wallet -> wallet.getPayment(address, text));
     } catch (WalletDirectory.LockedException locked) {
       PaymentLookup lookup = findWithTemporaryStore(address, text);
       // The process that holds the lock may have sent a transfer that is not signed yet.

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -82,7 +83,31 @@ final class WalletOptions {
     return open(unlock());
   }
 
+  /** Waits up to the timeout for a command that only reads, but not for one that spends. */
   Wallet open(Signer unlocked) {
+    try {
+      return openStore(unlocked);
+    } catch (WalletDirectory.LockedException e) {
+      return ReaderLock.runLocked(getDirectory(), timeout, () -> openStore(unlocked));
+    }
+  }
+
+  /**
+   * Applies {@code read} to the wallet, after waiting up to {@code lockTimeout} for other readers.
+   */
+  <T> T readWallet(Duration lockTimeout, Function<Wallet, T> read) {
+    Signer unlocked = unlock();
+    return ReaderLock.runLocked(
+        getDirectory(),
+        lockTimeout,
+        () -> {
+          try (Wallet wallet = openStore(unlocked)) {
+            return read.apply(wallet);
+          }
+        });
+  }
+
+  private Wallet openStore(Signer unlocked) {
     Wallet wallet = Wallet.open(getDirectory(), unlocked);
     wallet.setTimeout(timeout);
     return wallet;
