@@ -16,9 +16,8 @@ final class ReaderLock {
   private ReaderLock() {}
 
   /** Runs {@code action} under the lock, or throws LockedException after {@code timeout}. */
-  @SuppressWarnings("try") // The lock only has to be held.
   static <T> T runLocked(WalletDirectory directory, Duration timeout, Supplier<T> action) {
-    try (WalletDirectory.Lock unused = acquireLock(directory, timeout)) {
+    try (var _ = acquireLock(directory, timeout)) {
       return action.get();
     }
   }
