@@ -21,12 +21,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One run of a {@link Scenario}, and everything that the scenario may use. Thread-safe. */
 public final class ChaosRun {
+  /** The load generator's reasons for a payment that took too long. */
+  private static final Set<String> TIMEOUT_REASONS = Set.of("timeout", "pending", "expired");
+
   /** An injected fault. Closing it says that it is healed. */
   public interface ActiveFault extends AutoCloseable {
     @Override
@@ -169,10 +173,16 @@ public final class ChaosRun {
     require(condition || !options.timingChecks(), invariant, description);
   }
 
-  /** Requires that no payment so far has failed. A starved machine causes misses by itself. */
+  /**
+   * Requires that no payment so far has failed. Without timing checks it allows timeouts, which a
+   * starved machine causes by itself.
+   */
   public void requireNoMisses() {
     Map<String, Long> misses = getPayments().getMissCounts();
-    requireTiming(misses.isEmpty(), "NoFailedPayment", "the misses are " + misses);
+    require(
+        options.timingChecks() ? misses.isEmpty() : TIMEOUT_REASONS.containsAll(misses.keySet()),
+        "NoFailedPayment",
+        "the misses are " + misses);
   }
 
   /** Adds a property to the report. If it is recorded again, the highest value stays. */
