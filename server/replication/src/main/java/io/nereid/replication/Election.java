@@ -36,8 +36,8 @@ final class Election {
   private int candidacyCount;
   private Cancellable retryTimer = () -> {};
 
-  /** In this tick a peer with a lower index may be the candidate, so that votes do not split. */
-  private boolean isCandidacyDeferred;
+  /** Until then a peer with a lower index may be the candidate, so that votes do not split. */
+  private long deferralEndNanos;
 
   /** {@code sender} must not deliver a message before the store's current state is durable. */
   Election(
@@ -51,6 +51,7 @@ final class Election {
     this.peers = peers;
     this.store = store;
     this.sender = sender;
+    this.deferralEndNanos = loop.nanoTime();
   }
 
   boolean isLeader() {
@@ -63,7 +64,6 @@ final class Election {
 
   void tick(int leaderTimeoutTicks) {
     timeoutTicks = leaderTimeoutTicks;
-    isCandidacyDeferred = false;
     if (!isLeader() && ++silentTickCount >= timeoutTicks && !isCampaigning()) {
       startPreVote();
     }
@@ -113,7 +113,9 @@ final class Election {
     boolean isLogCurrent = !request.last().isBehind(store.getLastPosition());
     if (request.kind() == VoteKind.PRE_VOTE) {
       boolean isGranted = isAllowed && isLogCurrent && request.term() > store.getTerm();
-      isCandidacyDeferred |= isGranted && peer.index() < localNode.index();
+      if (isGranted && peer.index() < localNode.index()) {
+        deferralEndNanos = loop.nanoTime() + RaftLog.TICK.toNanos();
+      }
       sender.accept(
           peer, new Message.Vote(true, isGranted ? request.term() : store.getTerm(), isGranted));
       if (!isLogCurrent && preVoteTerm != NO_TERM && !isCandidate()) {
@@ -143,7 +145,9 @@ final class Election {
   void onVote(Message.Vote vote) {
     if (!vote.granted()) {
       observeTerm(vote.term());
-    } else if (vote.preVote() && vote.term() == preVoteTerm && !isCandidacyDeferred) {
+    } else if (vote.preVote()
+        && vote.term() == preVoteTerm
+        && loop.nanoTime() - deferralEndNanos >= 0) {
       startCandidacy(VoteKind.ELECTION);
     } else if (!vote.preVote() && vote.term() == candidacyTerm) {
       setLeader(localNode);

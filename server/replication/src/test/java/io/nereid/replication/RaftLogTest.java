@@ -109,6 +109,21 @@ class RaftLogTest extends RunningGroupFixture {
   }
 
   @Test
+  void splitsNoVoteWhenATickFallsIntoThePreVote() {
+    long tickNanos = RaftLog.TICK.toNanos();
+    for (int leadMicros = 0; leadMicros < 2_000; leadMicros += 10) {
+      startGroup(leadMicros, SnapshotPolicy.DEFAULT);
+      long nanosToTick = 2 * tickNanos - simulation.getElapsedTime().toNanos() % tickNanos;
+      simulation.runFor(Duration.ofNanos(nanosToTick - 1_000L * leadMicros));
+      leader.crash();
+      runMillis(30);
+      assertThat(List.of(follower, otherFollower))
+          .as("a crash %d us before a tick", leadMicros)
+          .anyMatch(group::isLeading);
+    }
+  }
+
+  @Test
   void keepsTheLeaderWhenOneConnectionCloses() {
     long term = getMetric(leader, "term");
     for (Host host : List.of(follower, otherFollower)) {
