@@ -7,6 +7,7 @@ import io.nereid.cluster.operator.WatchtowerDrain;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -51,15 +52,30 @@ final class RestartCommand implements Callable<Integer> {
             ? List.copyOf(topology.getProcesses().keySet())
             : names.stream().distinct().toList();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
-      RollingRestart restart = new RollingRestart(topology, client::assessNetwork, deployment);
+      RollingRestart restart = new RollingRestart(topology, client::assessNetwork);
       if (options.isDryRun) {
         return options.printPlan(output, "restart " + restart.planRestarts(processes));
       }
-      List<String> restarted =
-          restart.restartProcesses(
-              processes,
-              new RestartShellCommand(shellCommand, deployment, output)::restartProcess,
-              timeout);
+      RestartShellCommand command = new RestartShellCommand(shellCommand, deployment, output);
+      List<String> remaining = new ArrayList<>(processes);
+      List<String> restarted;
+      try {
+        restarted =
+            restart.restartProcesses(
+                processes,
+                process -> {
+                  command.restartProcess(process);
+                  remaining.remove(process);
+                },
+                timeout);
+      } catch (RuntimeException e) {
+        if (remaining.size() < processes.size() && !remaining.isEmpty()) {
+          output.printProgress(
+              "A repeated command restarts every process again. To restart only the others, name them: "
+                  + String.join(" ", remaining));
+        }
+        throw e;
+      }
       output.printResult(Map.of("restarted", restarted), "Restarted " + restarted + ".");
       return 0;
     }

@@ -218,7 +218,7 @@ class OperatorCommandsIT {
   }
 
   @Test
-  void restartRefusesANodeThatItsZoneNeedsAndResumes() {
+  void restartRefusesANodeThatItsZoneNeedsAndSkipsNone() {
     NodeId stopped = NodeId.ofWatchtower(1);
     cluster.waitUntilReady();
     cluster.kill(stopped);
@@ -229,7 +229,8 @@ class OperatorCommandsIT {
     assertThat(runCommand(1, restart).toString()).contains("exited with 7");
     cluster.start(stopped);
     cluster.waitUntilReady();
-    assertThat(runCommand(0, restart).get("restarted")).isEmpty();
+    // The host's files may have changed since that start, so the earlier run exempts no process.
+    assertThat(runCommand(1, restart).toString()).contains("exited with 7");
     assertThat(runCommand(1, "operator", "declare-lost", "watchtower-1").toString())
         .contains("answers, so it is not lost");
   }

@@ -13,12 +13,14 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayNode {
   /** The body of {@code GET /v1/status}. */
-  public record Status(NodeId node, boolean caughtUp, int zonesWithLeader, int streams) {}
+  public record Status(
+      NodeId node,
+      boolean caughtUp,
+      int zonesWithLeader,
+      List<Integer> zonesWithoutLeader,
+      int streams) {}
 
   private final Environment env;
   private final Hash networkId;
@@ -71,6 +78,8 @@ public final class GatewayNode {
             "GET", "/v1/status", (exchange, _) -> Responses.sendJson(exchange, node.getStatus()));
     env.router().addRoute("GET", "/v1/ready", (exchange, _) -> node.sendReadiness(exchange));
     Metrics metrics = env.metrics();
+    metrics.registerHealthCheck(
+        HealthCheck.DISCONNECTED, new IsolationCheck(env.loop(), node.backends)::findFailure);
     metrics.registerGauge(
         "nereid_gateway_streams", "Open streams.", () -> node.getStatus().streams);
     metrics.registerGauge(
@@ -137,10 +146,16 @@ public final class GatewayNode {
 
   private Status getStatus() {
     List<Backends.Zone> zones = backends.listZones();
+    List<Integer> zonesWithoutLeader =
+        IntStream.range(0, zones.size())
+            .filter(zone -> !zones.get(zone).replicas().hasLeader())
+            .boxed()
+            .toList();
     return new Status(
         env.network().getLocalNode(),
         isWarm.getAsBoolean(),
-        (int) zones.stream().filter(zone -> zone.replicas().hasLeader()).count(),
+        zones.size() - zonesWithoutLeader.size(),
+        zonesWithoutLeader,
         zones.stream().mapToInt(zone -> zone.session().countSubscribers()).sum());
   }
 

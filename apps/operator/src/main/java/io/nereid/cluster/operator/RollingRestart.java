@@ -1,6 +1,5 @@
 package io.nereid.cluster.operator;
 
-import io.nereid.cluster.deploy.Deployment;
 import io.nereid.node.ClusterException;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -10,12 +9,10 @@ import io.nereid.runtime.health.Problem;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,31 +20,28 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Restarts processes one at a time, and never one that a zone needs. Calls block. */
+/**
+ * Restarts processes one at a time, and never one that a zone needs. It keeps no record of an
+ * interrupted run, since a host's files or release may have changed after it. Calls block.
+ */
 public final class RollingRestart {
-  /** By process, when it had started before the restart; 0 if it did not answer. */
-  public record Intent(Map<String, Long> startTimes) {}
-
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
   private final Topology topology;
   private final Supplier<NetworkHealth> assessNetwork;
-  private final ProcedureRecord<Intent> record;
 
-  public RollingRestart(
-      Topology topology, Supplier<NetworkHealth> assessNetwork, Deployment deployment) {
+  public RollingRestart(Topology topology, Supplier<NetworkHealth> assessNetwork) {
     this.topology = topology;
     this.assessNetwork = assessNetwork;
-    this.record = ProcedureRecord.of(deployment, "restart", Intent.class);
   }
 
-  /** Returns the problems of the nodes that a zone relies on while {@code process} is down. */
+  /** Returns the problems of the nodes that payments rely on while {@code process} is down. */
   public static List<Problem> listBlockers(
       Topology topology, NetworkHealth health, String process) {
     List<NodeId> hosted = topology.listHostedNodes(process);
     List<NodeId> peers =
         hosted.stream()
-            .flatMap(node -> listQuorum(topology, node).stream())
+            .flatMap(node -> listQuorum(topology, health, node).stream())
             .filter(peer -> !hosted.contains(peer))
             .toList();
     return health.problems().stream()
@@ -56,18 +50,15 @@ public final class RollingRestart {
   }
 
   /**
-   * Returns those of {@code processes} that an interrupted run has not restarted, failing ones
-   * first. Fails if one of them could not be stopped even after the failing ones before it have
-   * recovered.
+   * Returns {@code processes} in the order of their restarts, failing ones first. Fails if one of
+   * them could not be stopped even after the failing ones before it have recovered.
    */
   public List<String> planRestarts(List<String> processes) {
     processes.forEach(topology::getProcess);
     NetworkHealth health = assessNetwork.get();
-    Map<String, Long> earlier = findIntent(processes).map(Intent::startTimes).orElse(Map.of());
     List<String> plan =
         processes.stream()
             .filter(process -> !hasOnlySealedZones(health, process))
-            .filter(process -> !hasRestarted(health, process, earlier.get(process)))
             .sorted(Comparator.comparing(process -> listFailures(health, process).isEmpty()))
             .toList();
     for (int index = 0; index < plan.size(); index++) {
@@ -81,11 +72,6 @@ public final class RollingRestart {
       List<Problem> blockers =
           listBlockers(topology, health, plan.get(index)).stream()
               .filter(problem -> !restarted.contains(findProcess(problem)))
-              // A process that an interrupted run has restarted is awaited instead.
-              .filter(
-                  problem ->
-                      plan.contains(findProcess(problem))
-                          || !processes.contains(findProcess(problem)))
               .toList();
       if (!blockers.isEmpty()) {
         throw describeRefusal(plan.get(index), blockers);
@@ -101,11 +87,6 @@ public final class RollingRestart {
       List<String> processes, Consumer<String> restartProcess, Duration timeout) {
     List<String> plan = planRestarts(processes);
     NetworkHealth health = assessNetwork.get();
-    if (findIntent(processes).isEmpty()) {
-      Map<String, Long> startTimes = new TreeMap<>();
-      processes.forEach(process -> startTimes.put(process, getStartTime(health, process)));
-      record.recordStart(new Intent(startTimes));
-    }
     // No zone can use an expired process, and none recovers while its peers are expired.
     List<String> expired = plan.stream().filter(process -> isExpired(health, process)).toList();
     expired.forEach(restartProcess);
@@ -113,7 +94,6 @@ public final class RollingRestart {
     plan.stream()
         .filter(process -> !expired.contains(process))
         .forEach(process -> restartProcess(process, restartProcess, timeout));
-    record.recordCompletion();
     return plan;
   }
 
@@ -140,14 +120,6 @@ public final class RollingRestart {
                 "%s has not recovered after %d s: %s. Repeat the command to continue."
                     .formatted(process, timeout.toSeconds(), problems)),
         timeout);
-  }
-
-  /** A record of another set of processes belongs to another command. */
-  private Optional<Intent> findIntent(List<String> processes) {
-    List<String> names = processes.stream().sorted().toList();
-    return record
-        .findUnfinished()
-        .filter(intent -> intent.startTimes.keySet().stream().sorted().toList().equals(names));
   }
 
   private NetworkHealth waitUntilClear(
@@ -193,9 +165,9 @@ public final class RollingRestart {
                     || health.sealedZones().stream().anyMatch(node::isReplicaOf));
   }
 
-  private boolean hasRestarted(NetworkHealth health, String process, @Nullable Long startTime) {
+  private boolean hasRestarted(NetworkHealth health, String process, long startTime) {
     long current = getStartTime(health, process);
-    return startTime != null && current != 0 && current != startTime;
+    return current != 0 && current != startTime;
   }
 
   private long getStartTime(NetworkHealth health, String process) {
@@ -209,7 +181,17 @@ public final class RollingRestart {
         .orElse(0);
   }
 
-  private static List<NodeId> listQuorum(Topology topology, NodeId node) {
+  private static List<NodeId> listQuorum(Topology topology, NetworkHealth health, NodeId node) {
+    if (node.role() == NodeId.Role.GATEWAY) {
+      // One working gateway is enough, so the others matter only to the last one.
+      List<NodeId> gateways = topology.listNames(NodeId.Role.GATEWAY);
+      List<NodeId> working = new ArrayList<>(gateways);
+      health.problems().stream()
+          .filter(Problem::disqualifying)
+          .map(Problem::node)
+          .forEach(working::remove);
+      return working.equals(List.of(node)) ? gateways : List.of();
+    }
     return node.role() == NodeId.Role.ZONE
         ? NodeId.listReplicas(node.zone())
         : topology.listAssignedZones(node).stream()

@@ -8,6 +8,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.health.Problem;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -214,7 +215,18 @@ public record WatchtowerDrain(
   }
 
   private RollingRestart createRestart(Topology topology, Supplier<NetworkHealth> assessment) {
-    return new RollingRestart(topology, assessment, deployment);
+    List<Integer> zones =
+        findUnfinishedMove(deployment).map(WatchtowerMove::zones).orElse(List.of());
+    // Watchtowers with different assignments of a moved zone form no quorum, which the order
+    // allows.
+    Predicate<Problem> isExpected =
+        problem ->
+            problem.check().equals(HealthCheck.DISCONNECTED.getLabel())
+                && problem.node() != null
+                && problem.node().role() == NodeId.Role.WATCHTOWER
+                && problem.zone() != null
+                && zones.contains(problem.zone());
+    return new RollingRestart(topology, () -> dropProblems(assessment.get(), isExpected));
   }
 
   private static ProcedureRecord<WatchtowerMove> openRecord(Deployment deployment) {

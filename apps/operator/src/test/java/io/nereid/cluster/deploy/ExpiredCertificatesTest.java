@@ -12,14 +12,12 @@ import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.health.Problem;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.VersionRange;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A rolling restart of nodes whose certificates have expired. */
 class ExpiredCertificatesTest {
@@ -28,8 +26,6 @@ class ExpiredCertificatesTest {
   private final List<String> processes = List.copyOf(topology.getProcesses().keySet());
   private final Set<String> expiredProcesses = new HashSet<>();
   private final List<String> restartedProcesses = new ArrayList<>();
-
-  @TempDir private Path directory;
 
   @Test
   void restartsAllExpiredProcessesBeforeItAwaitsOne() {
@@ -49,7 +45,7 @@ class ExpiredCertificatesTest {
   }
 
   private void restartProcesses(List<String> names) {
-    new RollingRestart(topology, this::assessNetwork, new Deployment(directory))
+    new RollingRestart(topology, this::assessNetwork)
         .restartProcesses(
             names,
             process -> {

@@ -1,6 +1,7 @@
 package io.nereid.protocol.api;
 
 import io.nereid.protocol.core.Int128;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param pendingTransfers debits whose countersignature is not in a block yet
  * @param debitCount all the debits that the zone has signed
  * @param reportingPeerCount the other replicas that it has heard from in the last 5 s
+ * @param quorumWatchtowers on a leader, the watchtowers that answer it and of which any two release
+ *     a block
  */
 public record ReplicaStatus(
     String node,
@@ -29,4 +32,5 @@ public record ReplicaStatus(
     long debitCount,
     long pendingTransfers,
     Int128 titlesTotal,
-    @Nullable Integer reportingPeerCount) {}
+    @Nullable Integer reportingPeerCount,
+    @Nullable List<String> quorumWatchtowers) {}

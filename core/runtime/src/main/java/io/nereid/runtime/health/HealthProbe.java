@@ -13,6 +13,7 @@ import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -21,7 +22,9 @@ import tools.jackson.databind.JsonNode;
 public final class HealthProbe {
   private record Answer<T>(@Nullable T body, @Nullable String error) {}
 
-  /** Under load one watchtower is often a few blocks behind, so it gets 5 s to catch up. */
+  /**
+   * A watchtower is often a few blocks behind, and a new leader needs connections: both get 5 s.
+   */
   private static final int MAX_RETRY_COUNT = 20;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
@@ -66,20 +69,34 @@ public final class HealthProbe {
   private CompletableFuture<NetworkHealth> assessNodes(
       @Nullable LedgerHead head, List<NodeStatus> nodes) {
     Map<Integer, Long> heights = HealthRules.findReleasedHeights(head, nodes);
-    return combineAll(nodes.stream().map(it -> waitForHeights(it, heights, 0)).toList())
+    return waitForSuspects(head, nodes, heights, 0)
         .thenApply(latest -> rules.assess(head, latest, heights));
   }
 
-  private CompletableFuture<NodeStatus> waitForHeights(
-      NodeStatus node, Map<Integer, Long> heights, int retryCount) {
-    if (retryCount == MAX_RETRY_COUNT || !HealthRules.isBehind(node, heights)) {
-      return CompletableFuture.completedFuture(node);
+  private CompletableFuture<List<NodeStatus>> waitForSuspects(
+      @Nullable LedgerHead head,
+      List<NodeStatus> nodes,
+      Map<Integer, Long> heights,
+      int retryCount) {
+    Set<NodeId> suspects = HealthRules.listSuspects(head, nodes, heights);
+    if (retryCount == MAX_RETRY_COUNT || suspects.isEmpty()) {
+      return CompletableFuture.completedFuture(nodes);
     }
-    CompletableFuture<NodeId> delay = new CompletableFuture<>();
-    loop.schedule(RETRY_DELAY, () -> delay.complete(node.name()));
+    CompletableFuture<List<NodeStatus>> delay = new CompletableFuture<>();
+    loop.schedule(RETRY_DELAY, () -> delay.complete(nodes));
     return delay
-        .thenCompose(this::fetchStatus)
-        .thenCompose(next -> waitForHeights(next, heights, retryCount + 1));
+        .thenCompose(
+            _ ->
+                combineAll(
+                    nodes.stream()
+                        .map(
+                            // A silent node would cost a timeout in each round.
+                            node ->
+                                suspects.contains(node.name()) && node.status() != null
+                                    ? fetchStatus(node.name())
+                                    : CompletableFuture.completedFuture(node))
+                        .toList()))
+        .thenCompose(next -> waitForSuspects(head, next, heights, retryCount + 1));
   }
 
   private <T> CompletableFuture<Answer<T>> fetchJson(NodeId node, String path, Class<T> type) {

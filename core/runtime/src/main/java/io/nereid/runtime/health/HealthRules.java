@@ -12,12 +12,15 @@ import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -81,6 +84,7 @@ public final class HealthRules {
                 problems.addAll(listStorageProblems(node.name(), status, requiredHeights));
               });
     }
+    problems.addAll(listUnexplained(ConnectivityRules.listProblems(nodes), problems));
     checkAgreement(nodes, problems);
     TreeSet<String> warnings = new TreeSet<>();
     if (head != null && head.getZoneCount() != topology.getZoneCount()) {
@@ -115,6 +119,48 @@ public final class HealthRules {
     return new NetworkHealth(problems, List.copyOf(warnings), sealedZones, allNodes);
   }
 
+  /** Returns the nodes whose next answer may clear a problem that can be transient. */
+  static Set<NodeId> listSuspects(
+      @Nullable LedgerHead head, List<NodeStatus> nodes, Map<Integer, Long> requiredHeights) {
+    Set<NodeId> suspects = new HashSet<>();
+    nodes.stream()
+        .filter(node -> isBehind(node, requiredHeights))
+        .forEach(node -> suspects.add(node.name()));
+    // During a drain some nodes stay disconnected, and each of its steps would wait for them.
+    boolean isReassigning =
+        nodes.stream()
+                .flatMap(node -> Stream.ofNullable(node.report()))
+                .map(NodeReport::assignmentDigest)
+                .distinct()
+                .count()
+            > 1;
+    for (Problem problem : ConnectivityRules.listProblems(dropIdleReplicas(head, nodes))) {
+      NodeId node = Objects.requireNonNull(problem.node());
+      if (!isReassigning || node.role() != NodeId.Role.WATCHTOWER) {
+        suspects.add(node);
+        Stream.ofNullable(problem.zone()).map(NodeId::listReplicas).forEach(suspects::addAll);
+      }
+    }
+    return suspects;
+  }
+
+  /** Drops a disconnection if the node, or a replica of the same log, is already disqualified. */
+  private static List<Problem> listUnexplained(List<Problem> disconnections, List<Problem> known) {
+    List<NodeId> disqualified =
+        known.stream().filter(Problem::disqualifying).map(Problem::node).toList();
+    return disconnections.stream()
+        .filter(
+            problem -> {
+              NodeId node = Objects.requireNonNull(problem.node());
+              return Collections.disjoint(
+                  disqualified,
+                  node.role() == NodeId.Role.ZONE
+                      ? NodeId.listReplicas(node.zone())
+                      : List.of(node));
+            })
+        .toList();
+  }
+
   /** Returns by zone the highest block that the ledger or a replica knows to be released. */
   static Map<Integer, Long> findReleasedHeights(@Nullable LedgerHead head, List<NodeStatus> nodes) {
     Map<Integer, Long> heights = new HashMap<>();
@@ -143,7 +189,7 @@ public final class HealthRules {
   }
 
   /** Returns true if {@code node} is a watchtower that lacks one of {@code requiredHeights}. */
-  static boolean isBehind(NodeStatus node, Map<Integer, Long> requiredHeights) {
+  private static boolean isBehind(NodeStatus node, Map<Integer, Long> requiredHeights) {
     return node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream()
         .flatMap(status -> status.zones().stream())
         .anyMatch(zone -> zone.storedHeight() < requiredHeights.getOrDefault(zone.zone(), 0L));

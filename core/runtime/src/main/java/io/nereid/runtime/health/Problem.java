@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One reason why a network is not healthy.
  *
  * @param node the node that has the problem; absent if it is the whole {@code zone}'s
+ * @param zone with a {@code node}, the zone in which it has the problem, if only one
  * @param check the problem's name in docs/runbooks.md
  * @param disqualifying whether {@code node} cannot be relied on for a quorum
  */

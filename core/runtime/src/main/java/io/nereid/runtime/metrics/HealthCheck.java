@@ -12,6 +12,8 @@ public enum HealthCheck {
   DATA_DAMAGED(true),
   /** The node stays behind its leader or its peers. */
   LAGGING(true),
+  /** The node lacks a connection that payments or a quorum need. */
+  DISCONNECTED(true),
   /** The node's state or chain differs from its peers' or from a signed one. */
   DIVERGED(true),
   /** A watchtower cannot read its archive, or cannot move an old segment there. */

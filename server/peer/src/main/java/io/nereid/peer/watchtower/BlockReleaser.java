@@ -40,6 +40,7 @@ public final class BlockReleaser {
   private static final int MIN_RETRANSMIT_TICKS = 3;
   private static final int MAX_RETRANSMIT_TICKS = 20;
   private static final int RECOVERY_RETRY_TICKS = 10;
+  private static final int MAX_SILENT_TICKS = 40;
   private static final long WINDOW_BYTES = 8 << 20;
 
   /** {@code startOffset} counts the bytes of the blocks appended before this one. */
@@ -66,6 +67,7 @@ public final class BlockReleaser {
     int stalledTicks;
     int retransmitTicks = MIN_RETRANSMIT_TICKS;
     long nextRecoveryTick;
+    long acknowledgementTick;
 
     Target(NodeId node, int index, int watchtowerCount) {
       this.node = node;
@@ -181,6 +183,21 @@ public final class BlockReleaser {
     return journaledHeight;
   }
 
+  /**
+   * Returns the active watchtowers that have answered in the last 2 s, except two that form no
+   * quorum with each other.
+   */
+  public List<NodeId> listQuorumWatchtowers() {
+    List<Target> answering =
+        targets.stream()
+            .filter(it -> it.active && tickCount - it.acknowledgementTick <= MAX_SILENT_TICKS)
+            .toList();
+    return answering.stream()
+        .filter(target -> answering.stream().allMatch(target::formsQuorumWith))
+        .map(target -> target.node)
+        .toList();
+  }
+
   /** Drops the unreleased blocks. No callback runs afterwards. */
   public void stop() {
     sendPendingNotice();
@@ -198,6 +215,7 @@ public final class BlockReleaser {
       // A replaced watchtower may still run, but its successor has not copied what it stores now.
       if (target.node.equals(sender) && acknowledgement.keyGeneration() >= target.keyGeneration) {
         target.keyGeneration = acknowledgement.keyGeneration();
+        target.acknowledgementTick = tickCount;
         updateTarget(target, acknowledgement);
         sendBlocks(target);
         advanceRelease();

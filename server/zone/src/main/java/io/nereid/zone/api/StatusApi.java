@@ -128,6 +128,7 @@ final class StatusApi {
           0,
           0,
           Int128.ZERO,
+          null,
           null);
     }
     ZoneState state = machine.getState();
@@ -150,6 +151,9 @@ final class StatusApi {
         state.getDebitCount(),
         IntStream.range(0, context.getZoneCount()).mapToLong(state::getPendingCount).sum(),
         state.getBooks().titlesTotal(),
-        replica.getLog().countReportingPeers());
+        replica.getLog().countReportingPeers(),
+        leader == null
+            ? null
+            : leader.listQuorumWatchtowers().stream().map(NodeId::toString).toList());
   }
 }

@@ -218,6 +218,11 @@ public final class Leader {
             + " s";
   }
 
+  /** Returns the watchtowers that answer, and of which any two release a block. */
+  public List<NodeId> listQuorumWatchtowers() {
+    return releases.listQuorumWatchtowers();
+  }
+
   public void onLedgerHead(LedgerHead head) {
     ledger.onHead(head);
   }

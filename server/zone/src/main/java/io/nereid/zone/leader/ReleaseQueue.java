@@ -4,6 +4,7 @@ import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.state.Block;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -68,6 +69,10 @@ final class ReleaseQueue {
     return unreleased.isEmpty()
         ? Duration.ZERO
         : Duration.ofNanos(context.env().loop().nanoTime() - unreleased.getFirst().appendedNanos);
+  }
+
+  List<NodeId> listQuorumWatchtowers() {
+    return releaser.listQuorumWatchtowers();
   }
 
   boolean isFull() {

@@ -58,7 +58,7 @@ public final class Procedures {
     Topology topology = getTopology(run);
     try (StatusClient client =
         new StatusClient(cluster.getClientConfig(), Waits.RECOVERY_TIMEOUT)) {
-      new RollingRestart(topology, client::assessNetwork, cluster.getDeployment())
+      new RollingRestart(topology, client::assessNetwork)
           .restartProcesses(
               List.copyOf(topology.getProcesses().keySet()),
               name -> restartProcess(run, name),

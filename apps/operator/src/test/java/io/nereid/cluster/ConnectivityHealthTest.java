@@ -1,0 +1,151 @@
+package io.nereid.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.cluster.operator.RollingRestart;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.health.HealthProbe;
+import io.nereid.runtime.health.NetworkHealth;
+import io.nereid.runtime.metrics.HealthChecks;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Partitions in which every node answers the probe and stays current, on a simulated network. */
+class ConnectivityHealthTest {
+  /** The probe starts this long after a fault, and watches it for 5 s more. */
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(6);
+
+  private final Simulation simulation = new Simulation(11);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(2).withGateways(2));
+  private final Topology topology = cluster.getTopology();
+  private final Host gateway = simulation.getHost(NodeId.ofGateway(0));
+  private final List<Host> watchtowers = cluster.listWatchtowers(0);
+  private final List<Host> replicas =
+      Stream.concat(cluster.listReplicas(0).stream(), cluster.listReplicas(1).stream()).toList();
+
+  @BeforeEach
+  void startHealthy() {
+    cluster.waitForLeader(0);
+    cluster.waitForLeader(1);
+    assertThat(assessNetwork().problems()).isEmpty();
+  }
+
+  @Test
+  void gatewayThatMissesOneLeaderFailsStatusAndStaysReady() {
+    simulation.getNetwork().partition(List.of(gateway), cluster.listReplicas(1));
+
+    assertThat(listChecks()).containsExactly("gateway-0 disconnected");
+    assertThat(listUnstoppableProcesses()).containsExactly("gateway-1");
+    assertThat(listGatewayFailures()).isEmpty();
+
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
+  void gatewayThatMissesEveryLeaderIsNotReady() {
+    simulation.getNetwork().partition(List.of(gateway), replicas);
+    assertThat(listGatewayFailures()).containsExactly("disconnected");
+
+    simulation.getNetwork().heal();
+    assertThat(listGatewayFailures()).isEmpty();
+  }
+
+  @Test
+  void gatewayStaysReadyForExitsWhileAllZonesAreDownUnlessItMissesTheLedger() {
+    replicas.forEach(Host::crash);
+    for (int second = 0; second < 60; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(gateway.getMetrics().getHealthChecks().listFailures()).isEmpty();
+    }
+
+    simulation.getNetwork().partition(List.of(gateway), List.of(simulation.getHost(NodeId.LEDGER)));
+    assertThat(listGatewayFailures()).containsExactly("disconnected");
+  }
+
+  @Test
+  void watchtowerThatOnlyCopiesFromItsPeersKeepsThemRunning() {
+    simulation.getNetwork().partition(watchtowers.subList(0, 1), cluster.listReplicas(0));
+
+    assertThat(listChecks()).containsExactly("watchtower-0 disconnected");
+    assertThat(listUnstoppableProcesses()).containsExactly("watchtower-1", "watchtower-2");
+
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
+  void watchtowersThatFormNoQuorumKeepTheThirdRunning() {
+    simulation.getNetwork().partition(watchtowers.subList(0, 1), watchtowers.subList(1, 2));
+    watchtowers.getFirst().restart();
+
+    assertThat(listUnstoppableProcesses()).contains("watchtower-2");
+
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
+  void followersThatMissEachOtherKeepTheLeaderRunning() {
+    NodeId leader = cluster.waitForLeader(0);
+    List<Host> followers = new ArrayList<>(cluster.listReplicas(0));
+    followers.remove(simulation.getHost(leader));
+    simulation.getNetwork().partition(followers.subList(0, 1), followers.subList(1, 2));
+
+    assertThat(listUnstoppableProcesses()).contains(leader.toString());
+  }
+
+  @Test
+  void isolatedLeaderIsReportedWithinTwelveSeconds() {
+    Host leader = simulation.getHost(cluster.waitForLeader(0));
+    List<Host> others =
+        new ArrayList<>(topology.listNames().stream().map(simulation::getHost).toList());
+    others.remove(leader);
+    simulation.getNetwork().partition(List.of(leader), others);
+    long startNanos = leader.getLoop().nanoTime();
+
+    assertThat(listChecks()).containsExactly(leader.getNodeId() + " disconnected");
+    assertThat(Duration.ofNanos(leader.getLoop().nanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(12));
+  }
+
+  private List<String> listGatewayFailures() {
+    simulation.runFor(Duration.ofSeconds(25));
+    return gateway.getMetrics().getHealthChecks().listFailures().stream()
+        .map(HealthChecks.Failure::check)
+        .toList();
+  }
+
+  private List<String> listUnstoppableProcesses() {
+    NetworkHealth health = assessNetwork();
+    return topology.getProcesses().keySet().stream()
+        .filter(process -> !RollingRestart.listBlockers(topology, health, process).isEmpty())
+        .toList();
+  }
+
+  private List<String> listChecks() {
+    return assessNetwork().problems().stream().map(it -> it.node() + " " + it.check()).toList();
+  }
+
+  private NetworkHealth assessNetwork() {
+    simulation.runFor(FAULT_DURATION);
+    Host host = cluster.getClientHost();
+    return cluster.await(
+        new HealthProbe(
+                host.getLoop(),
+                host.getHttpClient(),
+                cluster.getGenesis(),
+                topology,
+                Duration.ofSeconds(1))
+            .assessNetwork());
+  }
+}

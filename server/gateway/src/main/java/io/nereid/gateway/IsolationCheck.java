@@ -1,0 +1,86 @@
+package io.nereid.gateway;
+
+import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpRequest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that this gateway hears no leader although another gateway might. If the ledger shows
+ * that every zone is down, the check passes: a load balancer must keep the gateways, since exits
+ * need them. Owned by the core loop.
+ */
+final class IsolationCheck implements ResponseListener {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final HttpRequest HEAD_REQUEST = HttpRequest.ofGet("/v1/ledger/head");
+
+  /** A running zone files its books every 5 ledger blocks. */
+  private static final int MAX_BOOKS_AGE_BLOCKS = 15;
+
+  private final EventLoop loop;
+  private final Backends backends;
+  private long leaderNanos;
+  private long ledgerNanos;
+
+  /** The first ledger height that was read after the last leader fell silent. */
+  private long silentSinceHeight = Long.MAX_VALUE;
+
+  private boolean isAnyZoneRunning;
+
+  IsolationCheck(EventLoop loop, Backends backends) {
+    this.loop = loop;
+    this.backends = backends;
+    reset();
+    loop.scheduleRepeating(PERIOD, this::onTick);
+  }
+
+  @Nullable String findFailure() {
+    long now = loop.nanoTime();
+    if (now - leaderNanos <= MAX_SILENCE_NANOS) {
+      return null;
+    } else if (now - ledgerNanos > MAX_SILENCE_NANOS) {
+      return "this gateway hears neither a zone's leader nor the ledger";
+    }
+    return isAnyZoneRunning ? "this gateway hears no leader, although a zone is running" : null;
+  }
+
+  @Override
+  public void onPart(TunnelTopics.ResponsePart part) {
+    LedgerHead head;
+    try {
+      head = Json.decode(part.body().array(), LedgerHead.class);
+    } catch (MalformedException _) {
+      // An error's body counts as silence.
+      return;
+    }
+    ledgerNanos = loop.nanoTime();
+    silentSinceHeight = Math.min(silentSinceHeight, head.getHeight());
+    long minHeight = Math.max(silentSinceHeight, head.getHeight() - MAX_BOOKS_AGE_BLOCKS);
+    isAnyZoneRunning =
+        head.summary().zones().stream().anyMatch(zone -> zone.booksLedgerHeight() > minHeight);
+  }
+
+  @Override
+  public void onFailure(ApiError error) {}
+
+  private void onTick() {
+    if (backends.listZones().stream().anyMatch(zone -> zone.replicas().hasLeader())) {
+      reset();
+    } else {
+      backends.getLedgerHead().send(HEAD_REQUEST, this);
+    }
+  }
+
+  private void reset() {
+    leaderNanos = loop.nanoTime();
+    ledgerNanos = leaderNanos;
+    silentSinceHeight = Long.MAX_VALUE;
+    isAnyZoneRunning = false;
+  }
+}
