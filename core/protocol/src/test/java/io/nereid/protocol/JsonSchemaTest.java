@@ -2,6 +2,7 @@ package io.nereid.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.api.AccountView;
@@ -41,6 +42,7 @@ import io.nereid.protocol.ledger.Claim;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,6 +169,15 @@ class JsonSchemaTest {
           optional.add(TypeNames.getFieldName(component));
         }
       }
+      Map<String, Object> derived = new TreeMap<>();
+      for (Method method : type.getDeclaredMethods()) {
+        JsonProperty property = method.getAnnotation(JsonProperty.class);
+        if (property != null && !properties.containsKey(property.value())) {
+          derived.put(property.value(), describeComponent(method.getAnnotatedReturnType()));
+        }
+      }
+      properties.putAll(derived);
+      optional.addAll(derived.keySet());
     }
     return createObject(
         "type",

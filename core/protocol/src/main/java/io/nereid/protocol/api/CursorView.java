@@ -1,5 +1,6 @@
 package io.nereid.protocol.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.core.Int128;
 import java.util.List;
@@ -25,5 +26,17 @@ public record CursorView(int zone, long height, long nextWithdrawalSequence, Lis
       long peerReceivedCount,
       long provenCount,
       long peerNettedCount,
-      Int128 unsettled) {}
+      Int128 unsettled) {
+    /** A field of {@code /v1} since the first release. The ledger now delivers instead. */
+    @JsonProperty("reclaimable")
+    public boolean reclaimable() {
+      return false;
+    }
+
+    /** A field of {@code /v1} since the first release: the first transfer that is not proven. */
+    @JsonProperty("next_reclaim_sequence")
+    public long nextReclaimSequence() {
+      return provenCount + 1;
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.nereid.protocol.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
@@ -28,6 +29,18 @@ public record ExitView(
     @Nullable Long blocksUntilDue,
     Int128 paidTotal,
     Int128 waitingTotal) {
+  /** A field of {@code /v1} since the first release. Every proven state is now an opened one. */
+  @JsonProperty("proven_sequence")
+  public long provenSequence() {
+    return openedSequence;
+  }
+
+  /** A field of {@code /v1} since the first release. No receipt holds an exit any more. */
+  @JsonProperty("held")
+  public boolean held() {
+    return false;
+  }
+
   /** Append-only: the binary encoding uses the ordinal. */
   public enum Phase {
     /** The claim waits for a block. A restart of the ledger forgets it. */
