@@ -51,12 +51,13 @@ final class DeclareLostCommand implements Callable<Integer> {
             node + " answers, so it is not lost. Pass --force if its key is stolen.");
       }
     }
-    List<Integer> zones = network.topology().listAssignedZones(node);
+    List<Integer> zones;
     try (Connection connection = options.openConnection()) {
-      List<ZoneOperator> operators =
-          zones.stream().map(zone -> options.createOperator(connection, zone, output)).toList();
       LedgerHead head =
           connection.await(() -> connection.getNetwork().getLedger().getHead(timeout));
+      zones = network.topology().listAssignedZones(node).stream().filter(head::hasZone).toList();
+      List<ZoneOperator> operators =
+          zones.stream().map(zone -> options.createOperator(connection, zone, output)).toList();
       if (!force) {
         zones.forEach(zone -> requireOtherKeys(network.topology(), head, zone, node));
       }

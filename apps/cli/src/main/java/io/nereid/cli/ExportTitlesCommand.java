@@ -52,7 +52,7 @@ final class ExportTitlesCommand implements Callable<Integer> {
         return options.printPlan(
             output, "save " + list.leaves().size() + " titles to " + outputFile);
       }
-      JsonFiles.write(outputFile, list);
+      JsonFiles.writeSecret(outputFile, list);
       Result result = new Result(zone, list.getEpoch(), list.leaves().size());
       output.printResult(
           result,

@@ -2,22 +2,23 @@ package io.nereid.cli;
 
 import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
-import io.nereid.client.merchant.PayoutFile;
-import io.nereid.client.merchant.PayoutRow;
 import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.protocol.api.ClaimResult;
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DepositBatch;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.KeyFiles;
+import io.nereid.runtime.config.SecretFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,8 +39,6 @@ import picocli.CommandLine.Parameters;
 final class FundCommand implements Callable<Integer> {
   /** Three blocks of batches, so that every block is full while earlier ones are confirmed. */
   private static final int MAX_OPEN_BATCHES = 60;
-
-  private record Result(long depositCount, Int128 total) {}
 
   @Mixin Output output;
   @Mixin OperatorOptions options;
@@ -79,18 +78,17 @@ final class FundCommand implements Callable<Integer> {
       Amounts amounts = new Amounts(network.getGenesis().currency());
       LedgerHead head = connection.await(() -> network.getLedger().getHead(timeout));
       // Every file is checked before the first deposit, and read again to hold only one in memory.
-      long depositCount = 0;
-      Int128 total = Int128.ZERO;
-      for (Path file : files) {
-        for (DepositBatch.Item item : readItems(file, amounts, head)) {
-          depositCount++;
-          total = total.add(item.amount());
-        }
-      }
+      FundingFiles input = new FundingFiles(files, amounts, head);
+      FundingFiles.Totals totals = input.checkFiles();
+      long depositCount = totals.depositCount();
+      Int128 total = totals.total();
       // The nonce of a wallet's deposit with the reference batchName.
       Hash nonce = Domain.hashEncoded(batchName.getBytes(StandardCharsets.UTF_8));
       ProcedureRecord<Hash> record =
           ProcedureRecord.of(options.getDeployment(), "fund-" + nonce, Hash.class);
+      Path accountFile =
+          options.getDeployment().path().resolve("operator/batches/" + nonce + ".json");
+      requireSameAccount(accountFile, key);
       // An interrupted run may have spent part of the balance already.
       if (record.findUnfinished().isEmpty()) {
         requireBalance(connection, key, total, amounts);
@@ -100,11 +98,13 @@ final class FundCommand implements Callable<Integer> {
             output,
             "make %d deposits of %s in total".formatted(depositCount, amounts.format(total)));
       }
+      SecretFiles.createDirectories(accountFile.resolveSibling(""));
+      JsonFiles.write(accountFile, key.getPublicKey());
       record.recordStart(nonce);
       for (Path file : files) {
         executeClaims(
             connection,
-            readItems(file, amounts, head).stream()
+            input.readItems(file).stream()
                 .gather(Gatherers.windowFixed(DepositBatch.MAX_ITEMS))
                 .map(
                     items ->
@@ -118,10 +118,24 @@ final class FundCommand implements Callable<Integer> {
       }
       record.recordCompletion();
       output.printResult(
-          new Result(depositCount, total),
+          totals,
           "%d deposits of %s in total are on the ledger."
               .formatted(depositCount, amounts.format(total)));
       return 0;
+    }
+  }
+
+  /** A deposit's id includes its account, so another account would pay every row again. */
+  private void requireSameAccount(Path accountFile, SigningKey key) {
+    PublicKey account =
+        Files.exists(accountFile)
+            ? JsonFiles.read(accountFile, PublicKey.class)
+            : key.getPublicKey();
+    if (!account.equals(key.getPublicKey())) {
+      throw new CommandException(
+          ("--batch %s has paid from the account %s, but --from holds another key. Use that"
+                  + " account, or another --batch for rows that are not funded yet.")
+              .formatted(batchName, account));
     }
   }
 
@@ -138,32 +152,6 @@ final class FundCommand implements Callable<Integer> {
                   + " nothing. Omit any rows that a finished run of this --batch has funded.")
               .formatted(amounts.format(total), keyFile, amounts.format(balance)));
     }
-  }
-
-  private List<DepositBatch.Item> readItems(Path file, Amounts amounts, LedgerHead head)
-      throws IOException {
-    List<PayoutRow> rows =
-        PayoutFile.read(
-            file,
-            new PayoutFile.Options(
-                amounts, Amounts.DecimalSeparator.UNKNOWN, StandardCharsets.UTF_8, "fund"));
-    List<DepositBatch.Item> items = new ArrayList<>();
-    for (PayoutRow row : rows) {
-      Address recipient = row.payment().recipient();
-      if (!row.payment().reference().equals("fund")) {
-        throw new CommandException(
-            "%s: line %d repeats recipient %s or has a reference, expected one row without a reference for each recipient"
-                .formatted(file, row.line(), recipient));
-      }
-      if (recipient.zone() >= head.summary().zones().size()
-          || head.getZone(recipient.zone()).isSealed()) {
-        throw new CommandException(
-            "%s: line %d: zone %d of recipient %s is sealed or does not exist"
-                .formatted(file, row.line(), recipient.zone(), recipient));
-      }
-      items.add(new DepositBatch.Item(recipient, row.payment().amount()));
-    }
-    return items;
   }
 
   /** Submits each claim until it is done, because a restart of the ledger empties its queue. */

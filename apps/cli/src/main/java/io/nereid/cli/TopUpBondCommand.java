@@ -24,6 +24,8 @@ import picocli.CommandLine.Parameters;
     description = "Moves money from the operator's ledger account to a zone's bond.")
 @SuppressWarnings("NullAway.Init")
 final class TopUpBondCommand implements Callable<Integer> {
+  private static final Duration MAX_RECORD_AGE = Duration.ofMinutes(10);
+
   private record Result(int zone, long amount, Hash nonce, Int128 bond) {}
 
   @Mixin Output output;
@@ -54,12 +56,13 @@ final class TopUpBondCommand implements Callable<Integer> {
       long amount = amounts.parse(amountText);
       Ranges.requirePositive("AMOUNT in minor units", amount);
       ZoneOperator operator = options.createOperator(connection, zone, output);
+      connection.await(() -> operator.readAccount(timeout));
       SigningKey sourceKey = source.readKey();
       ProcedureRecord<Hash> record =
           ProcedureRecord.of(
               options.getDeployment(), "top-up-of-zone-" + zone + "-by-" + amount, Hash.class);
       Optional<Hash> earlierNonce =
-          Optional.ofNullable(nonceText).map(Hash::parse).or(record::findUnfinished);
+          Optional.ofNullable(nonceText).map(Hash::parse).or(() -> findRecentNonce(record));
       // An earlier run may have moved the money already.
       if (earlierNonce.isEmpty()) {
         source.requireBalance(connection, amount, timeout);
@@ -81,5 +84,17 @@ final class TopUpBondCommand implements Callable<Integer> {
       record.recordCompletion();
       return 0;
     }
+  }
+
+  /** An old record may belong to a top-up that has happened, so that this one would do nothing. */
+  private static Optional<Hash> findRecentNonce(ProcedureRecord<Hash> record) {
+    Optional<Hash> nonce = record.findUnfinished();
+    if (nonce.isPresent() && record.getAge().compareTo(MAX_RECORD_AGE) > 0) {
+      throw new CommandException(
+          ("a top-up of this zone and AMOUNT was interrupted %d minutes ago. Finish it with"
+                  + " --nonce %s, and then repeat this command if you want a second one.")
+              .formatted(record.getAge().toMinutes(), nonce.get()));
+    }
+    return nonce;
   }
 }

@@ -75,6 +75,7 @@ class AddZoneIT {
       runOperator(0, "register-zone", "1", "--bond=500", "--fund-from=" + treasury, "--dry-run");
       assertThat(runCommand(0, "status", "--cluster=" + cluster.getManifestFile()).toString())
           .contains("finish with 'nereid operator register-zone'");
+      assertIgnoresUnregisteredZone(treasury);
       assertThat(runOperator(0, register)).isEqualTo(runOperator(0, register));
 
       Files.writeString(directory.resolve("passphrase"), "secret");
@@ -94,6 +95,23 @@ class AddZoneIT {
       assertThat(ClientConfig.load(directory.resolve("alice")))
           .isEqualTo(cluster.getClientConfig());
     }
+  }
+
+  private void assertIgnoresUnregisteredZone(String treasury) {
+    for (String[] command :
+        List.of(
+            new String[] {"top-up-bond", "--zone=1", "--fund-from=" + treasury, "500"},
+            new String[] {"top-up-bond", "--zone=1", "--fund-from=" + treasury, "500", "--dry-run"},
+            new String[] {"rotate-key", "--zone=1"})) {
+      assertThat(runOperator(1, command).toString()).contains("zone 1 is not registered");
+    }
+    assertThat(runOperator(1, "register-zone", "1", "--bond=500").toString())
+        .contains("the operator holds 0.00");
+    assertThat(runOperator(0, "rebuild", "--server=server-0", "--dry-run").toString())
+        .contains("zone 0")
+        .doesNotContain("zone 1");
+    assertThat(runOperator(0, "declare-lost", "watchtower-0", "--force", "--dry-run").toString())
+        .contains("for the zones [0]");
   }
 
   private void replaceGateway(LocalCluster cluster) {

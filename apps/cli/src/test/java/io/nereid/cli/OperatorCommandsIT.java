@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.cluster.operator.ProcedureRecord;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -84,6 +90,8 @@ class OperatorCommandsIT {
     }
     assertThat(runCommand(0, "audit", "--fresh").at("/audit/pool").asLong())
         .isEqualTo(pool + 2_400);
+    fund[2] = "--from=" + cluster.getDeployment().getOperatorKeyFile();
+    assertThat(runCommand(1, fund).toString()).contains("--batch launch has paid from the account");
 
     Path titles = directory.resolve("titles.json");
     runCommand(0, "audit", "--fresh");
@@ -92,11 +100,57 @@ class OperatorCommandsIT {
                 .get("title_count")
                 .asInt())
         .isGreaterThanOrEqualTo(1_200);
+    assertThat(Files.getPosixFilePermissions(titles))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     runCommand(0, "audit", "--fresh");
     runCommand(0, "audit", "--titles=" + titles);
     Files.writeString(titles, Files.readString(titles).replaceFirst("(\"title\" *: *\")2", "$13"));
     assertThat(runCommand(1, "audit", "--titles=" + titles).at("/error/message").asString())
         .contains("the titles yield the root");
+  }
+
+  @Test
+  void fundDepositsNothingIfAKeyIsInvalidOrTwoFilesShareARow() throws IOException {
+    RandomGenerator random = new SplittableRandom(2);
+    List<String> rows =
+        Stream.generate(() -> new Address(0, SigningKey.generate(random).getPublicKey()) + ",0.03")
+            .limit(600)
+            .toList();
+    Path first = directory.resolve("first.csv");
+    Path second = directory.resolve("second.csv");
+    String[] fund = {
+      "operator",
+      "fund",
+      "--from=" + cluster.getDeployment().getTreasuryKeyFile(),
+      "--batch=checked",
+      first.toString(),
+      second.toString()
+    };
+    Files.writeString(first, "recipient,amount\n" + String.join("\n", rows));
+    long pool = runCommand(0, "audit", "--fresh").at("/audit/pool").asLong();
+
+    Address invalid = new Address(0, new PublicKey(Hash.ZERO));
+    Files.writeString(second, "recipient,amount\n" + invalid + ",0.03");
+    assertThat(runCommand(1, fund).at("/error/message").asString())
+        .contains("second.csv", "line 2", "not a valid");
+    Files.writeString(second, "recipient,amount\n" + rows.get(7));
+    assertThat(runCommand(1, fund).at("/error/message").asString())
+        .contains("second.csv: line 2 repeats line 9 of", "first.csv");
+    assertThat(runCommand(0, "audit", "--fresh").at("/audit/pool").asLong()).isEqualTo(pool);
+  }
+
+  @Test
+  void topUpDoesNotPassForAnInterruptedOneOfLongAgo() throws IOException {
+    String funding = "--fund-from=" + cluster.getDeployment().getTreasuryKeyFile();
+    Hash nonce = Hash.generate(new SplittableRandom(3));
+    ProcedureRecord<Hash> record =
+        ProcedureRecord.of(cluster.getDeployment(), "top-up-of-zone-0-by-700", Hash.class);
+    record.recordStart(nonce);
+    Files.setLastModifiedTime(
+        record.file(), FileTime.from(Instant.now().minus(Duration.ofDays(1))));
+
+    assertThat(runCommand(1, "operator", "top-up-bond", "--zone=0", funding, "7").toString())
+        .contains("--nonce " + nonce);
   }
 
   @Test

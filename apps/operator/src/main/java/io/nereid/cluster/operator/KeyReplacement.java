@@ -74,6 +74,7 @@ public final class KeyReplacement {
   private final Topology topology;
   private final Request request;
   private final LedgerHead head;
+  private final Consumer<String> progress;
   private final List<Step> steps;
   private final Map<Integer, @Nullable PublicKey> nextKeys = new HashMap<>();
 
@@ -83,13 +84,14 @@ public final class KeyReplacement {
     this.deployment = deployment;
     this.connection = connection;
     this.request = request;
+    this.progress = progress;
     NetworkClient network = connection.getNetwork();
     topology = network.getTopology();
     request.zones.forEach(network::requireZone);
     SigningKey operatorKey = deployment.readOperatorKey();
     head = connection.await(() -> network.getLedger().getHead(request.timeout));
     List<Integer> unsealed = listUnsealed(request.zones);
-    // If all are sealed, their checks report it.
+    // If all are sealed or unregistered, their checks report it.
     steps =
         (unsealed.isEmpty() ? request.zones : unsealed)
             .stream()
@@ -135,6 +137,9 @@ public final class KeyReplacement {
   /** Retires and registers the keys. It retires none unless the checks of all zones pass. */
   public List<Registered> registerKeys(boolean waitsForLeaders) {
     recordIntents();
+    if (request.change == KeyChange.REVOCATION) {
+      request.zones.stream().filter(zone -> !head.hasZone(zone)).forEach(this::replaceFirstKey);
+    }
     checkSteps(this::prepareKey);
     List<Registered> registered = runSteps(this::registerKey);
     if (waitsForLeaders) {
@@ -142,6 +147,15 @@ public final class KeyReplacement {
     }
     steps.forEach(step -> getRecord(step.keys.zone()).recordCompletion());
     return registered;
+  }
+
+  /** The key of an unregistered zone may be stolen too, and its registration would follow. */
+  private void replaceFirstKey(int zone) {
+    new DeploymentKeyStore(deployment, zone, 0)
+        .writeKey(0, SigningKey.generate(new SecureRandom()));
+    progress.accept(
+        "Zone %d is not registered, and has a new signing-0.key. Copy it to the zone's replicas, and restart them."
+            .formatted(zone));
   }
 
   private void recordIntents() {
@@ -156,7 +170,7 @@ public final class KeyReplacement {
         group.size() == 1
             || (request.change != KeyChange.ROTATION
                 && request.zones.containsAll(listUnsealed(group)));
-    ZoneAccount account = head.getZone(zone);
+    ZoneAccount account = ZoneOperator.requireAccount(head, zone);
     int window = connection.getNetwork().getGenesis().challengeWindow();
     boolean isRevocation = request.change == KeyChange.REVOCATION;
     // An old record, or a rotation's, must not make a later change of a stolen key do nothing.
@@ -322,7 +336,9 @@ public final class KeyReplacement {
   }
 
   private List<Integer> listUnsealed(List<Integer> zones) {
-    return zones.stream().filter(zone -> !head.getZone(zone).isSealed()).toList();
+    return zones.stream()
+        .filter(zone -> head.hasZone(zone) && !head.getZone(zone).isSealed())
+        .toList();
   }
 
   private ProcedureRecord<Intent> getRecord(int zone) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -21,6 +22,11 @@ public record ProcedureRecord<T>(Path file, Class<T> type) {
 
   public Optional<T> findUnfinished() {
     return Files.exists(file) ? Optional.of(JsonFiles.read(file, type)) : Optional.empty();
+  }
+
+  /** Returns the time since the last {@link #recordStart} of an unfinished procedure. */
+  public Duration getAge() {
+    return Duration.ofMillis(System.currentTimeMillis() - file.toFile().lastModified());
   }
 
   public void recordStart(T intent) {

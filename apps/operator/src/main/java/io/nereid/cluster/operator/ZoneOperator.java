@@ -71,9 +71,19 @@ public final class ZoneOperator {
     this.progress = progress;
   }
 
+  /** Fails if the topology lists the zone, and the ledger does not yet. */
   public CompletableFuture<ZoneAccount> readAccount(Duration timeout) {
     return readHead(Deadline.after(network.getLoop(), timeout))
-        .thenApply(head -> head.getZone(zone));
+        .thenApply(head -> requireAccount(head, zone));
+  }
+
+  static ZoneAccount requireAccount(LedgerHead head, int zone) {
+    if (!head.hasZone(zone)) {
+      throw new ClusterException(
+          "zone %d is not registered on the ledger; run 'nereid operator register-zone' first"
+              .formatted(zone));
+    }
+    return head.getZone(zone);
   }
 
   /**
