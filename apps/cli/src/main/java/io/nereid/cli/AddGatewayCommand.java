@@ -21,7 +21,9 @@ final class AddGatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return addition.addNode(
-        NodeId.Role.GATEWAY, Placement::addGateway, streamPort, options, output);
+    return options.changeTopology(
+        () ->
+            addition.addNode(
+                NodeId.Role.GATEWAY, Placement::addGateway, streamPort, options, output));
   }
 }

@@ -18,7 +18,9 @@ final class AddWatchtowerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return addition.addNode(
-        NodeId.Role.WATCHTOWER, Placement::addWatchtower, null, options, output);
+    return options.changeTopology(
+        () ->
+            addition.addNode(
+                NodeId.Role.WATCHTOWER, Placement::addWatchtower, null, options, output));
   }
 }

@@ -53,6 +53,10 @@ final class AddZoneCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    return options.changeTopology(this::addZone);
+  }
+
+  private int addZone() {
     Deployment deployment = options.getDeployment();
     ClientConfig network = deployment.readNetwork();
     Topology topology = network.topology();

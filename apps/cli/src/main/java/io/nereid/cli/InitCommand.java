@@ -171,7 +171,8 @@ final class InitCommand implements Callable<Integer> {
             Map.of("dry_run", true, "nodes", nodes), "Would renew the certificates of " + nodes);
         return 0;
       }
-      List<Deployment.IssuedCertificate> issued = deployment.renewCertificates(nodes, validity);
+      List<Deployment.IssuedCertificate> issued =
+          deployment.runExclusively(() -> deployment.renewCertificates(nodes, validity));
       output.printResult(
           Map.of("certificates", issued),
           "Renewed %d certificates until %s. Copy tls.key and tls.crt to each node, and restart one node at a time."

@@ -44,6 +44,10 @@ final class MoveReplicaCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    return options.changeTopology(this::moveReplica);
+  }
+
+  private int moveReplica() {
     Deployment deployment = options.getDeployment();
     ClientConfig network = deployment.readNetwork();
     Topology topology = network.topology();

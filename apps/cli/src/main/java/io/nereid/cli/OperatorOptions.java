@@ -8,6 +8,7 @@ import io.nereid.runtime.config.ClientConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The options of every {@code nereid operator} command. */
@@ -34,6 +35,11 @@ final class OperatorOptions {
 
   Deployment getDeployment() {
     return new Deployment(Files.isRegularFile(path) ? path.resolveSibling("") : path);
+  }
+
+  /** Returns the exit code of {@code change}, which reads the topology and writes the next one. */
+  int changeTopology(Supplier<Integer> change) {
+    return isDryRun ? change.get() : getDeployment().runExclusively(change);
   }
 
   /** Bypasses the gateways, so that a procedure works while they are down. */

@@ -46,6 +46,10 @@ abstract class RemoveNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    return options.changeTopology(this::removeNode);
+  }
+
+  private int removeNode() {
     NodeId node = NodeId.parse(name);
     Deployment deployment = options.getDeployment();
     Topology next = planRemoval(deployment, node);

@@ -32,15 +32,24 @@ final class ReplaceNodeCommand implements Callable<Integer> {
   @Option(names = "--peer-port", description = "Default: unchanged, or a free one of a new host.")
   @Nullable Integer peerPort;
 
-  @Option(names = "--http-port", description = "Default: unchanged, or a free one of a new host.")
+  @Option(
+      names = "--http-port",
+      description =
+          "Default: unchanged, or a free one of a new host. A gateway behind a public URL keeps it.")
   @Nullable Integer httpPort;
+
+  @Option(names = "--stream-port", description = "A gateway's. Default: as for --http-port.")
+  @Nullable Integer streamPort;
 
   @Option(names = "--force", description = "Replace the node although its peers are not ready.")
   boolean force;
 
   @Override
   public Integer call() {
+    return options.changeTopology(this::replaceNode);
+  }
 
+  private int replaceNode() {
     Deployment deployment = options.getDeployment();
     ClientConfig network = deployment.readNetwork();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
@@ -55,7 +64,8 @@ final class ReplaceNodeCommand implements Callable<Integer> {
       }
     }
     NodeReplacement.Target target =
-        NodeReplacement.chooseTarget(network.topology(), name, host, peerPort, httpPort);
+        NodeReplacement.chooseTarget(
+            network.topology(), name, host, peerPort, httpPort, streamPort);
     if (options.isDryRun) {
       return options.printPlan(
           output,

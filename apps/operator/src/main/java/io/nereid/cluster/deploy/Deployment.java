@@ -10,6 +10,7 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.DirectoryLock;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.SecretFiles;
@@ -19,6 +20,7 @@ import io.nereid.runtime.tls.CertificateAuthority;
 import io.nereid.runtime.tls.Pem;
 import io.nereid.zone.replica.ReplicaKey;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +33,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Deployment(Path path) {
   public static final Duration DEFAULT_CERTIFICATE_VALIDITY = Duration.ofDays(365);
+  private static final Duration LOCK_POLL_PERIOD = Duration.ofMillis(100);
   private static final Duration RENEWAL_MARGIN = Duration.ofDays(30);
 
   /** A certificate that was issued; {@code serial} is hexadecimal. */
@@ -101,6 +107,28 @@ public record Deployment(Path path) {
     return Files.exists(getClientFile());
   }
 
+  /**
+   * Runs {@code change} once no other process changes the topology or the certificates. A change
+   * rewrites whole files from what it has read, and would undo a concurrent one.
+   */
+  public <T> T runExclusively(Supplier<T> change) {
+    // A wrong path fails here, before the lock creates a directory.
+    readNetwork();
+    try {
+      while (true) {
+        Optional<DirectoryLock> lock = DirectoryLock.tryAcquire(path.resolve("operator"));
+        if (lock.isPresent()) {
+          try (var _ = lock.get()) {
+            return change.get();
+          }
+        }
+        LockSupport.parkNanos(LOCK_POLL_PERIOD.toNanos());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Returns the files that {@link #upgradeFiles} would write. */
   public List<Path> listOutdatedFiles(@Nullable Long fallbackWindow) {
     return List.copyOf(listMissingFiles(readNetwork(), fallbackWindow).keySet());
@@ -140,7 +168,8 @@ public record Deployment(Path path) {
     ClientConfig previous = readNetwork();
     Topology next = Placement.moveProcess(previous.topology(), name, machine, isolation);
     ClientConfig network =
-        previous.withTopology(avoidRetiredUrls(next, machine.peerPort(), machine.httpPort()));
+        previous.withTopology(
+            avoidRetiredUrls(next, machine.peerPort(), machine.httpPort(), machine.streamPort()));
     List<NodeId> nodes =
         network.topology().getProcess(name).stream().map(Topology.Node::name).toList();
     List<IssuedCertificate> issued =

@@ -66,15 +66,22 @@ public final class Placement {
     return assembleTopology(nodes, watchtowers, groups, spec.findPublicEndpoint(), isolation);
   }
 
+  /** Returns the host and ports of {@code node}. */
+  public static NetworkSpec.Machine getMachine(Topology.Node node) {
+    return new NetworkSpec.Machine(
+        node.host(),
+        node.peerPort(),
+        URI.create(node.url()).getPort(),
+        node.streamUrl() == null ? null : URI.create(node.streamUrl()).getPort(),
+        null);
+  }
+
   /** Returns {@code topology} with the process {@code name} on {@code machine}. */
   public static Topology moveProcess(
       Topology topology, String name, NetworkSpec.Machine machine, Isolation isolation) {
     List<Topology.Node> moved = topology.getProcess(name);
-    Topology.Node first = moved.getFirst();
-    if (machine.equals(
-        new NetworkSpec.Machine(
-            first.host(), first.peerPort(), URI.create(first.url()).getPort(), null))) {
-      // Keeps a gateway's stream port, and the ports of a server's other replicas.
+    if (machine.equals(getMachine(moved.getFirst()))) {
+      // Keeps the ports of a server's other replicas.
       return topology;
     }
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());

@@ -6,7 +6,6 @@ import io.nereid.node.ClusterException;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.net.NodeId;
-import java.net.URI;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -34,22 +33,32 @@ public final class NodeReplacement {
         .toList();
   }
 
-  /** Returns where the new {@code process} runs, having checked that the placement is allowed. */
+  /**
+   * Returns where the new {@code process} runs, having checked that the placement is allowed. A
+   * gateway behind a public URL keeps the ports that wallets use, on any host.
+   */
   public static Target chooseTarget(
       Topology topology,
       String process,
       @Nullable String host,
       @Nullable Integer peerPort,
-      @Nullable Integer httpPort) {
+      @Nullable Integer httpPort,
+      @Nullable Integer streamPort) {
     Topology.Node previous = topology.getProcess(process).getFirst();
+    if (streamPort != null && previous.streamUrl() == null) {
+      throw new ClusterException("--stream-port applies to a gateway, but node is " + process);
+    }
+    NetworkSpec.Machine current = Placement.getMachine(previous);
+    boolean isSameHost = host == null || host.equals(previous.host());
+    boolean keepsClientPorts =
+        isSameHost || (previous.streamUrl() != null && topology.findPublicEndpoint() != null);
     NetworkSpec.Machine machine =
-        host == null || host.equals(previous.host())
-            ? new NetworkSpec.Machine(
-                previous.host(),
-                Objects.requireNonNullElse(peerPort, previous.peerPort()),
-                Objects.requireNonNullElse(httpPort, URI.create(previous.url()).getPort()),
-                null)
-            : new NetworkSpec.Machine(host, peerPort, httpPort, null);
+        new NetworkSpec.Machine(
+            Objects.requireNonNullElse(host, previous.host()),
+            peerPort == null && isSameHost ? current.peerPort() : peerPort,
+            httpPort == null && keepsClientPorts ? current.httpPort() : httpPort,
+            streamPort == null && keepsClientPorts ? current.streamPort() : streamPort,
+            null);
     Placement.Isolation isolation = chooseIsolation(topology, machine);
     Placement.moveProcess(topology, process, machine, isolation);
     return new Target(machine, isolation);

@@ -58,7 +58,7 @@ public final class RollingRestart {
     NetworkHealth health = assessNetwork.get();
     List<String> plan =
         processes.stream()
-            .filter(process -> !hasOnlySealedZones(health, process))
+            .filter(process -> !hasOnlySealedZones(topology, health, process))
             .sorted(Comparator.comparing(process -> listFailures(health, process).isEmpty()))
             .toList();
     for (int index = 0; index < plan.size(); index++) {
@@ -199,7 +199,7 @@ public final class RollingRestart {
             .toList();
   }
 
-  boolean hasOnlySealedZones(NetworkHealth health, String process) {
+  static boolean hasOnlySealedZones(Topology topology, NetworkHealth health, String process) {
     return topology.listHostedNodes(process).stream()
         .allMatch(node -> health.sealedZones().stream().anyMatch(node::isReplicaOf));
   }

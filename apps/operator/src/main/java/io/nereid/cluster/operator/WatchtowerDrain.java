@@ -5,6 +5,7 @@ import io.nereid.node.ClusterException;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.health.Problem;
@@ -72,7 +73,8 @@ public record WatchtowerDrain(
       requireFinished(deployment);
       checkPreconditions(move);
     }
-    Topology previous = deployment.readNetwork().topology();
+    ClientConfig network = deployment.readNetwork();
+    Topology previous = network.topology();
     Topology next = move.applyTo(previous);
     List<NodeId> peers = move.listPeers(next);
     if (!next.equals(previous)) {
@@ -83,7 +85,7 @@ public record WatchtowerDrain(
       }
       ProcedureRecord<StagedRevision> revisionRecord =
           ProcedureRecord.of(deployment, "drain-watchtower-revision", StagedRevision.class);
-      StagedRevision revision = new StagedRevision(deployment.readNetwork().getRevision());
+      StagedRevision revision = new StagedRevision(network.getRevision());
       if (!isResumed) {
         revisionRecord.recordStart(revision);
       }
@@ -103,7 +105,10 @@ public record WatchtowerDrain(
         }
       }
       // Only now can the target learn of the move, even if it restarts by itself.
-      deployment.assignZones(move.target(), next);
+      if (!deployment.runExclusively(() -> tryAssignZones(move, revision, next))) {
+        executeMove(move);
+        return;
+      }
       revisionRecord.recordCompletion();
     }
     Supplier<NetworkHealth> assessMove =
@@ -138,10 +143,20 @@ public record WatchtowerDrain(
     record.recordCompletion();
   }
 
+  /** Returns false if another command has changed the topology that {@code next} is based on. */
+  private boolean tryAssignZones(WatchtowerMove move, StagedRevision base, Topology next) {
+    boolean isCurrent = deployment.readNetwork().getRevision() == base.revision;
+    if (isCurrent) {
+      deployment.assignZones(move.target(), next);
+    }
+    return isCurrent;
+  }
+
   /** Restarts {@code process} unless it already runs with the assignment of {@code next}. */
   private void switchProcess(String process, RollingRestart restart, Topology next) {
     NetworkHealth health = assessNetwork.get();
-    if (!hasAssignment(health, process, next) && !restart.hasOnlySealedZones(health, process)) {
+    if (!hasAssignment(health, process, next)
+        && !RollingRestart.hasOnlySealedZones(next, health, process)) {
       installProcess(process, restart, next);
     }
   }

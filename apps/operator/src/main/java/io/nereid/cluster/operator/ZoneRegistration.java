@@ -10,6 +10,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DepositOrder;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.health.NodeReport;
 import io.nereid.runtime.health.NodeStatus;
@@ -39,9 +40,7 @@ public record ZoneRegistration(Deployment deployment, Connection connection, int
     if (zone != nextZone) {
       problems.add("the ledger's next zone is " + nextZone);
     }
-    health.nodes().stream()
-        .filter(node -> health.sealedZones().stream().noneMatch(node.name()::isReplicaOf))
-        .forEach(node -> checkNode(node, problems));
+    problems.addAll(listNodeProblems(network.getTopology(), health, zone));
     health.problems().stream()
         .filter(
             it ->
@@ -91,7 +90,19 @@ public record ZoneRegistration(Deployment deployment, Connection connection, int
     connection.await(() -> operator.addZone(key, bond, timeout));
   }
 
-  private void checkNode(NodeStatus node, List<String> problems) {
+  /** A sealed zone's replica counts if its halt would stop a server of other zones. */
+  public static List<String> listNodeProblems(Topology topology, NetworkHealth health, int zone) {
+    List<String> problems = new ArrayList<>();
+    for (NodeStatus node : health.nodes()) {
+      String process = topology.getNode(node.name()).getProcessName();
+      if (!RollingRestart.hasOnlySealedZones(topology, health, process)) {
+        checkNode(node, zone, problems);
+      }
+    }
+    return problems;
+  }
+
+  private static void checkNode(NodeStatus node, int zone, List<String> problems) {
     NodeReport report = node.report();
     if (report == null) {
       problems.add(node.name() + " does not answer");

@@ -122,6 +122,35 @@ class WatchtowerDrainTest {
   }
 
   @Test
+  void keepsAChangeOfTheTopologyFromAnotherTerminal() {
+    executeMove(
+        process -> {
+          restartProcess(process);
+          if (restartedProcesses.size() == 3) {
+            deployment.reissueProcess(
+                "zone-0-2", Specs.parseMachine("new"), Placement.Isolation.SEPARATE_HOSTS);
+          }
+        });
+
+    Topology topology = deployment.readNetwork().topology();
+    assertThat(topology.getNode(NodeId.ofReplica(0, 2)).host()).isEqualTo("new");
+    assertThat(topology.getWatchtowers(1)).contains(MOVE.target());
+    assertThat(assessNetwork().problems()).isEmpty();
+  }
+
+  @Test
+  void statusFailsIfAPeerReturnsToTheOldAssignment() {
+    executeMove(this::restartProcess);
+    NodeId peer = NodeId.ofWatchtower(3);
+
+    cluster.installTopology(peer, cluster.getTopology());
+    simulation.getHost(peer).restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(assessNetwork().problems()).anyMatch(it -> peer.equals(it.node()));
+  }
+
+  @Test
   void zoneThatStaysToleratesTheLossOfAWatchtower() {
     interruptMoveAt("ledger");
     simulation.runFor(Duration.ofSeconds(3));
