@@ -123,7 +123,10 @@ final class Monitor {
                   if (failure != null) {
                     LOG.warn("The health assessment failed", failure);
                   }
-                  health = result;
+                  health =
+                      failure == null
+                          ? UnknownHealth.addMissingReports(result)
+                          : UnknownHealth.ofFailure(topology.listNames(), failure);
                   loop.schedule(PERIOD, () -> assessHealth(probe));
                 });
   }
