@@ -8,9 +8,12 @@
 **Cause.** A takeover ended only the transactions that locked a fence. An uncommitted invoice blocked the peer's one batch, and a key's row lock all
 of its spending.
 
-**Fix.** Sessions have an `idle_in_transaction_session_timeout` of 4 s and a `lock_timeout` of 20 s. Each server also ends the sessions that have
-waited 4 s for their client within a message, which the first timeout does not cover.
+**Fix.** On a connection of its own, each server ends all transactions of any other that has left one waiting for its client for 3 s. Sessions also
+have an `idle_in_transaction_session_timeout` of 10 s and a `lock_timeout` of 20 s.
 
-**Test.** `MerchantFaultsIT.openTransactionOfAPausedServerBlocksNoInvoice`. No test stops a server within a message.
+**Failed attempt.** Ending only the stalled session, after 4 s. The paused server's other transactions, which waited for the same key, then got its
+lock one after another. The tester's case still blocked the peer for over 15 s.
 
-**Cost.** A server that stalls for 4 s in a transaction loses it, and answers 503 or starts a new term.
+**Test.** `MerchantFaultsIT.openTransactionOfAPausedServerBlocksNoInvoice` and `waitingTransactionsOfAPausedServerEndWithItsOpenOne`.
+
+**Cost.** One more connection for each server. A server that stalls for 3 s in a transaction answers 503, or starts a new term.

@@ -12,6 +12,11 @@ database behind them cancels all queued payments: each is looked up in the chain
 
 **Rejected on paper.** A journal of failures in the leader's wallet: it grows without limit, and a standby lacks it.
 
+**Gaps in the first fix.** A model-run tester found three. A running leader released its lease after the restore, which raised the epoch and hid it; a
+release now requires the last committed heartbeat (`endOfATermDoesNotHideARestore`). The replay queued automatic refunds again; those of credits up to
+the wallet's saved cursor are now cancelled (`restoreRefundsNothingByItself`). The wait before `failed` came from the local clock; the next term now
+sets it from the network's, which no test checks.
+
 **Test.** `MerchantFaultsIT.restoreGivesNoSequenceAndNoIdASecondMeaning` and `restoreNeitherPaysAFailedPaymentNorRevivesARevokedKey`.
 
 **Cost.** A payment that was only waiting fails too, and needs a retry; so do the queued payments after a failover to a PostgreSQL replica that

@@ -10,6 +10,9 @@
 **Fix.** An invoice stores the latest credit sequence that its server had seen at the zone, and only later credits pay it. A time would have made a
 timely payment depend on two clocks.
 
+**A gap in the first fix.** A model-run tester created the invoice again with another amount. The older credit, which had paid the lost invoice,
+became `payment_wrong_amount` and was refunded. Every credit from before its invoice is now `payment_unmatched` (`restoreRefundsNothingByItself`).
+
 **Test.** `MerchantFaultsIT.refundedPaymentCannotPayAnInvoiceThatIsCreatedAgain`.
 
 **Cost.** A server's first invoice waits for its first read of the zone, up to 5 s. A server that has never reached its zone knows no sequence, so its

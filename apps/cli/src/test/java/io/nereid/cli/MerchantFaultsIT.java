@@ -20,6 +20,8 @@ import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.merchant.store.Payouts;
+import io.nereid.merchant.store.RestoreGuard;
+import io.nereid.merchant.store.Sql;
 import io.nereid.merchant.store.StoreException;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Hash;
@@ -31,11 +33,15 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -180,17 +186,7 @@ class MerchantFaultsIT {
       throws IOException {
     createShop(isPostgres);
     String key = shop.createKey("leaked", null, ApiKey.Scope.READ);
-    shop.database.callInTransaction(
-        sql -> {
-          new Payouts(sql).insertPayout("p", Hash.ZERO, 1);
-          return new OutgoingPayments(sql)
-              .insertPayments(
-                  List.of(
-                      OutgoingPayment.ofPayoutRow(
-                          "p", 0, new Payment(alice.getAddress(), 1, "bonus"))),
-                  "admin",
-                  Instant.now());
-        });
+    queuePayout();
     MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
     shop.database.call(
         sql -> sql.update("UPDATE api_keys SET revoked = TRUE WHERE name = 'leaked'"));
@@ -237,6 +233,76 @@ class MerchantFaultsIT {
         "amount 1");
   }
 
+  /** A release would raise the epoch above the one that the wallet has saved. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endOfATermDoesNotHideARestore(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
+    Lease lease = Lease.tryAcquire(shop.database, Lease.readState(shop.database)).orElseThrow();
+    queuePayout();
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    lease.runFenced(_ -> {});
+    new RestoreGuard(shop.database, shop.wallet.path()).checkDatabase();
+
+    backup.restore();
+    lease.release();
+    new RestoreGuard(shop.database, shop.wallet.path()).checkDatabase();
+
+    List<String> reasons =
+        shop.database.call(
+            sql ->
+                sql.query("SELECT cancel_reason FROM outgoing_payments", row -> row.getString(1)));
+    assertThat(reasons).containsExactly("database_restored");
+  }
+
+  @Test
+  void restoreRefundsNothingByItself() throws IOException {
+    createShop(false);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.createInvoice("underpaid", 100);
+    server.close();
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    shop.pay(alice, 10, "underpaid");
+    try (Wallet owner = Wallet.open(shop.wallet, shop.signer)) {
+      owner.pay(alice.getAddress(), 10, "rent");
+    }
+    server = shop.startServer(shop.wallet, shop.database, MerchantConfig.AutoRefund.WRONG_AMOUNT);
+    shop.waitForWebhooks("refund_failed", 1);
+    shop.createInvoice("paid", 100);
+    shop.pay(alice, 100, "paid");
+    shop.waitForWebhooks("invoice_paid", 1);
+    server.close();
+
+    backup.restore();
+    // As if the shop had created it again, with another amount, before the replay.
+    shop.database.call(
+        sql ->
+            sql.update(
+                "INSERT INTO invoices (reference, amount, description, expires_at, prior_credit_sequence) VALUES ('paid', 70, '', ?, 2)",
+                Instant.now().plus(Duration.ofDays(1)).toEpochMilli()));
+    shop.startServer(shop.wallet, shop.database, MerchantConfig.AutoRefund.WRONG_AMOUNT);
+
+    List<JsonNode> events = waitUntil(() -> listEventsAfter("0"), found -> found.size() >= 3);
+    assertThat(events)
+        .map(event -> joinFields(event, "/type", "/refund/reason"))
+        .containsExactly(
+            "payment_wrong_amount -", "payment_unmatched -", "refund_failed database_restored");
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(100);
+  }
+
+  /** The command may run as root, and the server as another user. */
+  @Test
+  void revocationsFileIsReadableByAnyOwnerOfTheWallet() throws IOException {
+    createShop(false);
+    shop.database.call(sql -> sql.update("UPDATE api_keys SET revoked = TRUE"));
+
+    new RestoreGuard(shop.database, shop.wallet.path()).mergeRevocations();
+
+    assertThat(
+            Files.getPosixFilePermissions(shop.wallet.path().resolve("merchant-revocations.json")))
+        .contains(PosixFilePermission.OTHERS_READ);
+  }
+
   @Test
   void textThatTheDatabaseCannotEncodeStopsNoCredit() throws IOException {
     String url = postgres.createDatabase("unicode");
@@ -271,6 +337,29 @@ class MerchantFaultsIT {
                       sql.update("INSERT INTO invoices VALUES ('order', 1, '', 0)");
                       assertThat(joinFields(shop.createInvoice("order", 100), "/amount"))
                           .isEqualTo("100");
+                      return true;
+                    }))
+        .isInstanceOf(StoreException.class);
+  }
+
+  /** Each would otherwise get the lock in turn, and stall with it. */
+  @Test
+  void waitingTransactionsOfAPausedServerEndWithItsOpenOne() throws IOException {
+    createShop(true);
+    shop.startServer(shop.wallet, shop.database);
+    Database paused = shop.closeLater(new Database(databaseUrl));
+    Function<Sql, Integer> lockKey = sql -> sql.update("UPDATE api_keys SET spent_amount = 0");
+    Supplier<Integer> waitForKey = () -> paused.callInTransaction(lockKey);
+
+    assertThatThrownBy(
+            () ->
+                paused.callInTransaction(
+                    sql -> {
+                      lockKey.apply(sql);
+                      assertThatThrownBy(
+                              CompletableFuture.supplyAsync(waitForKey, Thread::startVirtualThread)
+                                  ::join)
+                          .hasMessageContaining("administrator command");
                       return true;
                     }))
         .isInstanceOf(StoreException.class);
@@ -438,6 +527,21 @@ class MerchantFaultsIT {
     Path file = wallet.path().resolve(ClientConfig.FILE_NAME);
     Files.writeString(file, Files.readString(file).replace("127.0.0.1", UNUSED_HOST));
     return wallet;
+  }
+
+  /** Stores a payout without a server. */
+  private void queuePayout() {
+    shop.database.callInTransaction(
+        sql -> {
+          new Payouts(sql).insertPayout("p", Hash.ZERO, 1);
+          return new OutgoingPayments(sql)
+              .insertPayments(
+                  List.of(
+                      OutgoingPayment.ofPayoutRow(
+                          "p", 0, new Payment(alice.getAddress(), 1, "bonus"))),
+                  "admin",
+                  Instant.now());
+        });
   }
 
   private void requestRefundAndPayout() {

@@ -10,6 +10,7 @@ import io.nereid.merchant.store.OutgoingPayments;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Writes each credit's event. The event, an automatic refund and the cursor commit together. */
 record CreditRecorder(
@@ -38,6 +39,19 @@ record CreditRecorder(
     lease.runFenced(
         sql -> {
           new OutgoingPayments(sql).insertPayments(refunds, null, now);
+          if (!refunds.isEmpty()) {
+            // Before a restore, these may have been reported as failed.
+            long restoredSequence = new Events(sql).readRestoredCreditSequence();
+            new OutgoingPayments(sql)
+                .cancelAfterRestore(
+                    refunds.stream()
+                        .filter(
+                            refund ->
+                                Objects.requireNonNull(refund.paymentSequence())
+                                    <= restoredSequence)
+                        .toList(),
+                    now.plus(PaymentExecutor.TIMEOUT));
+          }
           new Events(sql).appendEvents(events, now);
           new Events(sql)
               .saveCreditCursor(

@@ -10,6 +10,7 @@ import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.StoredInvoice;
 import io.nereid.protocol.evidence.CreditRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,11 +49,11 @@ final class InvoiceMatcher {
     // The payer chooses the reference. No invoice has one that the database cannot store.
     List<CreditRecord> candidates =
         credits.stream().filter(credit -> lease.database().canStore(getReference(credit))).toList();
-    Map<String, StoredInvoice> invoices =
+    Map<Long, StoredInvoice> invoices =
         lease.callFencedOnInvoices(sql -> applyCredits(new Invoices(sql), candidates));
     batches.put(
         credits.stream()
-            .map(credit -> createMatch(credit, invoices.get(getReference(credit))))
+            .map(credit -> createMatch(credit, invoices.get(credit.getCreditSequence())))
             .toList());
   }
 
@@ -67,8 +68,8 @@ final class InvoiceMatcher {
     return matches;
   }
 
-  /** Returns the invoices that {@code credits} name, by reference. */
-  private static Map<String, StoredInvoice> applyCredits(
+  /** Returns, by credit sequence, the invoices that {@code credits} name and follow. */
+  private static Map<Long, StoredInvoice> applyCredits(
       Invoices invoices, List<CreditRecord> credits) {
     Map<String, StoredInvoice> byReference =
         invoices.payInvoices(
@@ -82,7 +83,27 @@ final class InvoiceMatcher {
                 .map(InvoiceMatcher::getReference)
                 .filter(reference -> !byReference.containsKey(reference))
                 .toList()));
-    return byReference;
+    Map<Long, StoredInvoice> bySequence = new HashMap<>();
+    List<CreditRecord> others = new ArrayList<>();
+    for (CreditRecord credit : credits) {
+      StoredInvoice invoice = byReference.get(getReference(credit));
+      if (invoice != null) {
+        bySequence.put(credit.getCreditSequence(), invoice);
+        if (!Objects.equals(invoice.paymentSequence(), credit.getCreditSequence())) {
+          others.add(credit);
+        }
+      }
+    }
+    // An older credit may have paid an invoice that a restore has lost, so it must not be refunded.
+    Map<String, Long> priorSequences =
+        invoices.findPriorCreditSequences(
+            others.stream().map(InvoiceMatcher::getReference).toList());
+    others.stream()
+        .filter(
+            credit ->
+                credit.getCreditSequence() <= priorSequences.getOrDefault(getReference(credit), 0L))
+        .forEach(credit -> bySequence.remove(credit.getCreditSequence()));
+    return bySequence;
   }
 
   private Match createMatch(CreditRecord credit, @Nullable StoredInvoice stored) {

@@ -142,6 +142,7 @@ public final class LeaderElection implements AutoCloseable {
     } finally {
       isLeader = false;
       lease.release();
+      guard.checkDatabase();
     }
   }
 

@@ -11,6 +11,7 @@ import io.nereid.protocol.evidence.CreditRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,14 +54,17 @@ public final class Monitors implements AutoCloseable {
   }
 
   private void startMonitor(String name, Runnable step) {
+    AtomicBoolean isFailing = new AtomicBoolean();
     workers.startWorker(
         name,
         () -> {
           try {
             step.run();
+            isFailing.set(false);
           } catch (RuntimeException e) {
-            // The health check and the leader's workers report the cause.
-            LOG.debug("{} failed: {}", name, e.toString());
+            if (!isFailing.getAndSet(true) && !Thread.currentThread().isInterrupted()) {
+              LOG.warn("{} fails, and is retried: {}", name, e.toString());
+            }
           }
           Thread.sleep(INTERVAL);
         });

@@ -31,13 +31,7 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
           Thread.sleep(HEARTBEAT_INTERVAL);
           lease.renew(zone.isIsolated());
         });
-    Instant now = zone.getNetworkTime();
-    Events.Cursors cursors =
-        lease.callFenced(
-            sql -> {
-              new Events(sql).skipUsedSequences(now);
-              return new Events(sql).readCursors();
-            });
+    Events.Cursors cursors = lease.callFenced(sql -> new Events(sql).readCursors());
     Signal eventSignal = new Signal();
 
     CreditFeed feed = new CreditFeed(config, workers, cursors.creditCursor());
@@ -82,7 +76,8 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
         });
     PaymentExecutor executor =
         new PaymentExecutor(wallet, signer.toCredentials(), connection, zone);
-    lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts());
+    Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
+    lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts(maxLostExpiry));
     for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
       workers.startWorker(
           kind.name().toLowerCase(Locale.ROOT) + "-scheduler",

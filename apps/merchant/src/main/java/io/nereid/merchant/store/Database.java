@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A pool of connections, and all that differs between SQLite and PostgreSQL. Thread-safe. */
 public final class Database implements AutoCloseable {
@@ -18,6 +19,10 @@ public final class Database implements AutoCloseable {
 
   private final String clientName = "nereid-" + UUID.randomUUID();
   private final HikariDataSource pool;
+
+  /** One more connection to PostgreSQL, since a stalled server can block all of {@link #pool}. */
+  private final @Nullable HikariDataSource monitorPool;
+
   private final boolean isPostgres;
   private final boolean storesAllUnicode;
   private final Runnable commitObserver;
@@ -50,7 +55,7 @@ public final class Database implements AutoCloseable {
               + clientName
               // A paused or disconnected server must not keep its row locks, and no abandoned
               // statement may keep waiting.
-              + "'; SET idle_in_transaction_session_timeout = '4s'; SET lock_timeout = '20s'");
+              + "'; SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = '20s'");
     } else {
       // SQLite has one writer, and a second one would poll for the lock.
       config.setMaximumPoolSize(1);
@@ -64,6 +69,7 @@ public final class Database implements AutoCloseable {
     } catch (RuntimeException e) {
       throw new StoreException(e);
     }
+    this.monitorPool = isPostgres ? createMonitorPool(config) : null;
     // SQL_ASCII stores the client's bytes unconverted.
     this.storesAllUnicode =
         !isPostgres
@@ -72,6 +78,15 @@ public final class Database implements AutoCloseable {
                         sql.queryLong(
                             "SELECT COUNT(*) WHERE current_setting('server_encoding') IN ('UTF8', 'SQL_ASCII')"))
                 == 1;
+  }
+
+  /** It connects at its first use. */
+  private static HikariDataSource createMonitorPool(HikariConfig config) {
+    HikariDataSource monitorPool = new HikariDataSource();
+    config.copyStateTo(monitorPool);
+    monitorPool.setMinimumIdle(0);
+    monitorPool.setMaximumPoolSize(1);
+    return monitorPool;
   }
 
   public static String toSqliteUrl(Path file) {
@@ -184,25 +199,36 @@ public final class Database implements AutoCloseable {
   }
 
   /**
-   * Ends the transactions of servers that stopped in the middle of a message, which PostgreSQL does
-   * not count as idle.
+   * Ends all transactions of each other server that has left one open for 3 s. With only the idle
+   * timeout, each one that waits for a lock would get it in turn, and stall for as long again.
    */
   public void abortStalledTransactions() {
-    if (isPostgres) {
-      call(
-          sql ->
-              sql.query(
-                  """
-          SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-          WHERE application_name LIKE 'nereid-%' AND datname = current_database() AND usename = current_user
-            AND xact_start IS NOT NULL AND wait_event_type = 'Client' AND state_change < now() - interval '4 s'
+    if (monitorPool == null) {
+      return;
+    }
+    try (Connection connection = monitorPool.getConnection()) {
+      new Sql(connection)
+          .query(
+              """
+          WITH open_sessions AS (
+            SELECT * FROM pg_stat_activity
+            WHERE application_name LIKE 'nereid-%' AND application_name <> ? AND xact_start IS NOT NULL
+              AND datname = current_database() AND usename = current_user)
+          SELECT pg_terminate_backend(pid) FROM open_sessions WHERE application_name IN (
+            SELECT application_name FROM open_sessions
+            WHERE wait_event_type = 'Client' AND state_change < now() - interval '3 s')
           """,
-                  _ -> true));
+              _ -> true, clientName);
+    } catch (SQLException e) {
+      throw new StoreException(e);
     }
   }
 
   @Override
   public void close() {
     pool.close();
+    if (monitorPool != null) {
+      monitorPool.close();
+    }
   }
 }

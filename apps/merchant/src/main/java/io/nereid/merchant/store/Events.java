@@ -29,24 +29,20 @@ public record Events(Sql sql) {
 
   record Body(long sequence, @JsonUnwrapped Event event) {}
 
-  /**
-   * Puts all later sequences above those that any leader can have used before {@code now}. The log
-   * cannot tell which those are, since a restore may have removed them.
-   */
-  public void skipUsedSequences(Instant now) {
-    sql.update(
-        "UPDATE leader SET sequence_floor = ?", now.toEpochMilli() * SEQUENCES_PER_MILLISECOND);
-  }
-
   /** Call it in the transaction that makes the changes that {@code events} report. */
   public void appendEvents(List<Event> events, Instant now) {
     if (events.isEmpty()) {
       return;
     }
+    // The log cannot tell which sequences earlier terms have used, since a restore may have removed
+    // them. The clock can.
+    long floor = now.toEpochMilli() * SEQUENCES_PER_MILLISECOND;
     long first =
         sql.queryLong(
-                "UPDATE leader SET last_event = ? + CASE WHEN last_event < sequence_floor THEN sequence_floor ELSE last_event END RETURNING last_event",
-                events.size())
+                "UPDATE leader SET last_event = ? + CASE WHEN is_new_term AND last_event < ? THEN ? ELSE last_event END, is_new_term = FALSE RETURNING last_event",
+                events.size(),
+                floor,
+                floor)
             - events.size()
             + 1;
     // Every other transaction of the leader waits for this one.
@@ -88,6 +84,11 @@ public record Events(Sql sql) {
       throw new IllegalStateException(
           "credit_cursor is " + readCursors().creditCursor + ", expected " + expected);
     }
+  }
+
+  /** Returns the last credit whose event a restore has removed, or an earlier one. */
+  public long readRestoredCreditSequence() {
+    return sql.queryLong("SELECT restored_credit_sequence FROM leader");
   }
 
   public long readLedgerCursor() {

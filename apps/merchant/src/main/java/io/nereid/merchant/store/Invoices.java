@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** The table of invoices, by canonical reference. Only the leader changes a status. */
 public record Invoices(Sql sql) {
@@ -43,6 +44,17 @@ public record Invoices(Sql sql) {
             "SELECT * FROM invoices WHERE reference IN (:keys)", Invoices::readInvoice, references)
         .forEach(invoice -> invoices.put(invoice.reference(), invoice));
     return invoices;
+  }
+
+  /** Returns, by reference, the last credit that existed before each of these invoices. */
+  public Map<String, Long> findPriorCreditSequences(List<String> references) {
+    return sql
+        .queryByKeys(
+            "SELECT reference, prior_credit_sequence FROM invoices WHERE reference IN (:keys)",
+            row -> Map.entry(row.getString(1), row.getLong(2)),
+            references)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /**

@@ -35,6 +35,9 @@ public final class Lease {
 
   private final AtomicLong invoiceHeartbeat = new AtomicLong(1);
 
+  /** The leader's highest heartbeat that is known to be committed. */
+  private final AtomicLong committedHeartbeat = new AtomicLong(1);
+
   private Lease(Database database, long epoch) {
     this.database = database;
     this.epoch = epoch;
@@ -68,7 +71,7 @@ public final class Lease {
     return database.callInTransaction(
         sql -> {
           if (sql.update(
-                  "UPDATE leader SET epoch = epoch + 1, heartbeat = 1, holder = ?, is_isolated = FALSE WHERE epoch = ? AND heartbeat = ?",
+                  "UPDATE leader SET epoch = epoch + 1, heartbeat = 1, holder = ?, is_isolated = FALSE, is_new_term = TRUE WHERE epoch = ? AND heartbeat = ?",
                   database.getClientName(),
                   observed.epoch,
                   observed.heartbeat)
@@ -88,7 +91,17 @@ public final class Lease {
    * transactions are serial.
    */
   public <T> T callFenced(Function<Sql, T> work) {
-    return callAfterFence("leader", heartbeat, work);
+    AtomicLong written = new AtomicLong();
+    T result =
+        callAfterFence(
+            "leader",
+            heartbeat,
+            sql -> {
+              written.set(heartbeat.get());
+              return work.apply(sql);
+            });
+    committedHeartbeat.accumulateAndGet(written.get(), Math::max);
+    return result;
   }
 
   /** Like {@link #callFenced}, but concurrent with it. {@code work} may change only invoices. */
@@ -128,13 +141,17 @@ public final class Lease {
     runFenced(sql -> sql.update("UPDATE leader SET is_isolated = ?", isIsolated));
   }
 
-  /** Lets another server take over at once. */
+  /**
+   * Lets another server take over at once, unless a new epoch would hide a restore from {@link
+   * RestoreGuard}.
+   */
   public void release() {
     database.call(
         sql ->
             sql.update(
-                "UPDATE leader SET epoch = epoch + 1, heartbeat = 0 WHERE epoch = ? AND holder = ?",
+                "UPDATE leader SET epoch = epoch + 1, heartbeat = 0 WHERE epoch = ? AND holder = ? AND heartbeat >= ?",
                 epoch,
-                database.getClientName()));
+                database.getClientName(),
+                committedHeartbeat.get()));
   }
 }

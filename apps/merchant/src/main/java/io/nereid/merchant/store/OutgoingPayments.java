@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The durable queue of refunds and payout rows. Any server adds to it, and the leader pays. */
 public record OutgoingPayments(Sql sql) {
   private static final long IN_FLIGHT = Long.MAX_VALUE;
+  private static final String RESTORE_REASON = "database_restored";
 
   /**
    * A payment that the leader has taken from the queue.
@@ -77,9 +78,12 @@ public record OutgoingPayments(Sql sql) {
 
   /**
    * Queues the attempts of earlier leaders again, first in line. One that timed out may have left a
-   * transfer too.
+   * transfer too, and so may one that a restore has lost, until {@code maxLostExpiry}.
    */
-  public void recoverAttempts() {
+  public void recoverAttempts(Instant maxLostExpiry) {
+    sql.update(
+        "UPDATE outgoing_payments SET uncertain_until = ? WHERE due_at IS NOT NULL AND cancel_reason IS NOT NULL",
+        maxLostExpiry.toEpochMilli());
     sql.update(
         "UPDATE outgoing_payments SET uncertain_until = max_expiry WHERE due_at IS NOT NULL AND max_expiry > uncertain_until");
     sql.update(
@@ -114,15 +118,21 @@ public record OutgoingPayments(Sql sql) {
         limit);
   }
 
-  /**
-   * Has each unfinished payment fail with {@code reason}, unless the chain has it by the zone time
-   * {@code uncertainUntil}. Returns their number.
-   */
-  int cancelPayments(String reason, long uncertainUntil) {
+  /** Has each unfinished payment fail unless the chain has it, and returns their number. */
+  int cancelAfterRestore() {
     return sql.update(
-        "UPDATE outgoing_payments SET cancel_reason = ?, uncertain_until = ? WHERE due_at IS NOT NULL",
-        reason,
-        uncertainUntil);
+        "UPDATE outgoing_payments SET cancel_reason = ? WHERE due_at IS NOT NULL", RESTORE_REASON);
+  }
+
+  /** The same for {@code refunds}, whose lost attempts expire by {@code maxLostExpiry}. */
+  public void cancelAfterRestore(List<OutgoingPayment> refunds, Instant maxLostExpiry) {
+    for (OutgoingPayment refund : refunds) {
+      sql.update(
+          "UPDATE outgoing_payments SET cancel_reason = ?, uncertain_until = ? WHERE request_id = ? AND kind = 'REFUND'",
+          RESTORE_REASON,
+          maxLostExpiry.toEpochMilli(),
+          refund.id());
+    }
   }
 
   public boolean hasDuePayment(OutgoingPayment.Kind kind, long timeMillis) {

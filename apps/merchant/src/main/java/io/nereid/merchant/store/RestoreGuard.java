@@ -3,7 +3,6 @@ package io.nereid.merchant.store;
 import io.nereid.runtime.config.JsonFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,11 +16,8 @@ import org.slf4j.LoggerFactory;
 public final class RestoreGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreGuard.class);
 
-  /** Covers the transfers of attempts that the restore has lost. */
-  private static final Duration MAX_TRANSFER_LIFETIME = Duration.ofSeconds(10);
-
   /** It only rises, unless the database is restored. */
-  record Progress(long epoch, long heartbeat) {
+  record Progress(long epoch, long heartbeat, long creditCursor) {
     boolean isBefore(Progress other) {
       return epoch < other.epoch || (epoch == other.epoch && heartbeat < other.heartbeat);
     }
@@ -48,9 +44,11 @@ public final class RestoreGuard {
     Progress saved =
         Files.exists(progressFile)
             ? JsonFiles.read(progressFile, Progress.class)
-            : new Progress(0, 0);
+            : new Progress(0, 0, 0);
     Lease.State state = Lease.readState(database);
-    Progress current = new Progress(state.epoch(), state.heartbeat());
+    long creditCursor = database.call(sql -> new Events(sql).readCursors()).creditCursor();
+    Progress current =
+        new Progress(state.epoch(), state.heartbeat(), Math.max(creditCursor, saved.creditCursor));
     if (current.isBefore(saved)) {
       database.callInTransaction(sql -> repairDatabase(sql, saved));
     } else if (saved.isBefore(current)) {
@@ -67,24 +65,23 @@ public final class RestoreGuard {
     Set<String> merged = new TreeSet<>(saved);
     merged.addAll(database.call(sql -> new ApiKeys(sql).mergeRevocations(saved)));
     if (merged.size() > saved.size()) {
-      JsonFiles.writeSecret(revocationsFile, new Revocations(List.copyOf(merged)));
+      // It holds no secret, and a server must be able to read what root has written.
+      JsonFiles.write(revocationsFile, new Revocations(List.copyOf(merged)));
     }
   }
 
   /** Returns false if another server has done it. */
   private static boolean repairDatabase(Sql sql, Progress saved) {
     if (sql.update(
-            "UPDATE leader SET epoch = ?, heartbeat = 0 WHERE (epoch, heartbeat) < (?, ?)",
+            "UPDATE leader SET epoch = ?, heartbeat = 0, restored_credit_sequence = ? WHERE (epoch, heartbeat) < (?, ?)",
             saved.epoch + 1,
+            saved.creditCursor,
             saved.epoch,
             saved.heartbeat)
         == 0) {
       return false;
     }
-    int count =
-        new OutgoingPayments(sql)
-            .cancelPayments(
-                "database_restored", System.currentTimeMillis() + MAX_TRANSFER_LIFETIME.toMillis());
+    int count = new OutgoingPayments(sql).cancelAfterRestore();
     LOG.warn(
         "The database was restored; of its {} queued payments, the unpaid ones will fail", count);
     return true;

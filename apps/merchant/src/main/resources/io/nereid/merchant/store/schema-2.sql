@@ -1,5 +1,7 @@
--- The leader's next event has a higher sequence than this.
-ALTER TABLE leader ADD COLUMN sequence_floor BIGINT NOT NULL DEFAULT 0;
+-- The leader has not written an event yet.
+ALTER TABLE leader ADD COLUMN is_new_term BOOLEAN NOT NULL DEFAULT FALSE;
+-- Credits up to this one had their events before the latest restore.
+ALTER TABLE leader ADD COLUMN restored_credit_sequence BIGINT NOT NULL DEFAULT 0;
 -- After a seal, the last ledger block whose credits have their events.
 ALTER TABLE leader ADD COLUMN ledger_cursor BIGINT NOT NULL DEFAULT 0;
 -- The leader gets no answer from its zone.
