@@ -35,7 +35,7 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
     runWallet(0, "exit -w old --yes");
     assertThat(runWallet(0, "exit-status -w old --wait 3m")).contains("has paid 90.00 EUR");
     assertThat(runWallet(0, "balance -w old --offline")).startsWith("0.00 EUR");
-    assertThat(runWallet(1, "deposit -w old 90 --json")).contains("zone_sealed");
+    assertThat(runWallet(6, "deposit -w old 90 --json")).contains("zone_sealed");
     assertThat(runWallet(1, "create -w new --zone 0")).contains("is sealed");
 
     runWallet(0, "create -w new");
