@@ -12,4 +12,4 @@ store ends the wait, since it takes the sequence that the lost transfers need. S
 **Tests.** `RestoreTest`, and `moves-and-exits.test.ts`.
 
 **Cost.** 40 s of `unknown` after `restore` or `restoreWallet`. A store that is copied back, or merely opened with an existing key, is like a second device, and does not wait:
-every start of every wallet would. A refused `pay` in those 40 s is still `abandoned`, which speaks only of this wallet's transfers.
+every start of every wallet would. That case is open, and an expected failure in `RestoreTest`. A refused `pay` in those 40 s is still `abandoned`, which speaks only of this wallet's transfers.

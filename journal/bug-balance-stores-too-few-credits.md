@@ -13,4 +13,4 @@ servers, so a silent ledger delays nothing, and a gap of up to 16 credits needs 
 **Tests.** `LostCreditsTest.balanceStoresTheCreditsThatADeliveryNeeds`, `LostZoneExitTest` and `moves-and-exits.test.ts`.
 
 **Cost.** A merchant's balance reads and verifies every credit since the last books, which is about 10 s of them, within the call's timeout. TypeScript's store is one document,
-of about 3 KB a credit, so it stops at 10,000. Keeping credits apart would change the `WalletStore` interface that applications implement.
+of about 3 KB a credit, so it stops at 10,000, which is an expected failure in `recent-credits.test.ts`. Keeping credits apart would change the `WalletStore` interface that applications implement.

@@ -10,7 +10,7 @@ one that was not final.
 **Fix.** A streamed record has `finality_unknown`, and a batch's response has the header. So over HTTP, `pending` without a mark always means "not final". The
 SDKs were not changed: their `pending` is documented as "irrevocable, and not confirmed yet", which is true in both cases, and a caller acts alike on both.
 
-**Test.** `FinalityMarkTest`.
+**Test.** `FinalityMarkTest`. That the SDKs do not pass the mark on is open, and an expected failure in `UnknownFinalityTest`.
 
 **Rejected.** A new status, which released clients would reject. Failing the read, which would stop a wallet for as long as another zone is down.
 

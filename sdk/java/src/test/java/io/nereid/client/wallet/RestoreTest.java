@@ -10,7 +10,9 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost store's last transfer can reach the zone after the wallet has been restored. */
 class RestoreTest {
@@ -21,6 +23,20 @@ class RestoreTest {
 
   @Test
   void paymentInFlightIsNotAbandoned() {
+    assertNotAbandonedWhileInFlight(this::restoreWallet);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-abandoned-then-paid-after-restore.md",
+      withExceptions = AssertionError.class)
+  void paymentInFlightIsNotAbandonedByAnEarlierCopyOfTheStore() {
+    TestWallet copy = alice.restoreFromKey();
+    copy.getBalance();
+    assertNotAbandonedWhileInFlight(() -> copy);
+  }
+
+  private void assertNotAbandonedWhileInFlight(Supplier<TestWallet> replacement) {
     alice.pay(shop, 1, "first");
     Duration delay = Duration.ofSeconds(3);
     for (Host replica : cluster.listReplicas(0)) {
@@ -32,7 +48,7 @@ class RestoreTest {
     alice.startPayment(shop, 70, "rent");
     simulation.runFor(Duration.ofMillis(100));
     alice.getHost().pause();
-    TestWallet restored = restoreWallet();
+    TestWallet restored = replacement.get();
 
     Status firstStatus = restored.getPayment(shop, "rent").status();
     simulation.runFor(Duration.ofSeconds(5));
