@@ -118,8 +118,9 @@ final class PeerService {
         if (channels.size() <= LedgerTopics.MAX_LOOKUP_ITEMS
             && channels.stream().allMatch(channel -> hasZone(channel.zone()))) {
           List<Long> heights = channels.stream().map(reader::findMinReceiptHeight).toList();
+          List<Long> sequences = channels.stream().map(reader::findOpenedSequence).toList();
           chain.runWhenDurable(
-              () -> send(sender, new LedgerTopics.ReceiptHeights(requestId, heights)));
+              () -> send(sender, new LedgerTopics.ReceiptHeights(requestId, heights, sequences)));
         }
       }
       case LedgerTopics.LookUpDeliveries(long requestId, List<LinkTransfer> transfers) -> {

@@ -47,6 +47,45 @@ class LostZoneTest extends ZoneFixture {
     assertThat(ledger.readBalance(bob)).isEqualTo(100);
   }
 
+  @Test
+  void exitFromAnOldBackupIsPaidItsLaterCreditsLessItsLaterDebits() {
+    Claim exit = ledger.signExit(alice);
+    Account partner = new Account(cluster, 1, 1_000);
+    for (int round = 0; round < 3; round++) {
+      pay(partner, alice, 700);
+      pay(alice, partner, 690);
+    }
+    ledger.runForBlocks(10);
+    replicas.forEach(Host::crash);
+    watchtowers.forEach(Host::crash);
+
+    cluster.submitClaim(exit);
+    waitForFallback();
+    ledger.runForBlocks(WINDOW);
+    assertThat(ledger.readBalance(alice)).isEqualTo(10_030);
+  }
+
+  @Test
+  void olderReceiptOnTheLedgerHidesNoUnreadCreditOfAnEmptyChannel() {
+    Account payer = new Account(cluster, 1, 1_000);
+    Outcome.Final first = (Outcome.Final) payer.submit(payer.sign(bob, 30));
+    pay(bob, alice, 30);
+    Claim exit = ledger.signExit(bob);
+    pay(payer, bob, 70);
+    Claim otherExit = ledger.signExit(alice);
+    ledger.runForBlocks(10);
+    replicas.forEach(Host::crash);
+    watchtowers.forEach(Host::crash);
+    cluster.submitClaim(otherExit);
+    ledger.runForBlocks(2);
+    cluster.submitClaim(new Claim.Received(first.receipt()));
+    waitForFallback();
+    ledger.runForBlocks(WINDOW);
+
+    cluster.submitClaim(exit);
+    assertThat(ledger.waitForPayout(bob, 0)).isEqualTo(70);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deliveredTransferOfASealedZoneReadsAsDelivered(boolean recipientIsSealed) {

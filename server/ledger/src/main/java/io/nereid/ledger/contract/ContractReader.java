@@ -106,14 +106,21 @@ public final class ContractReader {
 
   /**
    * Returns the lowest height of a countersignature whose receipt can raise the payout of {@code
-   * channel}. Without an exit it needs one receipt at most, which lets its owner file one.
+   * channel}. Without an exit it needs only its newest receipt, which lets its owner file one.
    */
   public long findMinReceiptHeight(Address channel) {
     ZoneState zone = getZone(channel.zone());
     if (hasExit(channel)) {
       return zone.exits.findMinReceiptHeight(channel.key());
     }
-    return zone.readIncomes(channel.key()).hasReceipts() ? Long.MAX_VALUE : 0;
+    return zone.readIncomes(channel.key()).findLastReceiptHeight();
+  }
+
+  /** Returns the state after which a debit can lower the payout of {@code channel}. */
+  public long findOpenedSequence(Address channel) {
+    return hasExit(channel)
+        ? getZone(channel.zone()).exits.findOpenedSequence(channel.key())
+        : Long.MAX_VALUE;
   }
 
   /**

@@ -143,6 +143,10 @@ final class Exits {
         && !zone.records.hasDebit(debit);
   }
 
+  long findOpenedSequence(PublicKey owner) {
+    return evaluate(getIndex(owner), List.of()).getDebits().sequence();
+  }
+
   /** Returns the lowest height of a countersignature that can raise the exit of {@code owner}. */
   long findMinReceiptHeight(PublicKey owner) {
     return evaluate(getIndex(owner), List.of()).findMinReceiptHeight();

@@ -44,8 +44,12 @@ final class Incomes {
       return deliveredTotal;
     }
 
-    boolean hasReceipts() {
-      return !roots.isEmpty();
+    /** Returns the block of the newest countersignature, or 0. */
+    long findLastReceiptHeight() {
+      return roots.values().stream()
+          .mapToLong(generation -> Provenance.toHeight(trees.findLastKey(generation.receipts)))
+          .max()
+          .orElse(0);
     }
 
     /** Sums the receipts after {@code position}, except those that {@code isTrusted} excludes. */

@@ -9,6 +9,10 @@ public record Provenance(int zone, int generation, long height) {
     return new Provenance(header.zone(), header.generation(), header.height());
   }
 
+  static long toHeight(Int128 position) {
+    return position.high() << Integer.SIZE | position.low() >>> Integer.SIZE;
+  }
+
   /** Returns a number that orders this block's entry {@code entryIndex} in its zone's chain. */
   Int128 toPosition(int entryIndex) {
     return new Int128(height >>> Integer.SIZE, height << Integer.SIZE | entryIndex);

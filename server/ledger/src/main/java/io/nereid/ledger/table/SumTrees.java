@@ -74,6 +74,12 @@ public final class SumTrees {
     return entry.key.equals(key) ? entry.amount : null;
   }
 
+  /** Returns the highest key, or 0 for an empty tree. */
+  public Int128 findLastKey(int root) {
+    List<Entry> entries = readNode(root).entries;
+    return entries.isEmpty() ? Int128.ZERO : entries.getLast().key;
+  }
+
   /** Returns the sum of the amounts whose keys are greater than {@code key}. */
   public Int128 sumAbove(int root, Int128 key) {
     Node node = readNode(root);

@@ -194,15 +194,12 @@ public final class LedgerClient {
             callback.accept(response instanceof ClaimResults it ? it.results() : List.of()));
   }
 
-  /**
-   * Passes to {@code callback}, for each channel, the height from which a countersignature can
-   * raise its payout; or null if the ledger does not answer.
-   */
+  /** Passes to {@code callback} which receipts the channels need, or null without an answer. */
   public void lookUpReceiptHeights(
-      List<Address> channels, Consumer<@Nullable List<Long>> callback) {
+      List<Address> channels, Consumer<@Nullable ReceiptHeights> callback) {
     lookUp(
         requestId -> new LookUpReceiptHeights(requestId, channels),
-        response -> callback.accept(response instanceof ReceiptHeights it ? it.heights() : null));
+        response -> callback.accept(response instanceof ReceiptHeights it ? it : null));
   }
 
   /**

@@ -110,9 +110,13 @@ public final class LedgerTopics {
   @Variant(8)
   public record ZoneBlocks(FetchZoneBlocks request, List<ZoneBlock> blocks) implements Response {}
 
-  /** {@link Long#MAX_VALUE} for a channel that needs no receipt. */
+  /**
+   * For each channel, the height from which a receipt can raise its payout, and the state after
+   * which a debit can lower it.
+   */
   @Variant(9)
-  public record ReceiptHeights(long requestId, List<Long> heights) implements Response {}
+  public record ReceiptHeights(long requestId, List<Long> heights, List<Long> openedSequences)
+      implements Response {}
 
   @Variant(10)
   public record Deliveries(long requestId, List<Boolean> delivered) implements Response {}

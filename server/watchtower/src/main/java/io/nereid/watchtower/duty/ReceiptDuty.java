@@ -7,6 +7,7 @@ import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.store.ZoneHistory;
 import java.time.Duration;
@@ -14,13 +15,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Files the receipts of this zone's transfers to a peer in the fallback, which their payees may
- * never have read. No index finds a payee's transfers, so it scans the link, newest first, and asks
- * the ledger which ones can raise a payout. It scans again once the peer has further exits.
+ * Files the transfers between this zone and a peer in the fallback that the peer's exits lack:
+ * first the debits of stale exits, and then the receipts that their payees may never have read. No
+ * index finds a channel's transfers, so it scans the links, newest first, and asks the ledger which
+ * ones can change a payout. It scans again once the peer has further exits.
  */
 final class ReceiptDuty {
   private static final int PAGE_SIZE = Claim.Payments.MAX_PAYMENTS;
@@ -36,8 +39,10 @@ final class ReceiptDuty {
   private final EventLoop loop;
   private final ClaimQueue<List<Candidate>> queue;
 
-  /** By peer, its newest scan. */
-  private final Map<Integer, Scan> scans = new HashMap<>();
+  private final ClaimQueue<Claim> debitQueue;
+
+  /** The newest scan of each link. */
+  private final Map<LinkSide, Scan> scans = new HashMap<>();
 
   ReceiptDuty(DutyContext context) {
     this.context = context;
@@ -48,22 +53,43 @@ final class ReceiptDuty {
             "fallback_receipts",
             context.schedule().getRetryPeriod(),
             (keys, callback) -> context.readClaims(keys, ReceiptDuty::buildClaim, callback));
+    this.debitQueue =
+        new ClaimQueue<>(
+            context,
+            "fallback_debits",
+            context.schedule().getRetryPeriod(),
+            (claims, callback) -> context.readClaims(claims, (_, claim) -> claim, callback));
   }
 
   void checkDue() {
     LedgerHead head = context.getLedgerHead();
     for (int peer = 0; head.hasZone(peer); peer++) {
-      if (peer == context.zone() || !head.getDisputes(peer).isInFallback()) {
+      ZoneDisputes disputes = head.getDisputes(peer);
+      // Every zone's debits must precede the first payout, so they start half a window earlier.
+      boolean isFallbackNear =
+          disputes.unattestedSince() > 0
+              && head.getHeight() - disputes.unattestedSince()
+                  >= Objects.requireNonNull(head.disputes()).summary().fallbackWindow() / 2;
+      if (peer == context.zone() || !(disputes.isInFallback() || isFallbackNear)) {
         continue;
       }
-      Scan next =
-          new Scan(peer, head.getDisputes(peer).exitCount(), context.getLink(peer).sentCount());
-      Scan prior = scans.get(peer);
-      if (prior == null || prior.precedes(next)) {
-        scans.put(peer, next);
-        loop.schedule(context.schedule().getDelay(peer), next::readDebits);
+      Scan debits = startScanIfDue(new LinkSide(peer, true), disputes.exitCount());
+      if (disputes.isInFallback() && debits.pageEnd == 0 && debitQueue.countPending() == 0) {
+        startScanIfDue(new LinkSide(peer, false), debits.exitCount);
       }
     }
+  }
+
+  /** Returns the newest scan of {@code side}. */
+  private Scan startScanIfDue(LinkSide side, int exitCount) {
+    Scan next = new Scan(side, exitCount, side.countTransfers(context));
+    Scan prior = scans.get(side);
+    if (prior != null && !prior.precedes(next)) {
+      return prior;
+    }
+    scans.put(side, next);
+    loop.schedule(context.schedule().getDelay(side.peer()), next::readDebits);
+    return next;
   }
 
   private static @Nullable Claim buildClaim(ZoneHistory history, List<Candidate> candidates) {
@@ -80,31 +106,31 @@ final class ReceiptDuty {
 
   /** One pass over a link. Its pages descend, and the transfers within one ascend. */
   private final class Scan {
-    private final int peer;
+    private final LinkSide side;
     private final int exitCount;
-    private final long sentCount;
+    private final long transferCount;
 
     /** The last link sequence of the current page, or 0 at the end. */
     private long pageEnd;
 
     private long nextSequence;
 
-    Scan(int peer, int exitCount, long sentCount) {
-      this.peer = peer;
+    Scan(LinkSide side, int exitCount, long transferCount) {
+      this.side = side;
       this.exitCount = exitCount;
-      this.sentCount = sentCount;
-      startPage(sentCount);
+      this.transferCount = transferCount;
+      startPage(transferCount);
     }
 
     /** Returns whether this scan has ended, and {@code next} can find more than it did. */
     boolean precedes(Scan next) {
-      return pageEnd == 0 && (exitCount < next.exitCount || sentCount < next.sentCount);
+      return pageEnd == 0 && (exitCount < next.exitCount || transferCount < next.transferCount);
     }
 
     void readDebits() {
       if (pageEnd == 0) {
         return;
-      } else if (queue.countPending() >= MAX_PENDING_CLAIMS) {
+      } else if ((side.incoming() ? debitQueue : queue).countPending() >= MAX_PENDING_CLAIMS) {
         retryLater();
         return;
       }
@@ -114,7 +140,12 @@ final class ReceiptDuty {
       context
           .archive()
           .<List<DebitEvidence>>read(
-              history -> history.readDebits(peer, first, limit),
+              history ->
+                  side.incoming()
+                      ? history.readReceipts(side.peer(), first, limit).stream()
+                          .map(Receipt::debit)
+                          .toList()
+                      : history.readDebits(side.peer(), first, limit),
               debits -> {
                 if (debits == null || debits.isEmpty()) {
                   retryLater();
@@ -125,17 +156,24 @@ final class ReceiptDuty {
     }
 
     private void selectDebits(List<DebitEvidence> debits, Duration readDuration) {
-      List<Address> payees = debits.stream().map(debit -> debit.terms().recipient()).toList();
+      List<Address> channels =
+          debits.stream()
+              .map(debit -> side.incoming() ? debit.terms().sender() : debit.terms().recipient())
+              .toList();
       context
           .ledger()
           .lookUpReceiptHeights(
-              payees,
+              channels,
               heights -> {
                 if (heights == null) {
                   retryLater();
                   return;
                 }
-                enqueueCandidates(debits, heights);
+                if (side.incoming()) {
+                  enqueueDebits(debits, heights.openedSequences());
+                } else {
+                  enqueueCandidates(debits, heights.heights());
+                }
                 nextSequence += debits.size();
                 if (nextSequence > pageEnd) {
                   startPage(Math.max(0, pageEnd - PAGE_SIZE));
@@ -147,11 +185,19 @@ final class ReceiptDuty {
     private void enqueueCandidates(List<DebitEvidence> debits, List<Long> minHeights) {
       List<Candidate> candidates =
           IntStream.range(0, debits.size())
-              .filter(index -> minHeights.get(index) < Long.MAX_VALUE)
               .mapToObj(index -> createCandidate(debits.get(index), minHeights.get(index)))
               .toList();
-      if (!candidates.isEmpty()) {
-        queue.addOnce(candidates, Duration.ZERO);
+      queue.addOnce(candidates, Duration.ZERO);
+    }
+
+    private void enqueueDebits(List<DebitEvidence> debits, List<Long> openedSequences) {
+      List<DebitEvidence> later =
+          IntStream.range(0, debits.size())
+              .filter(index -> debits.get(index).terms().sequence() > openedSequences.get(index))
+              .mapToObj(debits::get)
+              .toList();
+      if (!later.isEmpty()) {
+        debitQueue.addOnce(new Claim.Payments(later, List.of()), Duration.ZERO);
       }
     }
 
