@@ -54,6 +54,26 @@ class TwoZoneKeyTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-empty-channel-blocks-move.md",
+      withExceptions = AssertionError.class)
+  void keyWithAnEmptiedChannelPaysFromAnotherZone() {
+    alice.pay(shop, 1_000, "everything");
+    TestWallet moved = alice.restoreInZone(1).fund(500);
+
+    assertThat(moved.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void emptiedChannelClosesAfterADeposit() {
+    alice.pay(shop, 1_000, "everything");
+    exit(alice.fund(1));
+    TestWallet moved = alice.restoreInZone(1).fund(500);
+
+    assertThat(moved.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void exitedStoreFindsThePaymentsOfALaterChannel() {
     alice.pay(shop, 1, "first");
     exit(alice);
