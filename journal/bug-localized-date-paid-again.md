@@ -10,6 +10,9 @@
 slow each command that pays, and would change the stored keys with the JDK. Names that are a letter and a number, such as `M01`, are left out,
 since `m-2027-01` is far more often an ordinary reference.
 
+A model-run tester of the fix found `PAY-1` refused beside `PAY-2001`, and `ID-5` beside `AB-5`. Two references that are each a word and a number now
+use the table only if one word begins the other.
+
 **Test.** `NearDuplicatesTest.recognizesAMonthsNameInEveryLocale` formats dates with the JDK. No spreadsheet was run.
 
-**Cost.** 38 KB in the SDK, and more refusals: two references are near-duplicates if their words name one month in any two languages.
+**Cost.** 38 KB in the SDK, and more refusals: `PAY-27` is a near-duplicate of a date in that month.

@@ -14,4 +14,4 @@ The restored text is an extra key: as a replacement it turned the correct `CAFÉ
 **Tests.** `NearDuplicatesTest.recognizesEveryMisdecodedLetter` and `PayoutRerunTest.rewrittenReferenceStopsTheRun`.
 
 **Cost.** `week 1 12` and `week 11 2` are now near-duplicates for one recipient. A store adds the new keys once, when it is first opened. Payments
-that an earlier release indexed from the key's channel in another zone keep only their old keys.
+that an earlier release indexed from the key's channel in another zone keep only their old keys, which is [open](bug-migration-omits-earlier-zone.md).

@@ -129,7 +129,11 @@ class ReleasedDataIT {
         // Only the migrated index finds the batch's last row without the earlier ones.
         List<String> rows = Files.readAllLines(directory.resolve("payouts.csv"));
         Files.write(directory.resolve("last.csv"), List.of(rows.getFirst(), rows.getLast()));
-        network.runWalletCommand("alice", "payouts @last.csv --batch january");
+        assertThat(
+                network
+                    .runCommand("wallet payouts -w @wallets/alice @last.csv --batch january", 6)
+                    .toString())
+            .contains("may have been paid as 'january/14'");
         for (String wallet : List.of("alice", "bob", "shop", "vault")) {
           assertWalletIsIntact(network, wallet, 0);
         }

@@ -36,11 +36,15 @@ record ReleasedNetwork(Path directory, JsonNode expected, LocalCluster cluster)
 
   /** Splits {@code commandLine} at spaces. An argument {@code @NAME} is a path in the archive. */
   JsonNode runCommand(String commandLine) {
+    return runCommand(commandLine, 0);
+  }
+
+  JsonNode runCommand(String commandLine, int expectedExitCode) {
     return CommandResult.runCommand(
             Stream.of((commandLine + " --json").split(" "))
                 .map(word -> word.startsWith("@") ? directory + "/" + word.substring(1) : word)
                 .toArray(String[]::new))
-        .readJson(0);
+        .readJson(expectedExitCode);
   }
 
   JsonNode runWalletCommand(String wallet, String commandLine) {

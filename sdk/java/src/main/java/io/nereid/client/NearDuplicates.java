@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -26,15 +27,16 @@ public final class NearDuplicates {
   private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}'\"\\u2018-\\u201f]");
   private static final Pattern DASHES = Pattern.compile("\\p{Pd}+");
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
+  private static final Pattern LABELLED_NUMBER = Pattern.compile("(\\p{L}+)[-/._ ]*\\d+");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern PADDED_DIGIT = Pattern.compile("(?<!\\d)0\\d(?![\\d:])");
   private static final Pattern SINGLE_DIGIT = Pattern.compile("(?<!\\d)\\d(?![\\d:])");
 
   /** The forms in which a reference may be read or saved, and those that also lose a part of it. */
   private record Forms(String text, Set<String> exact, Set<String> dates, Set<String> lossy) {
-    static Forms parse(String reference) {
+    static Forms parse(String reference, boolean allLocales) {
       String text = foldText(repairEncoding(reference));
-      SpreadsheetValues values = SpreadsheetValues.read(text);
+      SpreadsheetValues values = SpreadsheetValues.read(text, allLocales);
       Set<String> exact = new TreeSet<>(values.numbers());
       Set<String> lossy = new TreeSet<>(values.shortenedDates());
       exact.add(text);
@@ -56,7 +58,7 @@ public final class NearDuplicates {
 
   /** Returns keys of which two near-duplicates share at least one. */
   public static Set<String> listKeys(String reference) {
-    Forms forms = Forms.parse(reference);
+    Forms forms = Forms.parse(reference, true);
     Set<String> keys = new TreeSet<>(forms.exact);
     keys.addAll(forms.dates);
     keys.addAll(forms.lossy);
@@ -65,8 +67,9 @@ public final class NearDuplicates {
 
   /** Returns whether one of two different references may be a rewritten form of the other. */
   public static boolean isNearDuplicate(String first, String second) {
-    Forms a = Forms.parse(first);
-    Forms b = Forms.parse(second);
+    boolean allLocales = !areLabelledNumbers(first, second);
+    Forms a = Forms.parse(first, allLocales);
+    Forms b = Forms.parse(second, allLocales);
     if (!Collections.disjoint(a.exact, b.exact) || a.isLossyFormOf(b) || b.isLossyFormOf(a)) {
       return true;
     }
@@ -74,6 +77,18 @@ public final class NearDuplicates {
     return !Collections.disjoint(a.dates, b.dates)
         && (!isSameNotation(a.text, b.text)
             || listLastDigits(a.text).equals(listLastDigits(b.text)));
+  }
+
+  /**
+   * Many short words are a month in some language, so {@code PAY-1} and {@code ID-5} count as dates
+   * only beside a number, a full date, or a longer or shorter form of the word.
+   */
+  private static boolean areLabelledNumbers(String first, String second) {
+    Matcher a = LABELLED_NUMBER.matcher(foldText(first));
+    Matcher b = LABELLED_NUMBER.matcher(foldText(second));
+    return a.matches()
+        && b.matches()
+        && a.group(1).startsWith(b.group(1)) == b.group(1).startsWith(a.group(1));
   }
 
   private static boolean isSameNotation(String first, String second) {

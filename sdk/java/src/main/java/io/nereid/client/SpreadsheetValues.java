@@ -54,13 +54,16 @@ record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> sho
             .toList();
   }
 
-  /** Reads {@code text}, which is in lower case with single spaces. */
-  static SpreadsheetValues read(String text) {
+  /**
+   * Reads {@code text}, which is in lower case with single spaces. Only with {@code allLocales}
+   * does it know more than seven languages' months.
+   */
+  static SpreadsheetValues read(String text, boolean allLocales) {
     SpreadsheetValues values =
         new SpreadsheetValues(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
     values.readNumbers(text);
     values.numbers.addAll(BooleanWords.listNumbers(text));
-    values.readDates(text);
+    values.readDates(text, allLocales);
     return values;
   }
 
@@ -88,7 +91,7 @@ record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> sho
     }
   }
 
-  private void readDates(String text) {
+  private void readDates(String text, boolean allLocales) {
     Matcher time = TIME.matcher(text);
     boolean hasTime = time.find();
     String dateText = hasTime ? text.substring(0, time.start()) : text;
@@ -98,7 +101,9 @@ record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> sho
       dates.add("\0" + minute);
     }
     readDate(dateText, minute);
-    LocalizedDates.listTranslations(dateText).forEach(english -> readDate(english, minute));
+    if (allLocales) {
+      LocalizedDates.listTranslations(dateText).forEach(english -> readDate(english, minute));
+    }
   }
 
   private void readDate(String dateText, int minute) {

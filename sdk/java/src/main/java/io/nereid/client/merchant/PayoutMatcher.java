@@ -19,6 +19,12 @@ import java.util.stream.Stream;
 
 /** Gives each row of a payout file the reference under which an earlier run has paid it. */
 final class PayoutMatcher {
+  /**
+   * @param ambiguousIndexes the rows that got a paid {@code NAME/NUMBER} which the file does not
+   *     generate. That may be the same row of a longer file, or an unrelated payment.
+   */
+  record Result(List<PayoutRow> rows, Set<Integer> ambiguousIndexes) {}
+
   private final AsyncWallet wallet;
   private final List<PayoutRow> rows;
 
@@ -26,14 +32,14 @@ final class PayoutMatcher {
   private final Map<Address, Map<String, Long>> unknownAmounts = new HashMap<>();
 
   private final Set<Payment.Key> namedKeys = new HashSet<>();
+  private final Set<Integer> ambiguousIndexes = new HashSet<>();
 
   private PayoutMatcher(AsyncWallet wallet, List<PayoutRow> rows) {
     this.wallet = wallet;
     this.rows = new ArrayList<>(rows);
   }
 
-  static List<PayoutRow> matchRows(
-      AsyncWallet wallet, List<PayoutRow> rows, List<Payment> unknownPayments) {
+  static Result matchRows(AsyncWallet wallet, List<PayoutRow> rows, List<Payment> unknownPayments) {
     PayoutMatcher matcher = new PayoutMatcher(wallet, rows);
     for (Payment payment : unknownPayments) {
       matcher
@@ -58,7 +64,7 @@ final class PayoutMatcher {
       matcher.matchEarlierSpelling(i);
     }
     indexesByBatch.forEach(matcher::matchBatch);
-    return matcher.rows;
+    return new Result(matcher.rows, matcher.ambiguousIndexes);
   }
 
   private void matchEarlierSpelling(int index) {
@@ -74,7 +80,7 @@ final class PayoutMatcher {
     }
   }
 
-  /** Matches by amount, so that rows can be sorted, added and deleted. */
+  /** Matches by amount, so that rows can be sorted and added. */
   private void matchBatch(Payment.Key batch, List<Integer> indexes) {
     List<String> generated = indexes.stream().map(i -> rows.get(i).payment().reference()).toList();
     Map<Long, Deque<String>> paidByAmount = new HashMap<>();
@@ -101,6 +107,14 @@ final class PayoutMatcher {
     }
     for (int index : unmatchedIndexes) {
       rows.set(index, rows.get(index).withReference(Backports.removeFirst(unassigned)));
+    }
+    for (int index : indexes) {
+      String reference = rows.get(index).payment().reference();
+      if (!reference.equals(batch.reference())
+          && Integer.parseInt(reference.substring(reference.lastIndexOf('/') + 1))
+              > indexes.size()) {
+        ambiguousIndexes.add(index);
+      }
     }
   }
 

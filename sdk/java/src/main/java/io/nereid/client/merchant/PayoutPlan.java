@@ -67,8 +67,8 @@ public record PayoutPlan(
                       .filter(result -> result.status() == PaymentResult.Status.UNKNOWN)
                       .map(PaymentResult::payment)
                       .toList();
-              List<PayoutRow> matched = PayoutMatcher.matchRows(wallet, rows, unknownPayments);
-              return validateRows(wallet, matched, steps)
+              PayoutMatcher.Result matched = PayoutMatcher.matchRows(wallet, rows, unknownPayments);
+              return validateRows(wallet, matched.rows(), steps)
                   .thenApply(unused -> checkRows(wallet, matched, unknownPayments, steps, balance));
             });
   }
@@ -116,10 +116,11 @@ public record PayoutPlan(
 
   private static PayoutPlan checkRows(
       AsyncWallet wallet,
-      List<PayoutRow> rows,
+      PayoutMatcher.Result matched,
       List<Payment> unknownPayments,
       Step[] steps,
       Balance balance) {
+    List<PayoutRow> rows = matched.rows();
     Amounts amounts = new Amounts(wallet.getNetwork().getGenesis().currency());
     List<String> problems = new ArrayList<>();
     Map<Payment.Key, PayoutRow> unpaidRowsByKey = new HashMap<>();
@@ -129,7 +130,12 @@ public record PayoutPlan(
     for (int i = 0; i < steps.length; i++) {
       Payment payment = rows.get(i).payment();
       AsyncWallet.StoredTransfer stored = wallet.findTransfer(payment.toKey()).orElse(null);
-      if (stored == null) {
+      if (matched.ambiguousIndexes().contains(i)) {
+        steps[i] =
+            new Reject(
+                "it may have been paid as '%s'; delete the row or give it that reference if so, and otherwise use another batch name"
+                    .formatted(payment.reference()));
+      } else if (stored == null) {
         unpaidAmount = unpaidAmount.add(payment.amount());
         String problem = findNearDuplicate(wallet, rows.get(i), unpaidRowsByKey);
         if (problem != null) {

@@ -92,11 +92,13 @@ class PayoutRerunTest {
     employer.pay(payee, 200, "january/40");
 
     for (TestWallet wallet : List.of(employer, employer.restoreFromKey())) {
-      assertThat(runPayout(wallet, "@,2.00,").alreadyPaidCount()).isEqualTo(1);
-      assertThat(runPayout(wallet, "@,2.50,").problems())
-          .singleElement()
-          .asString()
-          .contains("'january/40' was already paid with 2.00");
+      for (String row : List.of("@,2.00,", "@,2.50,")) {
+        assertThat(runPayout(wallet, row).problems())
+            .singleElement()
+            .asString()
+            .contains("may have been paid as 'january/40'");
+      }
+      assertThat(runPayout(wallet, "@,2.00,january/40").alreadyPaidCount()).isEqualTo(1);
     }
     assertThat(payee.getBalance()).isEqualTo(200);
   }
