@@ -11,3 +11,5 @@
 **Test.** `ClaimFloodTest.exitsWithLargerStaleBalancesDelayAnExitOnlyByThoseBeforeIt` and `exitThatTakesAFreedSlotIsNotEvictedByLargerStaleBalances`.
 
 **Cost.** In a mass exit, large balances get half of the room instead of all. With more than 400,000 prepared exits, an attacker still competes for each freed slot; without fees or identities, nothing tells its exits from honest ones.
+
+**What remains.** `ClaimFloodTest.staleExitsThatRefillAFullLaneKeepNoRetriedExitOut` is expected to fail. In a lane of 1,000, stale exits take each freed slot first, and an exit that is retried in each of 20 blocks never reaches the ledger.

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One owner's claims neither stall the ledger nor keep another's out. A linear scan for each claim
@@ -148,6 +149,23 @@ class ClaimFloodTest {
     runBlocks(6);
 
     assertThat(reader.hasExit(PAYER)).isTrue();
+  }
+
+  /** The owner retries in each block, but only after stale exits have taken the freed slots. */
+  @Test
+  @ExpectedToFail(value = "journal/bug-exit-starved.md", withExceptions = AssertionError.class)
+  void staleExitsThatRefillAFullLaneKeepNoRetriedExitOut() {
+    queue = new ClaimQueue(contract, 1_000, WINDOW);
+    IntStream.range(10, 1_010).forEach(owner -> offer(createDispute(0, owner, true, 0, 5_001)));
+    // The ledger includes 200 exits in a block, so it drains the lane's capacity four times.
+    for (int block = 1; block <= 20; block++) {
+      queue.offer(createDispute(0, 1, true, 0, 5_000));
+      runBlock();
+      int first = 2_000 * block;
+      IntStream.range(first, first + 200)
+          .forEach(owner -> queue.offer(createDispute(0, owner, true, 0, 5_001)));
+    }
+    assertThat(reader.hasExit(PAYER)).as("the ledger has the retried exit").isTrue();
   }
 
   private void sealWithBooks() {

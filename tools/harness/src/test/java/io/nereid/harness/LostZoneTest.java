@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the surviving watchtowers do for the owners of a destroyed zone and for their payees. */
 class LostZoneTest extends ZoneFixture {
@@ -63,6 +64,24 @@ class LostZoneTest extends ZoneFixture {
     waitForFallback();
     ledger.runForBlocks(WINDOW);
     assertThat(ledger.readBalance(alice)).isEqualTo(10_030);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-unread-credit-unpaid.md",
+      withExceptions = AssertionError.class)
+  void exitFromAnOldBackupIsNotOverpaidByItsLaterPaymentsWithinTheZone() {
+    Claim exit = ledger.signExit(alice);
+    pay(new Account(cluster, 1, 1_000), alice, 700);
+    pay(alice, bob, 690);
+    ledger.runForBlocks(10);
+    replicas.forEach(Host::crash);
+    watchtowers.forEach(Host::crash);
+
+    cluster.submitClaim(exit);
+    waitForFallback();
+    ledger.runForBlocks(WINDOW);
+    assertThat(ledger.readBalance(alice)).isEqualTo(10_010);
   }
 
   @Test
