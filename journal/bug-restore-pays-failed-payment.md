@@ -21,4 +21,5 @@ sets it from the network's, which no test checks.
 
 **Cost.** A payment that was only waiting fails too, and needs a retry; so do the queued payments after a failover to a PostgreSQL replica that
 lagged. Each server syncs a small file twice a second. If all wallets are restored with the database, no trace of the failure exists anywhere: a
-queued payment is then paid, and reported under a new id.
+queued payment is then paid, and reported under a new id. That case is **open**: `MerchantFaultsIT.restoreOfTheDatabaseAndTheWalletPaysNoFailedPayment`
+is expected to fail.

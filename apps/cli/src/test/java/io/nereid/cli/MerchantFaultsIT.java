@@ -27,6 +27,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.Directories;
 import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -210,6 +211,29 @@ class MerchantFaultsIT {
               .isEqualTo("failed database_restored");
         });
     assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-restore-pays-failed-payment.md",
+      withExceptions = AssertionError.class)
+  void restoreOfTheDatabaseAndTheWalletPaysNoFailedPayment() throws IOException {
+    createShop(false);
+    queuePayout();
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    Path walletBackup = directory.resolve("wallet-backup");
+    Directories.copyTree(shop.wallet.path(), walletBackup);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.waitForWebhooks("payout_completed", 1);
+    assertThat(joinFields(shop.get("/v1/payouts/p/rows"), "/rows/0/status")).isEqualTo("failed");
+    server.close();
+    shop.pay(alice, 100, "funds");
+
+    backup.restore();
+    shop.startServer(new WalletDirectory(walletBackup), shop.database);
+
+    waitUntil(() -> shop.get("/v1/payouts/p"), payout -> payout.get("completed").asBoolean());
+    assertThat(joinFields(shop.get("/v1/payouts/p/rows"), "/rows/0/status")).isEqualTo("failed");
   }
 
   @ExpectedToFail(
