@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** {@code nereid audit} and {@code nereid operator} on real processes. */
@@ -186,6 +187,40 @@ class OperatorCommandsIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-support-says-nothing-matches.md",
+      withExceptions = AssertionError.class)
+  void supportDoesNotDenyACreditedDeposit() {
+    String wallet = "--wallet=" + directory.resolve("depositor");
+    String address = runCommand(0, "wallet", "create", wallet).get("address").asString();
+    CommandResult.runCommand("wallet", "deposit", wallet, "5", "--json").readJson(0);
+    String key = grantSupport("deposits");
+    String id = runCommand(0, "support", address, "--key", key).at("/payments/0/id").asString();
+
+    assertThat(runSupport(id, key, "10s")).contains(id).doesNotContain("Nothing matches.");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-support-says-nothing-matches.md",
+      withExceptions = AssertionError.class)
+  void supportClaimsNoAbsenceIfNoWatchtowerAnswers() {
+    String key = grantSupport("outages");
+    List<NodeId> watchtowers =
+        cluster.getClientConfig().topology().listNames(NodeId.Role.WATCHTOWER);
+    String output;
+    watchtowers.forEach(cluster::pause);
+    try {
+      output = runSupport(Hash.ZERO.toString(), key, "500ms");
+    } finally {
+      watchtowers.forEach(cluster::resume);
+      cluster.waitUntilReady();
+    }
+
+    assertThat(output).contains("no current watchtower").doesNotContain("Nothing matches.");
+  }
+
+  @Test
   void topsUpABondOncePerNonce() {
     runCommand(1, "operator", "top-up-bond", "--zone", "0", "12.50");
     String funding = "--fund-from=" + cluster.getDeployment().getTreasuryKeyFile();
@@ -287,6 +322,24 @@ class OperatorCommandsIT {
     assertThat(runCommand(1, restart).toString()).contains("exited with 7");
     assertThat(runCommand(1, "operator", "declare-lost", "watchtower-1").toString())
         .contains("answers, so it is not lost");
+  }
+
+  /** Returns the path of the new key file. */
+  private static String grantSupport(String name) {
+    String key = directory.resolve(name + ".key").toString();
+    runCommand(0, "operator", "grant-support", name, "--output", key);
+    return key;
+  }
+
+  /** Returns the text output, since the JSON output has no summary line. */
+  private static String runSupport(String id, String key, String timeout) {
+    return CommandResult.runCommand(
+            "support",
+            id,
+            "--key=" + key,
+            "--timeout=" + timeout,
+            "--cluster=" + cluster.getManifestFile())
+        .out();
   }
 
   private static JsonNode runCommand(int expectedExitCode, String... command) {

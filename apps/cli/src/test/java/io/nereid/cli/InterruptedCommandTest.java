@@ -1,0 +1,72 @@
+package io.nereid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.deploy.Placement;
+import io.nereid.protocol.api.SupportAgents;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Repeating an interrupted {@code nereid operator} command finishes its change. No node runs. */
+class InterruptedCommandTest {
+  @TempDir private Path directory;
+  private Deployment deployment;
+  private Path nodeDirectory;
+
+  @BeforeEach
+  void createDeployment() throws IOException {
+    deployment =
+        Deployment.create(
+            directory.resolve("deployment"),
+            ClusterOptions.ofZones(1).createSpec(),
+            Placement.Isolation.SHARED_HOST);
+    nodeDirectory = deployment.getNodeDirectory(NodeId.ofWatchtower(1)).path();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-grant-support-not-repeatable.md",
+      withExceptions = AssertionError.class)
+  void interruptedGrantCanBeRepeated() throws IOException {
+    // A directory in place of the file stops the command after it has written --output.
+    Path agentsFile = nodeDirectory.resolve(SupportAgents.FILE_NAME);
+    Files.deleteIfExists(agentsFile);
+    Files.createDirectory(agentsFile);
+    assertThat(grantSupport().exitCode()).isEqualTo(1);
+    Files.delete(agentsFile);
+
+    CommandResult repeated = grantSupport();
+
+    assertThat(repeated.exitCode()).as(repeated.err()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-killed-command-leaves-temporary-files.md",
+      withExceptions = AssertionError.class)
+  void repeatedCommandDeletesTheTemporaryFileOfAKilledRun() throws IOException {
+    // The file that SecretFiles leaves if the process is killed before the rename.
+    Path temporary = Files.createTempFile(nodeDirectory, "." + SupportAgents.FILE_NAME, ".tmp");
+
+    assertThat(grantSupport().exitCode()).isZero();
+
+    assertThat(temporary).doesNotExist();
+  }
+
+  private CommandResult grantSupport() {
+    return CommandResult.runCommand(
+        "operator",
+        "grant-support",
+        "sam",
+        "--output=" + directory.resolve("sam.key"),
+        "--deployment=" + deployment.path());
+  }
+}
