@@ -13,5 +13,5 @@ The restored text is an extra key: as a replacement it turned the correct `CAFÉ
 
 **Tests.** `NearDuplicatesTest.recognizesEveryMisdecodedLetter` and `PayoutRerunTest.rewrittenReferenceStopsTheRun`.
 
-**Cost.** `week 1 12` and `week 11 2` are now near-duplicates for one recipient. A store adds the new keys once, when it is first opened. Payments
+**Cost.** `week 1 12` and `week 11 2` are now near-duplicates for one recipient. A store adds the new keys once, before its next payout. Payments
 that an earlier release indexed from the key's channel in another zone keep only their old keys, which is [open](bug-migration-omits-earlier-zone.md).

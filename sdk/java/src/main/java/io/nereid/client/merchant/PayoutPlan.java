@@ -59,6 +59,7 @@ public record PayoutPlan(
         .getNetwork()
         .getTopologyFollower()
         .discoverZone(lastZone, timeout)
+        .thenCompose(unused -> wallet.migratePayoutKeys())
         .thenCompose(unused -> wallet.synchronize(timeout))
         .thenCompose(
             balance -> {

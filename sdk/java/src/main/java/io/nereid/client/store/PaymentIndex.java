@@ -81,15 +81,19 @@ public final class PaymentIndex {
         log.get(createKey("refunded", payer, paymentId), Int128.class), Int128.ZERO);
   }
 
-  /** Adds the keys that version 2 of the store did not write for a state of the channel. */
-  void addMissingKeys(Transfer terms) {
-    String reference = References.canonicalize(terms.reference());
-    if (log.get(createKey("reference", terms.recipient(), reference), Long.class) == null) {
+  /** Adds the key of a refund that version 2 of the store indexed with its white space. */
+  void addMissingRefundKey(Transfer terms) {
+    if (terms.reference().startsWith(RefundReference.PREFIX)
+        && findPayment(terms.recipient(), References.canonicalize(terms.reference())) == null) {
       addReference(terms);
-    } else {
-      addSimilarReference(terms.recipient(), reference);
-      addNumberedReference(terms.recipient(), reference);
     }
+  }
+
+  /** Adds the keys for payouts that version 2 of the store did not write. */
+  void addPayoutKeys(Transfer terms) {
+    String reference = References.canonicalize(terms.reference());
+    addSimilarReference(terms.recipient(), reference);
+    addNumberedReference(terms.recipient(), reference);
   }
 
   /** Indexes a state of the wallet's channel. Call it once for each. */

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -74,6 +75,8 @@ public final class WalletStore implements AutoCloseable {
   private static final TrieKey VERSION_KEY = TrieKey.ofName("version");
   private static final TrieKey IDENTITY = TrieKey.ofName("identity");
   private static final TrieKey HEAD = TrieKey.ofName("head");
+  private static final TrieKey LAST_UNMIGRATED_SEQUENCE = TrieKey.ofName("last-unmigrated");
+  private static final int STATES_PER_MIGRATION_STEP = 2_048;
   private static final TrieKey SUMMARY = TrieKey.ofName("summary");
 
   private static final String GENERATED_KEY_FILE = "generated-key";
@@ -425,6 +428,33 @@ public final class WalletStore implements AutoCloseable {
     return durable;
   }
 
+  /**
+   * Adds the keys for payouts to the states that an earlier release indexed. It commits in steps,
+   * since uncommitted records stay on the heap.
+   */
+  public CompletableFuture<?> migratePayoutKeys() {
+    return Futures.<Long>repeatUntilPresent(
+        loop,
+        () -> {
+          long last = Objects.requireNonNullElse(log.get(LAST_UNMIGRATED_SEQUENCE, Long.class), 0L);
+          return last == 0
+              ? CompletableFuture.completedFuture(Optional.of(last))
+              : commitAfter(CompletableFuture.completedFuture(last), this::migrateStatesUpTo)
+                  .thenApply(unused -> Optional.empty());
+        });
+  }
+
+  private void migrateStatesUpTo(long last) {
+    long remaining = Math.max(0, last - STATES_PER_MIGRATION_STEP);
+    for (long sequence = last; sequence > remaining; sequence--) {
+      StateRecord record = findState(sequence);
+      if (record != null) {
+        index.addPayoutKeys(record.terms());
+      }
+    }
+    log.put(LAST_UNMIGRATED_SEQUENCE, Long.class, remaining);
+  }
+
   /** Compacts the whole log, and returns its size in bytes. */
   public CompletableFuture<Long> compactLog() {
     return compactor.runFullPass().thenApply(unused -> log.getSizeBytes());
@@ -486,12 +516,15 @@ public final class WalletStore implements AutoCloseable {
       if (record == null) {
         continue;
       }
-      index.addMissingKeys(record.terms());
+      index.addMissingRefundKey(record.terms());
       if (record.terms().isWithdrawal()) {
         withdrawals.addMigrated(sequence);
       }
     }
     log.put(VERSION_KEY, Integer.class, VERSION);
+    if (latestSequence > 0) {
+      log.put(LAST_UNMIGRATED_SEQUENCE, Long.class, latestSequence);
+    }
   }
 
   private boolean isObsolete(TrieKey key) {

@@ -231,6 +231,11 @@ public final class AsyncWallet implements AutoCloseable {
                     found.record != null && found.record.status() == StateRecord.Status.FINAL));
   }
 
+  /** Completes the index behind the next two methods, in a store that an earlier release wrote. */
+  public CompletableFuture<?> migratePayoutKeys() {
+    return store.migratePayoutKeys();
+  }
+
   /**
    * Returns the paid references of which that of the unpaid {@code payment} may be a rewritten
    * form. {@link #synchronize} makes the answer complete.

@@ -107,6 +107,10 @@ class WalletStoreMigrationTest {
           }
         });
     try (AsyncWallet wallet = openWallet(directory, zone)) {
+      // Keys that the constructor adds cannot be committed in steps, so they would fill the heap.
+      assertThat(wallet.listNearDuplicates(rows.getFirst().payment())).isEmpty();
+    }
+    try (AsyncWallet wallet = openWallet(directory, zone)) {
       return alice.join(PayoutPlan.compute(wallet, rows, TIMEOUT));
     }
   }
