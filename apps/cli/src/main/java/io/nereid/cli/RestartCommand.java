@@ -41,6 +41,12 @@ final class RestartCommand implements Callable<Integer> {
       description = "For each node to recover. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
+  @Option(
+      names = "--allow-expired",
+      description =
+          "Restarts processes whose certificates have expired by the local clock together, without checks.")
+  boolean allowExpired;
+
   @Override
   public Integer call() {
     Deployment deployment = options.getDeployment();
@@ -52,7 +58,7 @@ final class RestartCommand implements Callable<Integer> {
             ? List.copyOf(topology.getProcesses().keySet())
             : names.stream().distinct().toList();
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
-      RollingRestart restart = new RollingRestart(topology, client::assessNetwork);
+      RollingRestart restart = new RollingRestart(topology, client::assessNetwork, allowExpired);
       if (options.isDryRun) {
         return options.printPlan(output, "restart " + restart.planRestarts(processes));
       }

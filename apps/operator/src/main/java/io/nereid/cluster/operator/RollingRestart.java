@@ -9,6 +9,7 @@ import io.nereid.runtime.health.Problem;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,8 +30,19 @@ public final class RollingRestart {
 
   private final Topology topology;
   private final Supplier<NetworkHealth> assessNetwork;
+  private final boolean allowExpired;
 
   public RollingRestart(Topology topology, Supplier<NetworkHealth> assessNetwork) {
+    this(topology, assessNetwork, false);
+  }
+
+  /**
+   * With {@code allowExpired}, processes whose certificates have expired restart without checks.
+   * The local clock judges the expiry, so such a process may still be serving a zone.
+   */
+  public RollingRestart(
+      Topology topology, Supplier<NetworkHealth> assessNetwork, boolean allowExpired) {
+    this.allowExpired = allowExpired;
     this.topology = topology;
     this.assessNetwork = assessNetwork;
   }
@@ -63,6 +75,9 @@ public final class RollingRestart {
             .toList();
     for (int index = 0; index < plan.size(); index++) {
       if (isExpired(health, plan.get(index))) {
+        if (!allowExpired) {
+          throw describeExpiry(health, plan.get(index));
+        }
         continue;
       }
       List<String> restarted =
@@ -88,7 +103,8 @@ public final class RollingRestart {
     List<String> plan = planRestarts(processes);
     NetworkHealth health = assessNetwork.get();
     // No zone can use an expired process, and none recovers while its peers are expired.
-    List<String> expired = plan.stream().filter(process -> isExpired(health, process)).toList();
+    List<String> expired =
+        plan.stream().filter(process -> allowExpired && isExpired(health, process)).toList();
     expired.forEach(restartProcess);
     expired.forEach(process -> waitForRecovery(process, getStartTime(health, process), timeout));
     plan.stream()
@@ -143,6 +159,14 @@ public final class RollingRestart {
     return new ClusterException(
         "%s was not stopped, because a zone needs it while these last: %s"
             .formatted(process, blockers));
+  }
+
+  private ClusterException describeExpiry(NetworkHealth health, String process) {
+    return new ClusterException(
+        ("%s was not stopped, because its certificates appear expired at the local time %s: %s."
+                + " If that time is correct, 'nereid operator restart --allow-expired' restarts"
+                + " all expired processes without checking whether a zone needs them.")
+            .formatted(process, Instant.now(), listFailures(health, process)));
   }
 
   private List<Problem> listFailures(NetworkHealth health, String process) {

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** A rolling restart of nodes whose certificates have expired. */
 class ExpiredCertificatesTest {
+  private static final String EXPIRY_MESSAGE = "NotAfter: Thu Jan 01 00:00:00 UTC 2026";
+
   private final Topology topology =
       Placement.createTopology(Specs.create("x y z", "a b c"), Placement.Isolation.SEPARATE_HOSTS);
   private final List<String> processes = List.copyOf(topology.getProcesses().keySet());
@@ -31,7 +33,7 @@ class ExpiredCertificatesTest {
   void restartsAllExpiredProcessesBeforeItAwaitsOne() {
     expiredProcesses.addAll(processes);
 
-    restartProcesses(processes);
+    restartProcesses(processes, true);
 
     assertThat(restartedProcesses).containsExactlyInAnyOrderElementsOf(processes);
   }
@@ -40,12 +42,23 @@ class ExpiredCertificatesTest {
   void keepsAValidPeerOfAnExpiredProcessRunning() {
     expiredProcesses.add("watchtower-0");
 
-    assertThatThrownBy(() -> restartProcesses(List.of("watchtower-1")))
+    assertThatThrownBy(() -> restartProcesses(List.of("watchtower-1"), true))
         .hasMessageContaining("watchtower-1 was not stopped");
   }
 
-  private void restartProcesses(List<String> names) {
-    new RollingRestart(topology, this::assessNetwork)
+  /** A fast local clock makes the certificates of serving processes appear expired. */
+  @Test
+  void refusesExpiredProcessesByDefault() {
+    expiredProcesses.addAll(processes);
+
+    assertThatThrownBy(() -> restartProcesses(processes, false))
+        .hasMessageFindingMatch("local time \\d{4}-")
+        .hasMessageContainingAll("was not stopped", EXPIRY_MESSAGE, "--allow-expired");
+    assertThat(restartedProcesses).isEmpty();
+  }
+
+  private void restartProcesses(List<String> names, boolean allowExpired) {
+    new RollingRestart(topology, this::assessNetwork, allowExpired)
         .restartProcesses(
             names,
             process -> {
@@ -64,7 +77,7 @@ class ExpiredCertificatesTest {
       NodeReport report =
           new NodeReport(isRestarted ? 2 : 1, 2, VersionRange.SUPPORTED, 1, Hash.ZERO, List.of());
       if (expiredProcesses.contains(node.toString())) {
-        problems.add(new Problem(node, null, "certificate_expired", true, "expired"));
+        problems.add(new Problem(node, null, "certificate_expired", true, EXPIRY_MESSAGE));
         report = null;
       } else if (isRestarted && !expiredProcesses.isEmpty()) {
         problems.add(new Problem(node, null, "recovering", true, "recovering"));
