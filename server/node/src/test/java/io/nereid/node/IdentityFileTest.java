@@ -1,5 +1,6 @@
 package io.nereid.node;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.protocol.codec.MalformedException;
@@ -9,6 +10,7 @@ import io.nereid.runtime.net.NodeId;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdentityFileTest {
   private static final NodeId NODE = NodeId.ofWatchtower(0);
@@ -27,6 +29,18 @@ class IdentityFileTest {
 
     assertThatThrownBy(() -> JsonFiles.read(file, ReleasedIdentity.class))
         .isInstanceOf(MalformedException.class);
+  }
+
+  /** The second release overwrites a file that it cannot read, whoever owns the directory. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-second-release-overwrites-identity.md",
+      withExceptions = AssertionError.class)
+  void secondReleaseCanReadTheOwnerOfAnUpgradedNode() {
+    IdentityFile.claimDirectory(directory, NODE, Hash.ZERO);
+
+    assertThatCode(() -> JsonFiles.read(directory.resolve("identity.json"), ReleasedIdentity.class))
+        .doesNotThrowAnyException();
   }
 
   @Test
