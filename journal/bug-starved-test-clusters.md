@@ -14,3 +14,7 @@ threads in `tools/testkit` and Node's concurrency. No test's limits, timing, wor
 
 **Rejected.** A semaphore in `LocalCluster` would pack the tests better. But the wait would count against each test's timeout, and tests that
 start nodes with `nereid node` would bypass it.
+
+**Result and cost.** On 24 cores, while the other 8 were busy, a run with six clusters passed in 28 minutes: 6 for the unit tests, 12.5 for those on real
+processes and 8 for TypeScript. A count of ledger processes every 5 s never exceeded six. The old suite, with fewer tests, took 14 minutes on 32 cores. Its
+peak was not measured, and no test checks the bound.
