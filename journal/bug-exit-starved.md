@@ -6,10 +6,12 @@
 
 **Cause.** A zone's exits were served and evicted only by the balance that their own evidence showed.
 
-**Fix.** A zone's largest and oldest exits take turns, and half of the lane is never evicted.
+**Fix.** A zone's largest and oldest exits take turns, and half of the lane is never evicted. That half goes to the exits that were first tried earliest: `ArrivalOrder` remembers the position of an evicted one until the lane is empty.
 
-**Test.** `ClaimFloodTest.exitsWithLargerStaleBalancesDelayAnExitOnlyByThoseBeforeIt` and `exitThatTakesAFreedSlotIsNotEvictedByLargerStaleBalances`.
+**First attempt.** The exempt half went to whoever took a freed slot first. With more than 400,000 prepared exits, an attacker could win each of those races.
 
-**Cost.** In a mass exit, large balances get half of the room instead of all. With more than 400,000 prepared exits, an attacker still competes for each freed slot; without fees or identities, nothing tells its exits from honest ones.
+**Test.** `ClaimFloodTest`: `exitsWithLargerStaleBalancesDelayAnExitOnlyByThoseBeforeIt`, `exitThatTakesAFreedSlotIsNotEvictedByLargerStaleBalances`, `staleExitsThatRefillAFullLaneKeepNoRetriedExitOut` and `retriedExitWaitsOnlyForEarlierOnesWhileLargerExitsAreRetriedToo`.
 
-**What remains.** `ClaimFloodTest.staleExitsThatRefillAFullLaneKeepNoRetriedExitOut` is expected to fail. In a lane of 1,000, stale exits take each freed slot first, and an exit that is retried in each of 20 blocks never reaches the ledger.
+**Rejected.** A lottery or a sweep over the keys needs no memory, but its wait grows with the exits that arrive later.
+
+**Cost.** In a mass exit, large balances get half of the room instead of all. Each evicted exit takes about 46 bytes, for at most 4,194,304 channels of a zone.

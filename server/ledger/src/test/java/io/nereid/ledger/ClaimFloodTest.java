@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One owner's claims neither stall the ledger nor keep another's out. A linear scan for each claim
@@ -153,7 +152,6 @@ class ClaimFloodTest {
 
   /** The owner retries in each block, but only after stale exits have taken the freed slots. */
   @Test
-  @ExpectedToFail(value = "journal/bug-exit-starved.md", withExceptions = AssertionError.class)
   void staleExitsThatRefillAFullLaneKeepNoRetriedExitOut() {
     queue = new ClaimQueue(contract, 1_000, WINDOW);
     IntStream.range(10, 1_010).forEach(owner -> offer(createDispute(0, owner, true, 0, 5_001)));
@@ -166,6 +164,19 @@ class ClaimFloodTest {
           .forEach(owner -> queue.offer(createDispute(0, owner, true, 0, 5_001)));
     }
     assertThat(reader.hasExit(PAYER)).as("the ledger has the retried exit").isTrue();
+  }
+
+  @Test
+  void retriedExitWaitsOnlyForEarlierOnesWhileLargerExitsAreRetriedToo() {
+    queue = new ClaimQueue(contract, 1_000, WINDOW);
+    // 2,000 exits precede it, and the oldest get 100 of each block. The flood grows by 500 a block.
+    for (int block = 0; block <= 20; block++) {
+      IntStream.range(10, 2_010 + 500 * block)
+          .forEach(owner -> queue.offer(createDispute(0, owner, true, 0, 5_001 + owner)));
+      queue.offer(createDispute(0, 1, true, 0, 5_000));
+      runBlock();
+    }
+    assertThat(reader.hasExit(PAYER)).isTrue();
   }
 
   private void sealWithBooks() {

@@ -19,23 +19,24 @@ import org.jspecify.annotations.Nullable;
  * balance and its oldest exit take turns, since stale evidence can show any balance.
  *
  * <p>A full lane evicts the smallest exit of the zone that has the most, so dust cannot keep
- * another exit out. Half of the lane is exempt from that, and goes to the first exits that arrive.
+ * another exit out. Half of the lane is exempt from that, and goes to the exits that were first
+ * tried earliest, so one that is retried outlasts any flood of later ones.
  */
 final class ExitLane implements Lane {
-  private record QueuedExit(Dispute exit, Int128 balance, long arrivalIndex, boolean evictable) {}
+  private record QueuedExit(Dispute exit, Int128 balance, long arrivalIndex) {}
 
   private static final class ZoneQueue {
     final TreeSet<QueuedExit> byBalance = new TreeSet<>(ORDER);
-    final TreeSet<QueuedExit> byAge =
-        new TreeSet<>(Comparator.comparingLong(QueuedExit::arrivalIndex));
+    final TreeSet<QueuedExit> byAge = new TreeSet<>(AGE_ORDER);
     final TreeSet<QueuedExit> evictable = new TreeSet<>(ORDER);
     long pollCount;
   }
 
+  private static final Comparator<QueuedExit> AGE_ORDER =
+      Comparator.comparingLong(QueuedExit::arrivalIndex);
+
   private static final Comparator<QueuedExit> ORDER =
-      Comparator.comparing(QueuedExit::balance)
-          .reversed()
-          .thenComparingLong(QueuedExit::arrivalIndex);
+      Comparator.comparing(QueuedExit::balance).reversed().thenComparing(AGE_ORDER);
 
   /** While both wait, live zones get one in this many exits. */
   private static final int LIVE_ZONE_PERIOD = 8;
@@ -46,8 +47,8 @@ final class ExitLane implements Lane {
   private final List<ZoneQueue> zones;
   private final RoundRobin silentRotation;
   private final RoundRobin liveRotation;
-  private int exemptCount;
-  private long arrivalCount;
+  private final TreeSet<QueuedExit> exempt = new TreeSet<>(AGE_ORDER);
+  private final ArrivalOrder arrivals = new ArrivalOrder();
   private long pollCount;
 
   ExitLane(ContractReader reader, int capacity) {
@@ -61,18 +62,17 @@ final class ExitLane implements Lane {
   /** Adds {@code exit} or replaces its channel's. Returns false if it is the one to be evicted. */
   boolean offer(Dispute exit) {
     QueuedExit prior = exits.get(exit.channel());
-    long arrivalIndex = prior == null ? arrivalCount++ : prior.arrivalIndex;
-    boolean evictable = prior == null ? exemptCount >= capacity / 2 : prior.evictable;
+    long arrivalIndex = prior == null ? arrivals.assignIndex(exit.channel()) : prior.arrivalIndex;
     remove(exit.channel());
-    QueuedExit queued = new QueuedExit(exit, reader.computeBalance(exit), arrivalIndex, evictable);
+    QueuedExit queued = new QueuedExit(exit, reader.computeBalance(exit), arrivalIndex);
     exits.put(exit.channel(), queued);
     ZoneQueue zone = zones.get(exit.zone());
     zone.byBalance.add(queued);
     zone.byAge.add(queued);
-    if (evictable) {
-      zone.evictable.add(queued);
-    } else {
-      exemptCount++;
+    exempt.add(queued);
+    if (exempt.size() > capacity / 2) {
+      QueuedExit newest = exempt.removeLast();
+      zones.get(newest.exit.zone()).evictable.add(newest);
     }
     if (exits.size() > capacity) {
       ZoneQueue largest =
@@ -80,7 +80,9 @@ final class ExitLane implements Lane {
               .filter(candidate -> !candidate.evictable.isEmpty())
               .max(Comparator.comparingInt(candidate -> candidate.byAge.size()))
               .orElseThrow();
-      remove(largest.evictable.last().exit.channel());
+      QueuedExit smallest = largest.evictable.last();
+      remove(smallest.exit.channel());
+      arrivals.recordEviction(smallest.exit.channel(), smallest.arrivalIndex);
     }
     return exits.containsKey(exit.channel());
   }
@@ -97,7 +99,7 @@ final class ExitLane implements Lane {
       zone.byBalance.remove(queued);
       zone.byAge.remove(queued);
       zone.evictable.remove(queued);
-      exemptCount -= queued.evictable ? 0 : 1;
+      exempt.remove(queued);
     }
   }
 
@@ -114,6 +116,7 @@ final class ExitLane implements Lane {
       zone = liveRotation.selectNext(this::hasExits);
     }
     if (zone < 0) {
+      arrivals.clearEvictions();
       return null;
     }
     ZoneQueue queue = zones.get(zone);

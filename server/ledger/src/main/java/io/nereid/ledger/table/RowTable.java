@@ -56,6 +56,10 @@ public final class RowTable {
     return new Snapshot(rowCount, List.copyOf(pages));
   }
 
+  public int size() {
+    return rowCount;
+  }
+
   /** Returns the number of the row whose key starts {@code words}, or -1. */
   public int findRow(long... words) {
     long hash = hashKey(words, 0);
