@@ -1,17 +1,16 @@
-# The second release overwrites an upgraded `identity.json` (open)
+# The second release overwrote an upgraded `identity.json`
 
 Found by a model-run tester of the storage fixes, in 2 of 2 runs on real processes.
 
-**Symptom.** dceecdca starts on an upgraded data directory, as in a rollback. It logs "Replacing the damaged identity.json" and rewrites the file, although a node
-must refuse a later release's data. The ledger then refuses its rules version, but a watchtower and a server run. That alone lost nothing. If the directory is another
-node's, dceecdca starts on it, and the owner then refuses its own data.
-
-**To reproduce.** Start and stop `watchtower-0` with this release. Start `watchtower-1` with dceecdca on the same data directory.
+**Symptom.** dceecdca started on an upgraded data directory, as in a rollback. It logged "Replacing the damaged identity.json" and rewrote the file, although a node
+must refuse a later release's data. If the directory was another node's, the owner then refused its own data.
 
 **Cause.** The fix of [the discarded block log](bug-first-release-discards-block-log.md) moved `node` and `network_id` from the top level of the file into `owner`,
 so that the first release refuses it. dceecdca counts a file without them as missing.
 
-**Possible fix.** None was attempted. Both releases read the same fields, so writing them again needs another way to stop the first release before it opens the block log.
-`IdentityFileTest.firstReleaseCannotReadTheFileOfAnUpgradedNode` must then be replaced with a test of that way.
+**Fix.** The top level has both fields again, with a `network_id` of all ones. Both releases refuse a readable file of another network, and change nothing.
+The true values at the top level would have let both start.
 
-**Test.** `IdentityFileTest.secondReleaseCanReadTheOwnerOfAnUpgradedNode`, expected to fail. It reads the file with dceecdca's record type, and does not run dceecdca.
+**Test.** `IdentityFileTest.earlierReleasesReadAnotherOwnerFromTheFileOfAnUpgradedNode`. It replaces a test that required an unreadable file.
+
+**Cost.** The earlier releases' message names a network that does not exist. `docs/upgrading.md` explains it.

@@ -15,11 +15,14 @@ import org.slf4j.LoggerFactory;
  * Names the node whose data a directory holds. A node that started on another node's data would
  * cast that node's votes a second time.
  *
- * <p>The first release reads this file before any other, and refuses to start if it lacks the field
- * {@code node}. That keeps it from discarding the block log, whose headers it takes for corrupt.
+ * <p>The first two releases read this file before any other, and refuse to start if its top-level
+ * {@code network_id} is not theirs. That is the only check that stops both before they change data.
  */
 final class IdentityFile {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
+
+  /** The top-level {@code network_id}, which no genesis hashes to. */
+  private static final Hash UPGRADED_NETWORK_ID = Hash.parse("f".repeat(2 * Hash.BYTES));
 
   private record Owner(NodeId node, Hash networkId) {}
 
@@ -28,7 +31,7 @@ final class IdentityFile {
     Owner getOwner() {
       if (owner != null) {
         return owner;
-      } else if (node == null || networkId == null) {
+      } else if (node == null || networkId == null || networkId.equals(UPGRADED_NETWORK_ID)) {
         throw new MalformedException("owner is missing");
       }
       return new Owner(node, networkId);
@@ -40,7 +43,7 @@ final class IdentityFile {
   /** Fails if {@code dataDirectory} belongs to another node or network. */
   static void claimDirectory(Path dataDirectory, NodeId node, Hash networkId) {
     Path file = dataDirectory.resolve("identity.json");
-    Content expected = new Content(new Owner(node, networkId), null, null);
+    Content expected = new Content(new Owner(node, networkId), node, UPGRADED_NETWORK_ID);
     try {
       if (Files.exists(file)) {
         Content stored = JsonFiles.read(file, Content.class);

@@ -1,16 +1,15 @@
 package io.nereid.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdentityFileTest {
   private static final NodeId NODE = NodeId.ofWatchtower(0);
@@ -20,27 +19,19 @@ class IdentityFileTest {
 
   @TempDir private Path directory;
 
+  /**
+   * Both releases refuse a file that names another owner. The second one would overwrite a file
+   * that it cannot read.
+   */
   @Test
-  void firstReleaseCannotReadTheFileOfAnUpgradedNode() {
+  void earlierReleasesReadAnotherOwnerFromTheFileOfAnUpgradedNode() {
     Path file = directory.resolve("identity.json");
     JsonFiles.write(file, new ReleasedIdentity(NODE, Hash.ZERO));
 
     IdentityFile.claimDirectory(directory, NODE, Hash.ZERO);
 
-    assertThatThrownBy(() -> JsonFiles.read(file, ReleasedIdentity.class))
-        .isInstanceOf(MalformedException.class);
-  }
-
-  /** The second release overwrites a file that it cannot read, whoever owns the directory. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-second-release-overwrites-identity.md",
-      withExceptions = AssertionError.class)
-  void secondReleaseCanReadTheOwnerOfAnUpgradedNode() {
-    IdentityFile.claimDirectory(directory, NODE, Hash.ZERO);
-
-    assertThatCode(() -> JsonFiles.read(directory.resolve("identity.json"), ReleasedIdentity.class))
-        .doesNotThrowAnyException();
+    assertThatCode(() -> JsonFiles.read(file, ReleasedIdentity.class)).doesNotThrowAnyException();
+    assertThat(JsonFiles.read(file, ReleasedIdentity.class).networkId()).isNotEqualTo(Hash.ZERO);
   }
 
   @Test
