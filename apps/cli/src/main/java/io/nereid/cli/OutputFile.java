@@ -2,6 +2,7 @@ package io.nereid.cli;
 
 import io.nereid.client.WalletDirectory;
 import io.nereid.client.merchant.QrCode;
+import io.nereid.runtime.config.SecretFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Writer;
@@ -87,9 +88,11 @@ public record OutputFile(Path path) {
   }
 
   public <T> T write(Content<T> content) throws IOException {
-    Path partial =
-        Files.createTempFile(
-            path.toAbsolutePath().resolveSibling(""), "." + path.getFileName(), ".tmp");
+    Path directory = path.toAbsolutePath().resolveSibling("");
+    // The separator keeps the files of the outputs "a" and "a1" apart.
+    String prefix = "." + path.getFileName() + "-";
+    SecretFiles.deleteTemporaryFiles(directory, prefix);
+    Path partial = Files.createTempFile(directory, prefix, ".tmp");
     try {
       T result;
       try (Writer out = Files.newBufferedWriter(partial)) {

@@ -1,15 +1,20 @@
 package io.nereid.runtime.config;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Files that only their owner may read. A failure throws {@link UncheckedIOException}. */
 public final class SecretFiles {
@@ -19,6 +24,9 @@ public final class SecretFiles {
   /** The mode that Kubernetes gives a mounted secret, whose group is the pod's own. */
   private static final Set<PosixFilePermission> READ_ONLY_WITH_GROUP =
       PosixFilePermissions.fromString("r--r-----");
+
+  /** Keeps the cost of a write constant in a directory that grows, such as that of invoices. */
+  private static final int MAX_SCANNED_ENTRIES = 1_000;
 
   private SecretFiles() {}
 
@@ -34,21 +42,50 @@ public final class SecretFiles {
 
   private static void write(Path file, byte[] content, String mode) {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    String prefix = "." + file.getFileName();
     try {
-      // A temporary file has mode 0600 from its creation.
-      Path temporary = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
-      try {
-        // With the option SYNC, each 8 KiB would be synced by itself.
-        Files.write(temporary, content);
-        syncPath(temporary);
-        Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(mode));
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(temporary);
-      }
+      deleteTemporaryFiles(directory, prefix);
+      boolean isReplaced;
+      do {
+        // A temporary file has mode 0600 from its creation.
+        isReplaced =
+            tryReplace(Files.createTempFile(directory, prefix, ".tmp"), file, content, mode);
+      } while (!isReplaced);
       syncPath(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns false if a concurrent writer has deleted {@code temporary}, which each does once. */
+  private static boolean tryReplace(Path temporary, Path file, byte[] content, String mode)
+      throws IOException {
+    try {
+      // Without CREATE, which would use the default mode. SYNC would sync each 8 KiB by itself.
+      Files.write(temporary, content, StandardOpenOption.WRITE);
+      syncPath(temporary);
+      Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(mode));
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  /**
+   * Deletes the files that {@link Files#createTempFile} has created with {@code prefix} and the
+   * suffix {@code .tmp}, which a killed process leaves. Those of other users may remain.
+   */
+  public static void deleteTemporaryFiles(Path directory, String prefix) throws IOException {
+    Pattern pattern = Pattern.compile(Pattern.quote(prefix) + "[0-9]+\\.tmp");
+    try (Stream<Path> entries = Files.list(directory)) {
+      entries
+          .limit(MAX_SCANNED_ENTRIES)
+          .map(Path::toFile)
+          .filter(entry -> pattern.matcher(entry.getName()).matches())
+          .forEach(File::delete);
     }
   }
 

@@ -7,6 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +27,23 @@ class SecretFilesTest {
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
     assertThatThrownBy(() -> SecretFiles.read(file))
         .hasMessageContainingAll(file.toString(), "rw-r-----");
+  }
+
+  @Test
+  void concurrentWritersSurviveTheDeletionOfTheirTemporaryFiles(@TempDir Path directory) {
+    Path file = directory.resolve("key");
+    Runnable writeRepeatedly =
+        () -> IntStream.range(0, 30).forEach(_ -> SecretFiles.write(file, new byte[] {1, 2}));
+
+    try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
+      Stream.generate(() -> CompletableFuture.runAsync(writeRepeatedly, executor))
+          .limit(3)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+
+    assertThat(SecretFiles.read(file)).containsExactly(1, 2);
+    assertThat(directory.toFile().list()).containsExactly("key");
   }
 
   @Test
