@@ -1,12 +1,16 @@
-# An interrupted `grant-support` cannot be repeated
+# An interrupted `grant-support` could not be repeated
 
-**Open. Found by** a model-run tester of the operator's tools.
+Found by a model-run tester of the operator's tools.
 
-**How it shows.** The command stops after it has written its key. The repeat fails with "--output FILE already exists", although the runbooks say to
-repeat an interrupted command. Deleting the file first works.
+**Symptom.** The command stopped after it had written its key. The repeat failed with "--output FILE already exists", although the runbooks say to
+repeat an interrupted command.
 
-**Cause.** `GrantSupportCommand` writes the key before the watchtowers' `support.json` files, and records no intent. It cannot tell its own file from another.
+**Cause.** `GrantSupportCommand` recorded no intent, so it could not tell its own file from another.
 
-**Test.** `InterruptedCommandTest.interruptedGrantCanBeRepeated`, expected to fail. A write error stands in for the kill.
+**Fix.** It records the name and the public key in `operator/unfinished/` first, and reuses an `--output` file that holds that key. After a finished grant it still
+refuses the file, since whoever replaces a leaked key must not get the same one. `grant-support` and `revoke-support` now also take the deployment's lock, since a
+grant could undo a concurrent revocation.
 
-**Next.** Record the name and public key in `operator/unfinished/` first, and reuse an `--output` file that matches the record.
+**Test.** `InterruptedCommandTest.interruptedGrantCanBeRepeated`. A write error stands in for the kill. The lock has no test.
+
+**Cost.** None.

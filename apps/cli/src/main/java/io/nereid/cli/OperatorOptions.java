@@ -37,7 +37,7 @@ final class OperatorOptions {
     return new Deployment(Files.isRegularFile(path) ? path.resolveSibling("") : path);
   }
 
-  /** Returns the exit code of {@code change}, which reads the topology and writes the next one. */
+  /** Returns the exit code of {@code change}, which rewrites files that it has read. */
   int changeTopology(Supplier<Integer> change) {
     return isDryRun ? change.get() : getDeployment().runExclusively(change);
   }

@@ -19,6 +19,10 @@ final class RevokeSupportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    return options.changeTopology(this::revokeKey);
+  }
+
+  private int revokeKey() {
     Deployment deployment = options.getDeployment();
     SupportAgents agents = deployment.readSupportAgents();
     SupportAgents remaining = agents.withoutAgent(name);

@@ -6,6 +6,8 @@ import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.deploy.Placement;
 import io.nereid.protocol.api.SupportAgents;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +15,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeating an interrupted {@code nereid operator} command finishes its change. No node runs. */
 class InterruptedCommandTest {
@@ -32,9 +33,6 @@ class InterruptedCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-grant-support-not-repeatable.md",
-      withExceptions = AssertionError.class)
   void interruptedGrantCanBeRepeated() throws IOException {
     // A directory in place of the file stops the command after it has written --output.
     Path agentsFile = nodeDirectory.resolve(SupportAgents.FILE_NAME);
@@ -46,12 +44,15 @@ class InterruptedCommandTest {
     CommandResult repeated = grantSupport();
 
     assertThat(repeated.exitCode()).as(repeated.err()).isZero();
+    PublicKey key = KeyFiles.read(directory.resolve("sam.key")).getPublicKey();
+    for (NodeId node : deployment.readNetwork().topology().listNames(NodeId.Role.WATCHTOWER)) {
+      assertThat(deployment.getNodeDirectory(node).readSupportAgents().agents())
+          .containsExactly(new SupportAgents.Agent("sam", key));
+    }
+    assertThat(grantSupport().err()).contains("already exists");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-killed-command-leaves-temporary-files.md",
-      withExceptions = AssertionError.class)
   void repeatedCommandDeletesTheTemporaryFileOfAKilledRun() throws IOException {
     // The file that SecretFiles leaves if the process is killed before the rename.
     Path temporary = Files.createTempFile(nodeDirectory, "." + SupportAgents.FILE_NAME, ".tmp");
