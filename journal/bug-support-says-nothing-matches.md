@@ -1,12 +1,13 @@
-# `nereid support` says "Nothing matches." when it does not know
+# `nereid support` said "Nothing matches." when it did not know
 
-**Open. Found by** a model-run tester of the operator's tools.
+Found by a model-run tester of the operator's tools.
 
-**How it shows.** The output starts with "Nothing matches." for the id of a credited deposit, and for any id if no watchtower answers. In both cases
-a warning follows that gives the real state, and the exit code is 1.
+**Symptom.** The output started with "Nothing matches." for the id of a credited deposit, and for any id if no watchtower answered. A warning with the real state followed.
 
-**Cause.** `SupportCommand` prints the line whenever the report has no match, whatever its warnings say. Watchtowers find a deposit only by its channel.
+**Cause.** `SupportCommand` printed the line whenever the report had no match, whatever its warnings said.
 
-**Test.** `OperatorCommandsIT.supportDoesNotDenyACreditedDeposit` and `supportClaimsNoAbsenceIfNoWatchtowerAnswers`, both expected to fail.
+**Fix.** It prints the line only for a search without a warning. The exit code stays 1.
 
-**Next.** Print the line only for a complete search that found no deposit either.
+**Tests.** `OperatorCommandsIT.supportDoesNotDenyACreditedDeposit` and `supportClaimsNoAbsenceIfNoWatchtowerAnswers`.
+
+**Cost.** None.

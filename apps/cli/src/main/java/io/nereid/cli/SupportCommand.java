@@ -66,7 +66,10 @@ final class SupportCommand implements Callable<Integer> {
               () -> new SupportClient(connection.getNetwork(), key, timeout).search(query));
       boolean hasMatch = report.hasMatch(reference != null);
       Amounts amounts = new Amounts(config.genesis().currency());
-      List<String> lines = new ArrayList<>(hasMatch ? List.of() : List.of("Nothing matches."));
+      List<String> lines = new ArrayList<>();
+      if (!hasMatch && report.warnings().isEmpty()) {
+        lines.add("Nothing matches.");
+      }
       SupportReport.Refusal refusal = report.refusal();
       if (refusal != null) {
         lines.add(

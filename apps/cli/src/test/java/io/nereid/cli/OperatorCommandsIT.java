@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** {@code nereid audit} and {@code nereid operator} on real processes. */
@@ -187,9 +186,6 @@ class OperatorCommandsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-support-says-nothing-matches.md",
-      withExceptions = AssertionError.class)
   void supportDoesNotDenyACreditedDeposit() {
     String wallet = "--wallet=" + directory.resolve("depositor");
     String address = runCommand(0, "wallet", "create", wallet).get("address").asString();
@@ -201,9 +197,6 @@ class OperatorCommandsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-support-says-nothing-matches.md",
-      withExceptions = AssertionError.class)
   void supportClaimsNoAbsenceIfNoWatchtowerAnswers() {
     String key = grantSupport("outages");
     List<NodeId> watchtowers =
