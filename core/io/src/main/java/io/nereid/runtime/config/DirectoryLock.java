@@ -1,28 +1,39 @@
 package io.nereid.runtime.config;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Keeps other processes out of a directory until it is closed or this process ends. */
+/**
+ * Keeps other processes out of a directory until it is closed or this process ends.
+ *
+ * <p>Closing any descriptor of a file releases the process's POSIX lock on it, as when an
+ * application copies the directory. So the file also holds its owner's process id, and counts as
+ * locked while Linux shows it open in that process.
+ */
 public final class DirectoryLock implements AutoCloseable {
+  private static final int MAX_PID_BYTES = 20;
+
   /**
-   * Closing any descriptor of a file releases the process's lock on it, so a held lock's file is
-   * never opened again. The map also keeps the collector from closing a channel.
+   * A held lock's file is never opened again. The map also keeps the collector from closing it. An
+   * interrupt does not close a {@link RandomAccessFile}, unlike a channel.
    */
-  private static final Map<Path, FileChannel> HELD = new HashMap<>();
+  private static final Map<Path, RandomAccessFile> HELD = new HashMap<>();
 
   private final Path file;
-  private final FileChannel channel;
+  private final RandomAccessFile handle;
 
-  private DirectoryLock(Path file, FileChannel channel) {
+  private DirectoryLock(Path file, RandomAccessFile handle) {
     this.file = file;
-    this.channel = channel;
+    this.handle = handle;
   }
 
   /** Creates {@code directory} with mode 0700 if it is absent, and locks it or fails at once. */
@@ -36,24 +47,61 @@ public final class DirectoryLock implements AutoCloseable {
     Path file = SecretFiles.createDirectories(directory).toRealPath().resolve("lock");
     synchronized (HELD) {
       if (!HELD.containsKey(file)) {
-        FileChannel channel =
-            FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (channel.tryLock() != null) {
-          HELD.put(file, channel);
-          return Optional.of(new DirectoryLock(file, channel));
+        RandomAccessFile handle = new RandomAccessFile(file.toFile(), "rw");
+        try {
+          if (handle.getChannel().tryLock() != null && !isOpenInOwner(file, handle)) {
+            HELD.put(file, handle);
+            writeOwner(handle, Long.toString(ProcessHandle.current().pid()));
+            return Optional.of(new DirectoryLock(file, handle));
+          }
+        } finally {
+          if (!HELD.containsKey(file)) {
+            handle.close();
+          }
         }
-        channel.close();
       }
     }
     return Optional.empty();
   }
 
+  private static boolean isOpenInOwner(Path file, RandomAccessFile handle) throws IOException {
+    byte[] content = new byte[(int) Math.min(handle.length(), MAX_PID_BYTES)];
+    handle.readFully(content);
+    String pid = new String(content, StandardCharsets.US_ASCII);
+    // In a container, an earlier process may have had this one's id.
+    if (!pid.matches("[0-9]+") || pid.equals(Long.toString(ProcessHandle.current().pid()))) {
+      return false;
+    }
+    File[] descriptors = new File("/proc/" + pid + "/fd").listFiles();
+    return descriptors != null
+        && Stream.of(descriptors).anyMatch(descriptor -> refersTo(descriptor.toPath(), file));
+  }
+
+  private static boolean refersTo(Path descriptor, Path file) {
+    try {
+      return Files.isSameFile(descriptor, file);
+    } catch (IOException e) {
+      return false; // It has been closed since the listing.
+    }
+  }
+
+  private static void writeOwner(RandomAccessFile handle, String pid) {
+    try {
+      handle.setLength(0);
+      handle.writeBytes(pid);
+    } catch (IOException e) {
+      // A directory on a full disk must still open, under the POSIX lock alone.
+    }
+  }
+
   @Override
   public void close() {
     synchronized (HELD) {
-      HELD.remove(file, channel);
+      if (HELD.remove(file, handle)) {
+        writeOwner(handle, "");
+      }
       try {
-        channel.close();
+        handle.close();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
