@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -24,6 +25,9 @@ public final class LocalDisk implements Disk {
   /** Bounds the direct buffer that the JDK caches per thread for I/O on heap buffers. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  /** The JDK reports EIO only by its text, here that of glibc and of musl. */
+  private static final Set<String> IO_ERROR_REASONS = Set.of("Input/output error", "I/O error");
+
   private final Path directory;
 
   /** Creates {@code directory} and its ancestors durably if they are absent. */
@@ -39,14 +43,31 @@ public final class LocalDisk implements Disk {
         Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     var permissions =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    return new LocalFile(
-        path, callIo("open", path, () -> FileChannel.open(path, options, permissions)));
+    return openFile(path, () -> FileChannel.open(path, options, permissions));
   }
 
   @Override
   public DiskFile openForReading(String name) {
     Path path = resolveName(name);
-    return new LocalFile(path, callIo("open", path, () -> openExisting(path)));
+    return openFile(path, () -> openExisting(path));
+  }
+
+  /** An I/O error at the open of an existing file is damage to that file, as one at a read is. */
+  static DiskFile openFile(Path path, IoCall<FileChannel> opener) {
+    return callIo(
+        "open",
+        path,
+        () -> {
+          try {
+            return new LocalFile(path, opener.call());
+          } catch (FileSystemException e) {
+            if (IO_ERROR_REASONS.contains(String.valueOf(e.getReason()))
+                && Files.isRegularFile(path)) {
+              return new UnreadableFile(Files.size(path), e);
+            }
+            throw e;
+          }
+        });
   }
 
   private static FileChannel openExisting(Path path) throws IOException {
@@ -138,7 +159,7 @@ public final class LocalDisk implements Disk {
         });
   }
 
-  private interface IoCall<T> {
+  interface IoCall<T> {
     T call() throws IOException;
   }
 

@@ -8,6 +8,7 @@ import io.nereid.protocol.core.Hash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -49,6 +50,30 @@ class LocalDiskTest {
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining("past the end");
     }
+  }
+
+  @Test
+  void ioErrorAtOpenIsDamageUnlikeALackOfDescriptors() throws IOException {
+    Path path = Files.write(directory.resolve("file"), new byte[5]);
+
+    try (DiskFile file = openWithFailure(path, "Input/output error")) {
+      assertThat(file.size()).isEqualTo(5);
+      assertThatThrownBy(() -> file.read(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(CorruptDataException.class);
+      assertThatThrownBy(file::sync).isExactlyInstanceOf(UncheckedIOException.class);
+    }
+    assertThatThrownBy(() -> openWithFailure(path, "Too many open files"))
+        .isExactlyInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> openWithFailure(directory.resolve("new"), "Input/output error"))
+        .isExactlyInstanceOf(UncheckedIOException.class);
+  }
+
+  private static DiskFile openWithFailure(Path path, String reason) {
+    return LocalDisk.openFile(
+        path,
+        () -> {
+          throw new FileSystemException(path.toString(), null, reason);
+        });
   }
 
   @ParameterizedTest
