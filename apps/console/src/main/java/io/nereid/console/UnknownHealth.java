@@ -22,11 +22,11 @@ final class UnknownHealth {
         List.of());
   }
 
-  /** Adds the nodes that have served a status, but not their own health checks. */
+  /** Adds the nodes that have served a status, but lack the route of their health checks. */
   static NetworkHealth addMissingReports(NetworkHealth health) {
     List<Problem> problems = new ArrayList<>(health.problems());
     health.nodes().stream()
-        .filter(node -> node.status() != null && node.report() == null)
+        .filter(node -> node.status() != null && node.report() == null && node.error() == null)
         .forEach(node -> problems.add(createProblem(node.name(), "GET /v1/node failed")));
     return new NetworkHealth(problems, health.warnings(), health.sealedZones(), health.nodes());
   }

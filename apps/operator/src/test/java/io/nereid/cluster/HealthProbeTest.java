@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.OperatorOrder;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.health.HealthProbe;
 import io.nereid.runtime.health.NetworkHealth;
+import io.nereid.runtime.health.NodeReport;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.VersionRange;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +132,50 @@ class HealthProbeTest {
         .singleElement()
         .asString()
         .contains(lost + " has no key on the ledger", "operator replace");
+  }
+
+  @Test
+  void nodeWhoseChecksCannotBeReadIsNotHealthy() {
+    addReportRoute(NodeId.LEDGER, exchange -> Responses.sendJson(exchange, Map.of()));
+
+    assertThat(listChecks()).containsExactly("ledger health_unknown");
+  }
+
+  @Test
+  void wrongClockIsAWarningUnlessItIsTheCallers() {
+    for (NodeId node : cluster.getTopology().listNames(NodeId.Role.WATCHTOWER)) {
+      EventLoop loop = simulation.getHost(node).getLoop();
+      addReportRoute(
+          node,
+          exchange ->
+              Responses.sendJson(
+                  exchange,
+                  new NodeReport(
+                      0,
+                      loop.currentTimeMillis(),
+                      VersionRange.SUPPORTED,
+                      2,
+                      Hash.ZERO,
+                      List.of())));
+    }
+    host.setClockSkew(Duration.ofHours(5));
+    assertThat(assessNetwork().warnings()).isEmpty();
+
+    simulation.getHost(NodeId.ofWatchtower(1)).setClockSkew(Duration.ofMinutes(-10));
+
+    assertThat(assessNetwork().warnings())
+        .singleElement()
+        .asString()
+        .contains("clock of watchtower-1", "behind");
+  }
+
+  /** Simulated processes serve no {@code /v1/node}. */
+  private void addReportRoute(NodeId node, Consumer<HttpExchange> handler) {
+    simulation
+        .getHost(node)
+        .getEnvironment()
+        .router()
+        .addRoute("GET", "/v1/node", (exchange, _) -> handler.accept(exchange));
   }
 
   private void cutOff(Host node, List<Host> peers) {

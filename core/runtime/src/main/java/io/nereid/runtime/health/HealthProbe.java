@@ -11,16 +11,20 @@ import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Asks the nodes in parallel, and judges them by {@link HealthRules}. Owned by the event loop. */
 public final class HealthProbe {
-  private record Answer<T>(@Nullable T body, @Nullable String error) {}
+  private record Answer<T>(@Nullable T body, @Nullable String error, boolean isUnknownRoute) {}
 
   /**
    * A watchtower is often a few blocks behind, and a new leader needs connections: both get 5 s.
@@ -29,11 +33,17 @@ public final class HealthProbe {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
+  /** Above the request timeouts of the callers, since a slow answer looks like a slow clock. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(15);
+
   private final EventLoop loop;
   private final HttpClient http;
   private final Topology topology;
   private final HealthRules rules;
   private final Duration timeout;
+
+  /** The time in each node's last report minus the local monotonic time, in milliseconds. */
+  private final Map<NodeId, Long> clockOffsets = new HashMap<>();
 
   /** Creates a probe that waits {@code timeout} for each request. */
   public HealthProbe(
@@ -63,14 +73,49 @@ public final class HealthProbe {
                     ? CompletableFuture.completedFuture(
                         new NodeStatus(node, url, null, null, status.error))
                     : fetchJson(node, "/v1/node", NodeReport.class)
-                        .thenApply(it -> new NodeStatus(node, url, status.body, it.body, null)));
+                        .thenApply(report -> addReport(node, status.body, report)));
+  }
+
+  private NodeStatus addReport(NodeId node, JsonNode status, Answer<NodeReport> report) {
+    if (report.body != null) {
+      clockOffsets.put(node, report.body.time() - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime()));
+    }
+    // The first release lacks the route.
+    String error = report.isUnknownRoute ? null : report.error;
+    return new NodeStatus(node, topology.getNode(node).url(), status, report.body, error);
   }
 
   private CompletableFuture<NetworkHealth> assessNodes(
       @Nullable LedgerHead head, List<NodeStatus> nodes) {
     Map<Integer, Long> heights = HealthRules.findReleasedHeights(head, nodes);
     return waitForSuspects(head, nodes, heights, 0)
-        .thenApply(latest -> rules.assess(head, latest, heights));
+        .thenApply(latest -> rules.assess(head, latest, heights, listClockWarnings(latest)));
+  }
+
+  /** Compares the nodes with each other, since the caller's clock may be the wrong one. */
+  private List<String> listClockWarnings(List<NodeStatus> nodes) {
+    Map<String, Long> offsetsByProcess = new TreeMap<>();
+    for (NodeStatus node : nodes) {
+      Long offset = clockOffsets.get(node.name());
+      if (node.report() != null && offset != null) {
+        offsetsByProcess.put(topology.getNode(node.name()).getProcessName(), offset);
+      }
+    }
+    List<Long> offsets = offsetsByProcess.values().stream().sorted().toList();
+    List<String> warnings = new ArrayList<>();
+    offsetsByProcess.forEach(
+        (process, offset) -> {
+          long skewMillis = offset - offsets.get(offsets.size() / 2);
+          if (Math.abs(skewMillis) > MAX_CLOCK_SKEW.toMillis()) {
+            warnings.add(
+                "the clock of %s is %d s %s the median of the nodes' clocks"
+                    .formatted(
+                        process,
+                        Math.abs(skewMillis) / 1000,
+                        skewMillis > 0 ? "ahead of" : "behind"));
+          }
+        });
+    return warnings;
   }
 
   private CompletableFuture<List<NodeStatus>> waitForSuspects(
@@ -107,12 +152,12 @@ public final class HealthProbe {
         timeout,
         response -> {
           try {
-            result.complete(new Answer<>(response.decodeJson(type), null));
+            result.complete(new Answer<>(response.decodeJson(type), null, false));
           } catch (ApiException | MalformedException e) {
-            result.complete(new Answer<>(null, describeFailure(e)));
+            result.complete(new Answer<>(null, describeFailure(e), response.status() == 404));
           }
         },
-        failure -> result.complete(new Answer<>(null, describeFailure(failure))));
+        failure -> result.complete(new Answer<>(null, describeFailure(failure), false)));
     return result;
   }
 

@@ -65,11 +65,18 @@ public final class HealthRules {
    *     last answer
    */
   NetworkHealth assess(
-      @Nullable LedgerHead head, List<NodeStatus> allNodes, Map<Integer, Long> requiredHeights) {
+      @Nullable LedgerHead head,
+      List<NodeStatus> allNodes,
+      Map<Integer, Long> requiredHeights,
+      List<String> clockWarnings) {
     List<Integer> sealedZones = listSealedZones(head, allNodes);
     List<NodeStatus> nodes = dropIdleReplicas(head, allNodes);
     List<Problem> problems = listUnready(nodes);
     for (NodeStatus node : nodes) {
+      if (node.status() != null && node.error() != null) {
+        problems.add(
+            Problem.ofNode(node.name(), "health_unknown", "GET /v1/node failed: " + node.error()));
+      }
       node.listFailures().stream()
           .map(it -> new Problem(node.name(), null, it.check(), it.disqualifying(), it.message()))
           .forEach(problems::add);
@@ -86,7 +93,7 @@ public final class HealthRules {
     }
     problems.addAll(listUnexplained(ConnectivityRules.listProblems(nodes), problems));
     checkAgreement(nodes, problems);
-    TreeSet<String> warnings = new TreeSet<>();
+    TreeSet<String> warnings = new TreeSet<>(clockWarnings);
     if (head != null && head.getZoneCount() != topology.getZoneCount()) {
       warnings.add(
           "the ledger has %d zones, and this topology %d; %s"
@@ -201,7 +208,7 @@ public final class HealthRules {
     for (NodeStatus node : nodes) {
       if (!node.isReady()) {
         String check =
-            node.error() == null
+            node.status() != null || node.error() == null
                 ? "recovering"
                 : node.error().startsWith(EXPIRY_ERROR)
                     ? HealthCheck.CERTIFICATE_EXPIRED.getLabel()
