@@ -3,6 +3,7 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.ledger.LedgerTopics;
+import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.ledger.Claim;
@@ -127,6 +128,64 @@ class RestoredWatchtowersTest extends ZoneFixture {
     replicas.forEach(Host::start);
 
     assertZoneIsWhole(700);
+  }
+
+  @Test
+  void unfinishedBackfillSurvivesARestart() {
+    ledger.runForBlocks(1_100);
+    List<DiskImage> recentBackups = copyDisks();
+    pay(alice, bob, 700);
+    ledger.runForBlocks(8);
+    replaceDisksWithoutFinishingTheBackfill();
+    replicas.forEach(Host::losePower);
+
+    restoreBackups(recentBackups);
+    network.heal();
+    replicas.forEach(Host::start);
+
+    assertZoneIsWhole(700);
+  }
+
+  @Test
+  void resumedBackfillCopiesOnlyTheMissingBlocks() {
+    pay(alice, bob, 700);
+    ledger.runForBlocks(1_100);
+    replaceDisksWithoutFinishingTheBackfill();
+    long initialBytes = measureBackfillBytes();
+
+    network.heal();
+    replicas.forEach(Host::restart);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(measureBackfillBytes()).isLessThan(initialBytes * 3 / 2);
+    replicas.forEach(Host::losePower);
+    restoreBackups(backups);
+    replicas.forEach(Host::start);
+    assertZoneIsWhole(700);
+  }
+
+  /** The replicas get the newest range of the backfill, but not the one that starts at block 1. */
+  private void replaceDisksWithoutFinishingTheBackfill() {
+    network.dropMessages(
+        message ->
+            message.source().isReplicaOf(0)
+                && message
+                    .decode(QueryTopics.REQUESTS)
+                    .filter(it -> it.query().equals(new QueryTopics.Blocks(1)))
+                    .isPresent());
+    for (Host replica : replicas) {
+      wipeDisk(replica);
+      replica.start();
+      simulation.runFor(Duration.ofSeconds(4));
+      assertThat(replica.getDrive().listPaths()).doesNotContain("/released/backfilled");
+    }
+  }
+
+  private long measureBackfillBytes() {
+    return replicas.getFirst().getDrive().copyImage().files().entrySet().stream()
+        .filter(file -> file.getKey().startsWith("/released/backfill/"))
+        .mapToLong(file -> file.getValue().size())
+        .sum();
   }
 
   @Test

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the zones' recent blocks from their watchtowers into a new {@link ReleaseJournal}, newest
- * first. The replica that this one replaces may have had the only journal with them. Owned by the
- * event loop.
+ * first. The replica that this one replaces may have had the only journal with them. A restart
+ * keeps what was copied. Owned by the event loop.
  */
 public final class JournalBackfill {
   private static final Logger LOG = LoggerFactory.getLogger(JournalBackfill.class);
@@ -63,11 +63,19 @@ public final class JournalBackfill {
 
   private final EventLoop loop;
   private final ReleaseJournal journal;
+
+  /** The blocks that earlier processes have copied. */
+  private final JournalIndex copiedBlocks;
+
   private final Supplier<@Nullable LedgerHead> ledgerHead;
   private final List<ZoneCursor> cursors = new ArrayList<>();
 
   private JournalBackfill(
-      EventLoop loop, ReleaseJournal journal, Supplier<@Nullable LedgerHead> ledgerHead) {
+      EventLoop loop,
+      ReleaseJournal journal,
+      JournalIndex copiedBlocks,
+      Supplier<@Nullable LedgerHead> ledgerHead) {
+    this.copiedBlocks = copiedBlocks;
     this.loop = loop;
     this.journal = journal;
     this.ledgerHead = ledgerHead;
@@ -80,10 +88,14 @@ public final class JournalBackfill {
       Map<Integer, WatchtowerClient> clientsByZone,
       Supplier<@Nullable LedgerHead> ledgerHead) {
     if (journal.needsBackfill()) {
-      JournalBackfill backfill = new JournalBackfill(loop, journal, ledgerHead);
-      clientsByZone.forEach(
-          (zone, client) -> backfill.cursors.add(new ZoneCursor(zone, client, loop.nanoTime())));
-      loop.schedule(RETRY_DELAY, backfill::copyNext);
+      journal.indexBackfill(
+          copiedBlocks -> {
+            JournalBackfill backfill = new JournalBackfill(loop, journal, copiedBlocks, ledgerHead);
+            clientsByZone.forEach(
+                (zone, client) ->
+                    backfill.cursors.add(new ZoneCursor(zone, client, loop.nanoTime())));
+            loop.schedule(RETRY_DELAY, backfill::copyNext);
+          });
     }
   }
 
@@ -107,8 +119,14 @@ public final class JournalBackfill {
 
   private void queryNext(ZoneCursor cursor) {
     if (cursor.lastHeight > 0) {
-      cursor.watchtowers.queryEncodedBlocks(
-          cursor.zone, cursor.nextHeight, blocks -> receiveBlocks(cursor, blocks));
+      cursor.nextHeight = copiedBlocks.findMissingHeight(cursor.zone, cursor.nextHeight);
+      if (cursor.nextHeight > cursor.lastHeight) {
+        cursor.startRange(cursor.getFirstHeight() - 1);
+        loop.execute(this::copyNext);
+      } else {
+        cursor.watchtowers.queryEncodedBlocks(
+            cursor.zone, cursor.nextHeight, blocks -> receiveBlocks(cursor, blocks));
+      }
       return;
     }
     cursor.watchtowers.queryRecoveredHeads(
@@ -129,8 +147,10 @@ public final class JournalBackfill {
       retryLater(cursor);
       return;
     }
+    long lastHeight =
+        Math.min(cursor.lastHeight, copiedBlocks.findEndOfGap(cursor.zone, cursor.nextHeight));
     List<byte[]> payloads =
-        blocks.stream().limit(cursor.lastHeight - cursor.nextHeight + 1).map(Bytes::array).toList();
+        blocks.stream().limit(lastHeight - cursor.nextHeight + 1).map(Bytes::array).toList();
     BlockHeader first = Objects.requireNonNull(JournalIndex.decodeHeader(payloads.getFirst()));
     cursor.nextHeight += payloads.size();
     if (cursor.nextHeight > cursor.lastHeight) {

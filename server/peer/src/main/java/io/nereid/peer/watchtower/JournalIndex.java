@@ -7,6 +7,7 @@ import io.nereid.protocol.codec.Decoder;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,29 @@ final class JournalIndex {
     return List.of();
   }
 
-  private void extendIndex() {
+  /** Returns the first height from {@code fromHeight} on that is not indexed. Reads no file. */
+  long findMissingHeight(int zone, long fromHeight) {
+    List<Span> spans = new ArrayList<>(spansByZone.getOrDefault(zone, List.of()));
+    spans.sort(Comparator.comparingLong(span -> span.firstHeight));
+    long height = fromHeight;
+    for (Span span : spans) {
+      if (span.firstHeight <= height && height <= span.lastHeight) {
+        height = span.lastHeight + 1;
+      }
+    }
+    return height;
+  }
+
+  /** Returns the last height before the next indexed block above {@code missingHeight}. */
+  long findEndOfGap(int zone, long missingHeight) {
+    return spansByZone.getOrDefault(zone, List.of()).stream()
+        .mapToLong(span -> span.firstHeight - 1)
+        .filter(height -> height >= missingHeight)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void extendIndex() {
     long startPosition = log.getStartPosition();
     long endPosition = log.getDurablePosition();
     spansByZone

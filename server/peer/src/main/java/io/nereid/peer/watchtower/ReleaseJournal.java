@@ -45,6 +45,7 @@ public final class ReleaseJournal {
 
   private final Environment environment;
   private final Disk directory;
+  private final Disk backfillDirectory;
   private final RecordLog log;
 
   /** Separate, since its newest blocks come first and would be the first that the log deletes. */
@@ -64,11 +65,8 @@ public final class ReleaseJournal {
     int firstZone = environment.network().getLocalNode().zone();
     FileIdentity identity = new FileIdentity(networkId, "zone-" + firstZone + "/released");
     this.directory = environment.disk().openDirectory("released");
+    this.backfillDirectory = directory.openDirectory("backfill");
     this.log = openLog(directory, identity);
-    Disk backfillDirectory = directory.openDirectory("backfill");
-    if (needsBackfill()) {
-      backfillDirectory.listFiles().forEach(backfillDirectory::delete);
-    }
     this.backfillLog = openLog(backfillDirectory, identity.resolve("backfill"));
     this.indexes = List.of(new JournalIndex(log), new JournalIndex(backfillLog));
     for (int zone : topology.getGroup(firstZone)) {
@@ -92,6 +90,8 @@ public final class ReleaseJournal {
           e.getMessage());
       directory.delete(BACKFILLED_MARKER);
       directory.syncDirectory();
+      // The next backfill needs the space for the newer blocks that are lost here.
+      backfillDirectory.listFiles().forEach(backfillDirectory::delete);
       logDirectory.listFiles().forEach(logDirectory::delete);
       return RecordLog.open(environment.loop(), logDirectory, identity);
     }
@@ -100,6 +100,16 @@ public final class ReleaseJournal {
   /** Blocks. */
   boolean needsBackfill() {
     return !directory.listFiles().contains(BACKFILLED_MARKER);
+  }
+
+  /** Passes an index of the blocks that earlier processes have backfilled to {@code callback}. */
+  void indexBackfill(Consumer<JournalIndex> callback) {
+    JournalIndex index = new JournalIndex(backfillLog);
+    if (backfillLog.getEndPosition() == 0) {
+      callback.accept(index);
+    } else {
+      environment.loop().runBlocking(index::extendIndex, () -> callback.accept(index));
+    }
   }
 
   boolean isBackfillFull() {
