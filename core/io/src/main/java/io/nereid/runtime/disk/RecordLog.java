@@ -169,6 +169,15 @@ public final class RecordLog implements AutoCloseable {
     }
   }
 
+  /** Returns whether the segment {@code name} states the current format version. Blocks. */
+  public static boolean isCurrentSegment(Disk directory, String name) {
+    try (DiskFile file = directory.openForReading(name)) {
+      return Envelope.peekVersion(file) == Envelope.VERSION;
+    } catch (CorruptDataException e) {
+      return false;
+    }
+  }
+
   /** Returns the position that follows {@code record}, which is at {@code position}. */
   public static long getNextPosition(long position, byte[] record) {
     return position + LogSegment.FRAME_HEADER_BYTES + record.length;

@@ -5,12 +5,14 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,6 +36,8 @@ public final class HistoryIndex {
    * A larger run would be archived too late.
    */
   private static final int LOCAL_RUN_DIVISOR = 4;
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final EventLoop loop;
   private final IndexStorage storage;
@@ -264,15 +268,22 @@ public final class HistoryIndex {
   /** Replaces the damaged run in the background. */
   public void finishRebuild(RunBuilder builder) {
     List<@Nullable Run> result = new ArrayList<>(1);
+    AtomicBoolean isArchiveUnavailable = new AtomicBoolean();
     loop.runBlocking(
         () -> {
           try {
             result.add(builder.finishRun());
-          } catch (CorruptDataException | ArchiveUnavailableException e) {
+          } catch (ArchiveUnavailableException e) {
+            isArchiveUnavailable.set(true);
+          } catch (CorruptDataException e) {
             builder.discard(); // The run stays damaged, so another rebuild starts.
           }
         },
         () -> {
+          if (isArchiveUnavailable.get()) {
+            loop.schedule(RETRY_DELAY, () -> finishRebuild(builder));
+            return;
+          }
           rebuilding = false;
           if (!result.isEmpty()) {
 

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.index;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,6 +23,7 @@ public final class RunBuilder {
   private final List<Run> parts = new ArrayList<>();
 
   private MemoryTable table = new MemoryTable(0);
+  private boolean hasFailedWrite;
 
   RunBuilder(
       IndexStorage storage, Run damagedRun, Bytes startBoundary, int maxTableRecords, long seed) {
@@ -48,17 +50,33 @@ public final class RunBuilder {
   /** The sequences of each key must ascend. */
   public void addAll(RecordArray records) {
     table.addAll(records);
-    if (table.size() >= maxTableRecords) {
-      writeTable();
-      int width = HistoryIndex.MERGE_WIDTH;
-      while (parts.size() >= width
-          && getLevel(parts.size() - width) == getLevel(parts.size() - 1)) {
-        mergeParts(parts.size() - width, getLevel(parts.size() - 1) + 1);
+    if (!hasFailedWrite) {
+      try {
+        writeDueParts();
+      } catch (ArchiveUnavailableException e) {
+        hasFailedWrite = true;
       }
     }
   }
 
-  /** Returns the new run, or null if it has no record. */
+  /**
+   * Repeats a write of {@link #addAll} that has failed. Until that succeeds, added records stay in
+   * memory.
+   *
+   * @throws ArchiveUnavailableException and loses nothing
+   */
+  public void writeDueParts() {
+    if (table.size() >= maxTableRecords) {
+      writeTable();
+    }
+    int width = HistoryIndex.MERGE_WIDTH;
+    while (parts.size() >= width && getLevel(parts.size() - width) == getLevel(parts.size() - 1)) {
+      mergeParts(parts.size() - width, getLevel(parts.size() - 1) + 1);
+    }
+    hasFailedWrite = false;
+  }
+
+  /** Returns the new run, or null if it has no record. It can be repeated after an outage. */
   @Nullable Run finishRun() {
     if (table.size() > 0) {
       writeTable();

@@ -13,6 +13,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
 import io.nereid.simulator.Simulation;
@@ -29,7 +30,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,7 @@ class ArchiveFaultTest {
   private final List<Leader> leaders =
       fixture.zones.stream().map(zone -> fixture.new Leader(zone, 0, 0)).toList();
   private Predicate<String> isUnreadable = _ -> false;
+  private Predicate<String> isUnwritable = _ -> false;
   private boolean canList = true;
 
   /** A bucket that fails the reads of some keys, as with status 500. */
@@ -62,6 +67,9 @@ class ArchiveFaultTest {
 
         @Override
         public void putObject(String key, byte[] content) {
+          if (isUnwritable.test(key)) {
+            throw new UncheckedIOException("cannot write " + key, new IOException());
+          }
           store.putObject(key, content);
         }
 
@@ -179,10 +187,7 @@ class ArchiveFaultTest {
 
     extendHistory(0);
     if (losesIndex) {
-      host.crash();
-      SimulatedDrive drive = host.getDrive();
-      drive.listPaths().stream().filter(it -> it.startsWith("/index/")).forEach(drive::deleteFile);
-      host.start();
+      restartWithoutIndex();
     }
     extendHistory(0);
     extendHistory(0);
@@ -282,9 +287,6 @@ class ArchiveFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-start-without-first-segment.md",
-      withExceptions = AssertionError.class)
   void startsWithoutItsFirstSegmentAndItsMarker() {
     fixture.options = StoreFixture.UNTRIMMED_OPTIONS;
     host.restart();
@@ -318,6 +320,101 @@ class ArchiveFaultTest {
     assertThat(getCheck("archive_failing") + getCheck("data_damaged")).isZero();
     assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
     assertServesHistory(0);
+  }
+
+  @Test
+  void indexRebuildContinuesAfterEachFailedWrite() {
+    useBucket();
+    extendHistory(0);
+    AtomicInteger writeCount = new AtomicInteger();
+    isUnwritable =
+        key -> key.contains("/index/watchtower-0/") && writeCount.incrementAndGet() % 3 == 0;
+
+    restartWithoutIndex();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(getCheck("data_damaged")).isZero();
+    assertServesHistory(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-lost-pack-blocks-index-rebuild.md",
+      withExceptions = AssertionError.class)
+  void lostPackDoesNotKeepAnotherZoneFromBeingIndexed() {
+    loseAPackAndTheIndex();
+
+    assertServesHistory(1);
+  }
+
+  @Test
+  void indexRebuildFinishesOnceALostPackIsRestored() {
+    DiskImage intactBucket = loseAPackAndTheIndex();
+    assertThat(getCheck("data_damaged")).isOne();
+
+    intactBucket.files().forEach(bucket::writeFile);
+    simulation.runFor(Duration.ofSeconds(90));
+
+    assertServesHistory(0);
+    assertServesHistory(1);
+  }
+
+  /** Follows the steps of docs/watchtower-storage.md, with trims after the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfARunningNodeKeepsItsEvidenceOnlyWithTheSecondPass(boolean hasSecondPass) {
+    useBucket();
+    extendHistory(0);
+    SimulatedDrive drive = host.getDrive();
+    Map<String, Bytes> backup = new HashMap<>(drive.copyImage().files());
+    backup.keySet().removeIf(path -> !path.matches("/blocks/.*\\.log"));
+    extendHistory(1);
+    drive
+        .copyImage()
+        .files()
+        .forEach(
+            (path, content) -> {
+              if (path.equals("/blocks/trim-point")
+                  || (hasSecondPass && path.matches("/blocks/.*\\.log"))) {
+                backup.put(path, content);
+              }
+            });
+    host.crash();
+    drive.wipe();
+    backup.forEach(drive::writeFile);
+    drive.writeFile("/archive/mounted", Bytes.EMPTY);
+    host.start();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    isUnreadable = _ -> true;
+    host.restart();
+
+    Address channel = ScriptedZone.getChannel(0, 0);
+    assertThat(fixture.read(0, 0, history -> history.readEvidence(channel)).isPresent())
+        .isEqualTo(hasSecondPass);
+  }
+
+  /** Returns the packs of zone 0 as they were. */
+  private DiskImage loseAPackAndTheIndex() {
+    useBucket();
+    extendHistory(1);
+    extendHistory(0);
+    extendHistory(0);
+    NavigableMap<String, Bytes> packs = new TreeMap<>(bucket.copyImage().files());
+    packs.keySet().removeIf(path -> !path.contains("/zone-0/"));
+    fixture.watchtowers.forEach(Host::crash);
+    bucket.deleteFile(packs.keySet().iterator().next());
+    fixture.watchtowers.forEach(Host::start);
+    restartWithoutIndex();
+    simulation.runFor(Duration.ofSeconds(30));
+    return new DiskImage(packs);
+  }
+
+  private void restartWithoutIndex() {
+    host.crash();
+    SimulatedDrive drive = host.getDrive();
+    drive.listPaths().stream().filter(it -> it.startsWith("/index/")).forEach(drive::deleteFile);
+    host.start();
   }
 
   private void useBucket() {

@@ -1,6 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.FileFault;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * three at a time, and never the ledger, except its snapshot.
  */
 final class DiskLosses {
-  private static final Pattern MOUNT_EVIDENCE =
-      Pattern.compile("/blocks/(unarchived|0+\\.log)|/archive/(mounted|[^/]+\\.log)");
-
   private final RunContext context;
   private final Supervisor supervisor;
   private final Wallets wallets;
@@ -104,20 +99,6 @@ final class DiskLosses {
                 .toList());
     damageOneOf(server.getDrive().listPaths(), server, other);
     markCorrupt(server);
-    if (node.role() == NodeId.Role.WATCHTOWER) {
-      confirmArchiveMount(server);
-    }
-  }
-
-  /**
-   * A watchtower that has lost both its first segment and its marker cannot tell that from an
-   * unmounted archive. It refuses to start until the operator has created the file that it names.
-   */
-  private void confirmArchiveMount(Host watchtower) {
-    if (watchtower.getDrive().listPaths().stream().noneMatch(MOUNT_EVIDENCE.asMatchPredicate())) {
-      context.coverage().increment("incident.archive_confirmed");
-      watchtower.getDrive().writeFile("/archive/mounted", Bytes.EMPTY);
-    }
   }
 
   /** Stops the ledger, which must then recover from its log alone. */

@@ -2,6 +2,7 @@ package io.nereid.watchtower.store.log;
 
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
+import io.nereid.runtime.disk.RecordLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -42,7 +43,9 @@ public final class TieredDirectory implements Disk {
     List<String> localSegments = listSegments(local);
     if (isMounted()) {
       markArchiveUsed();
-    } else if (localSegments.isEmpty() || localSegments.contains(FIRST_SEGMENT_NAME)) {
+    } else if (localSegments.isEmpty()
+        || localSegments.contains(FIRST_SEGMENT_NAME)
+        || !mayHaveArchived(localSegments.getFirst())) {
       local.open(UNARCHIVED_MARKER).close();
       local.syncDirectory();
     } else if (!local.listFiles().contains(UNARCHIVED_MARKER)) {
@@ -51,6 +54,14 @@ public final class TieredDirectory implements Disk {
                   + " empty file %s/%s, and its blocks are fetched from the other watchtowers")
               .formatted(archive, local, localSegments.getFirst(), archive, MOUNTED_MARKER));
     }
+  }
+
+  /**
+   * A trim point is written before any segment is deleted. Only the first release archived without
+   * one, and then the oldest local segment is one of its own.
+   */
+  private boolean mayHaveArchived(String oldestSegment) {
+    return TrimPoint.existsIn(local) || !RecordLog.isCurrentSegment(local, oldestSegment);
   }
 
   private boolean isMounted() {

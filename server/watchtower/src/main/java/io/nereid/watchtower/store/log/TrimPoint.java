@@ -57,6 +57,10 @@ public record TrimPoint(long position, List<ZoneHead> heads, String archiveName)
     return newest;
   }
 
+  static boolean existsIn(Disk directory) {
+    return directory.listFiles().stream().anyMatch(FILE_NAMES::contains);
+  }
+
   void writeCopies(Disk directory, FileIdentity identity) {
     byte[] content = CODEC.encode(this);
     FILE_NAMES.forEach(name -> new AtomicFile(directory, name, identity).write(content));

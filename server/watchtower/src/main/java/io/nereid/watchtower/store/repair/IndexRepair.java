@@ -50,12 +50,16 @@ final class IndexRepair {
         new Object() {
           RunScan.@Nullable Gap gap;
           boolean hasFailed;
+          boolean isArchiveUnavailable;
         };
     loop.runBlocking(
         () -> {
           try {
             scan.fillGap(fetchedBlocks);
+            builder.writeDueParts();
             result.gap = scan.scanNext();
+          } catch (ArchiveUnavailableException e) {
+            result.isArchiveUnavailable = true;
           } catch (UncheckedIOException e) {
             LOG.error("Restarting the rebuild of an index file: {}", e.getMessage());
             result.hasFailed = true;
@@ -65,6 +69,8 @@ final class IndexRepair {
         () -> {
           if (result.hasFailed) {
             loop.schedule(RETRY_DELAY, store.getIndex()::cancelRebuild);
+          } else if (result.isArchiveUnavailable) {
+            loop.schedule(RETRY_DELAY, () -> scanNext(builder, scan, List.of()));
           } else if (result.gap != null
               && result.gap.fromHeight() <= store.getTrimPoint().getHeight(result.gap.zone())) {
             readArchivedGap(builder, scan, result.gap);
