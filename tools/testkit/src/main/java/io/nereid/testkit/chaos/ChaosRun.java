@@ -151,12 +151,17 @@ public final class ChaosRun {
 
   /** Adds a fault to the report, and suspends the 30 s bound of P4 until it is closed. */
   public synchronized ActiveFault beginFault(String faultName, Object target) {
+    checker.recordFault();
+    return beginReplicaFault(faultName, target);
+  }
+
+  /** Like {@link #beginFault}, for replicas and gateways. Every audit must still be complete. */
+  public synchronized ActiveFault beginReplicaFault(String faultName, Object target) {
     faults.add(
         new ChaosReport.Fault(Waits.measureMillis(startTime) / 1e3, faultName, target.toString()));
     printProgress(faultName + " " + target);
-    if (activeFaultCount++ == 0) {
-      checker.recordFault();
-    }
+    activeFaultCount++;
+    checker.recordReplicaFault();
     return this::endFault;
   }
 

@@ -18,8 +18,10 @@ final class ChannelRecord {
   /** By sequence, the ids of the debits whose evidence was seen. */
   final FingerprintArray debitIds = new FingerprintArray();
 
+  /** By sequence, {@link History#finalCount} when the transfer was first seen as final. */
+  final FingerprintArray finalOrdinals = new FingerprintArray();
+
   long sequence;
-  long finalSequence;
   long creditSequence;
 
   /** The highest totals that the zone has shown in a view, a state or a credit. */

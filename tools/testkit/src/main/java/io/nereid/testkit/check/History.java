@@ -48,6 +48,11 @@ final class History {
   final long[] releasedHeights;
   final TimelyResolution resolution = new TimelyResolution(this);
   final Conservation conservation = new Conservation(this);
+  final FaultWindow anyFault;
+
+  /** Faults of the ledger, the watchtowers or the network, which an audit needs. */
+  final FaultWindow auditFault;
+
   private final List<Invariant> invariants;
 
   KeyRegistry registry;
@@ -66,6 +71,8 @@ final class History {
     this.releasedHeights = new long[Genesis.MAX_ZONES];
     this.registry = KeyRegistry.fromGenesis(genesis);
     this.healedAt = clockMillis.getAsLong();
+    this.anyFault = new FaultWindow(clockMillis);
+    this.auditFault = new FaultWindow(clockMillis);
     this.invariants =
         List.of(
             new Finality(this),
@@ -146,9 +153,8 @@ final class History {
   void addCountersignature(SignedTransfer transfer, Countersignature credit) {
     addHeader(credit.inclusion().header());
     ChannelRecord sender = getChannel(transfer.terms().sender());
-    sender.finalSequence = Math.max(sender.finalSequence, transfer.terms().sequence());
     if (addFlag(transfer.id(), Flag.FINAL)) {
-      finalCount++;
+      sender.finalOrdinals.set(transfer.terms().sequence(), ++finalCount);
       ChannelRecord recipient = getChannel(transfer.terms().recipient());
       recipient.finalIncome = recipient.finalIncome.add(transfer.terms().amount());
       if (deliveries.containsKey(transfer.id())) {

@@ -110,7 +110,7 @@ public final class HistoryChecker {
     return new ReadStart(
         channel,
         known.sequence,
-        known.finalSequence,
+        history.finalCount,
         known.creditSequence,
         history.releasedHeights[channel.zone()],
         known.finalIncome);
@@ -128,10 +128,15 @@ public final class HistoryChecker {
         page.states().isEmpty() ? Math.min(page.headSequence(), from - 1) : page.headSequence());
   }
 
-  /** Records the statuses in an answer that does not say that their finality is unknown. */
-  public synchronized void recordStatuses(ReadStart start, List<StateRecord> records) {
+  /**
+   * Records the statuses in an answer. {@code isFinalityUnknown} excuses a pending one only if a
+   * fault or a seal can have silenced the recipient's zone.
+   */
+  public synchronized void recordStatuses(
+      ReadStart start, List<StateRecord> records, boolean isFinalityUnknown) {
     records.stream()
         .filter(record -> record.status() == StateRecord.Status.PENDING)
+        .filter(record -> !(isFinalityUnknown && mayBeSilent(record.terms().recipient().zone())))
         .forEach(
             record -> history.notifyInvariants(it -> it.onPendingState(start, record.terms())));
   }
@@ -235,23 +240,23 @@ public final class HistoryChecker {
     }
   }
 
+  /**
+   * Records a cut, which must be recent and prove every live zone, unless a fault other than a
+   * {@link #recordReplicaFault replica fault} explains that.
+   */
   public synchronized void recordAudit(AuditProof proof) {
-    if (evidence.runCheck("P3", () -> new AuditVerifier(history.genesis).verifyPartial(proof))) {
-      history.addLedgerHead(proof.ledger());
-      history.addLedgerHead(proof.latestLedger());
-      for (ZoneStatement zone : proof.zones()) {
-        BlockHeader header = zone.position().findHeader();
-        if (header != null) {
-          history.addHeader(header);
-        }
-      }
-    }
+    verifyAudit(proof, history.auditFault.isOpen());
   }
 
-  /** Records a cut of a network without faults, which must be recent and prove every live zone. */
+  /** Records a cut that must be recent and prove every live zone, whatever the faults. */
   public synchronized void recordCompleteAudit(AuditProof proof) {
-    if (evidence.runCheck("P3", () -> new AuditVerifier(history.genesis).verify(proof))) {
-      recordAudit(proof);
+    verifyAudit(proof, false);
+  }
+
+  /** Records that no watchtower served a cut. */
+  public synchronized void recordAuditFailure(Throwable failure) {
+    if (!history.auditFault.isOpen()) {
+      reportViolation("P3", "ValidEvidence", "no watchtower served an audit: " + failure);
     }
   }
 
@@ -294,15 +299,26 @@ public final class HistoryChecker {
     return history.getChannel(channel).deliveredIncome.signum() > 0;
   }
 
-  /** Suspends the 30 s bound of P4 until {@link #recordHeal}. */
+  /**
+   * Suspends the 30 s bound of P4, and the need for a complete audit, until {@link #recordHeal}.
+   */
   public synchronized void recordFault() {
+    recordReplicaFault();
+    history.auditFault.recordFault();
+  }
+
+  /** Like {@link #recordFault}, for replicas and gateways, without which the audit must go on. */
+  public synchronized void recordReplicaFault() {
     history.notifyInvariants(Invariant::onFaultStarted);
     history.healedAt = History.NOT_HEALED;
+    history.anyFault.recordFault();
   }
 
   /** Records that no fault is active any more. */
   public synchronized void recordHeal() {
     history.healedAt = Math.min(history.healedAt, history.clockMillis.getAsLong());
+    history.anyFault.recordHeal();
+    history.auditFault.recordHeal();
   }
 
   /** Adds a violation that the caller found, such as of a scenario's own promise. */
@@ -355,6 +371,26 @@ public final class HistoryChecker {
     return history.channels.values().stream()
         .filter(channel -> channel.exiting && ExactExits.isPaidExactly(channel))
         .count();
+  }
+
+  private boolean mayBeSilent(int zone) {
+    return history.anyFault.isOpen() || history.isSealed(zone);
+  }
+
+  private void verifyAudit(AuditProof proof, boolean mayBePartial) {
+    AuditVerifier verifier = new AuditVerifier(history.genesis);
+    Runnable check =
+        mayBePartial ? () -> verifier.verifyPartial(proof) : () -> verifier.verify(proof);
+    if (evidence.runCheck("P3", check)) {
+      history.addLedgerHead(proof.ledger());
+      history.addLedgerHead(proof.latestLedger());
+      for (ZoneStatement zone : proof.zones()) {
+        BlockHeader header = zone.position().findHeader();
+        if (header != null) {
+          history.addHeader(header);
+        }
+      }
+    }
   }
 
   private boolean recordOwnDebit(Submission submission, DebitEvidence debit) {

@@ -32,8 +32,9 @@ final class LinearizableReads extends Invariant {
 
   @Override
   void onPendingState(ReadStart start, Transfer terms) {
+    long ordinal = history.getChannel(terms.sender()).finalOrdinals.get(terms.sequence());
     require(
-        terms.sequence() != start.finalSequence(),
+        ordinal == 0 || ordinal > start.finalCount(),
         "a read of %s returned state %d as pending after a client held its receipt",
         start.channel(),
         terms.sequence());

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** P4: no transfer stays unresolved through 30 s without a fault. */
 final class TimelyResolution extends Invariant {
-  private static final long LIMIT_MILLIS = 30_000;
+  static final long LIMIT_MILLIS = 30_000;
   private static final List<Flag> VERDICTS =
       List.of(Flag.FINAL, Flag.DELIVERED, Flag.ABANDONED, Flag.REJECTED);
 

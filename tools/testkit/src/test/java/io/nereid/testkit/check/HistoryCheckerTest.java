@@ -13,12 +13,9 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.evidence.StateEvidence;
-import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.LedgerHead;
+import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -92,6 +89,16 @@ class HistoryCheckerTest {
             }),
         new Case(
             "none",
+            "a fault excuses a partial audit, a failed one and unknown finality",
+            it -> {
+              Submission payment = it.completePayment();
+              it.checker.recordFault();
+              it.checker.recordAudit(it.createUnprovedAudit());
+              it.checker.recordAuditFailure(new IOException("timeout"));
+              it.readAsPending(payment, true);
+            }),
+        new Case(
+            "none",
             "both parties exit with their titles",
             it -> {
               it.completePayment();
@@ -128,6 +135,22 @@ class HistoryCheckerTest {
               it.checker.recordAudit(AuditProof.of(head, head, List.of(), List.of()));
             }),
         new Case(
+            "ValidEvidence",
+            "an audit leaves a zone unproved while only replicas are down",
+            it -> {
+              it.checker.recordReplicaFault();
+              it.checker.recordAudit(it.createUnprovedAudit());
+            }),
+        new Case(
+            "ValidEvidence",
+            "no audit is served 30 s after the heal",
+            it -> {
+              it.checker.recordFault();
+              it.checker.recordHeal();
+              it.now += 30_001;
+              it.checker.recordAuditFailure(new IOException("timeout"));
+            }),
+        new Case(
             "Finality",
             "a final payment is delivered as a deposit too",
             it -> it.depositTransfer(it.completePayment())),
@@ -149,13 +172,28 @@ class HistoryCheckerTest {
         new Case(
             "LinearizableReads",
             "a final payment is read as pending",
+            it -> it.readAsPending(it.completePayment(), false)),
+        new Case(
+            "LinearizableReads",
+            "an earlier final payment is read as pending",
             it -> {
-              Submission payment = it.submitTransfer(null, 100);
-              DebitEvidence debit = Objects.requireNonNull(it.finalizeTransfer(payment).debit());
-              StateEvidence state = new StateEvidence(debit, payment.opening());
-              it.checker.recordStatuses(
-                  it.checker.beginRead(it.alice),
-                  List.of(new StateRecord(state, StateRecord.Status.PENDING, null)));
+              Submission first = it.completePayment();
+              it.finalizeTransfer(it.submitTransfer(first, 5));
+              it.readAsPending(first, false);
+            }),
+        new Case(
+            "LinearizableReads",
+            "finality is unknown without a fault",
+            it -> it.readAsPending(it.completePayment(), true)),
+        new Case(
+            "LinearizableReads",
+            "finality is still unknown 30 s after the heal",
+            it -> {
+              Submission payment = it.completePayment();
+              it.checker.recordFault();
+              it.checker.recordHeal();
+              it.now += 30_001;
+              it.readAsPending(payment, true);
             }),
         new Case(
             "LinearizableReads",

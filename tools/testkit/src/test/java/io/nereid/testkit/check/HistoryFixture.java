@@ -5,6 +5,10 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.ZonePosition;
+import io.nereid.protocol.audit.ZoneStatement;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
@@ -26,6 +30,8 @@ import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.StateEvidence;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
@@ -152,6 +158,22 @@ final class HistoryFixture {
     checker.recordOutcome(submission, new Outcome.Pending(signDebit(submission)));
   }
 
+  void readAsPending(Submission submission, boolean isFinalityUnknown) {
+    StateEvidence state = new StateEvidence(signDebit(submission), submission.opening());
+    checker.recordStatuses(
+        checker.beginRead(alice),
+        List.of(new StateRecord(state, StateRecord.Status.PENDING, null)),
+        isFinalityUnknown);
+  }
+
+  /** Returns a proof that is valid, except that it has the books of no zone. */
+  AuditProof createUnprovedAudit() {
+    LedgerHead head = addLedgerBlock();
+    ZoneStatement zone =
+        new ZoneStatement(new ZonePosition.Unavailable(), ExitAttestation.NO_PAYOUTS);
+    return AuditProof.of(head, head, List.of(zone, zone), List.of());
+  }
+
   void recordRefusal(Submission submission) {
     Entry refusal = new Entry.Refusal(submission.transfer().id(), 0, RefusalReason.LINK_DOWN);
     checker.recordOutcome(
@@ -204,8 +226,8 @@ final class HistoryFixture {
         new LedgerSummary(
             Int128.of(pool),
             List.of(
-                createAccount(zone0Keys),
-                createAccount(KeyRegistry.fromGenesis(genesis).zones().get(1))));
+                createAccount(zone0Keys, pool),
+                createAccount(KeyRegistry.fromGenesis(genesis).zones().get(1), 0)));
     LedgerHeader header =
         new LedgerHeader(
             networkId,
@@ -229,10 +251,23 @@ final class HistoryFixture {
     addLedgerBlock();
   }
 
-  private static ZoneAccount createAccount(List<ZoneKey> keys) {
+  private static ZoneAccount createAccount(List<ZoneKey> keys, long slice) {
     Int128 zero = Int128.ZERO;
     return new ZoneAccount(
-        List.copyOf(keys), zero, zero, 0, 0, 0, 0, 0, zero, zero, zero, zero, 0, List.of());
+        List.copyOf(keys),
+        Int128.of(slice),
+        zero,
+        0,
+        0,
+        0,
+        0,
+        0,
+        Int128.of(slice),
+        zero,
+        zero,
+        zero,
+        0,
+        List.of());
   }
 
   private ProvenBlock signBlock(int zone, Entry entry) {

@@ -71,7 +71,7 @@ final class LostGroup extends CrowdScenario {
   }
 
   private static void rebuildZones(ChaosRun run, LedgerTally ledger, List<Integer> zones) {
-    try (var _ = run.beginFault("destroy-servers", "zones " + zones)) {
+    try (var _ = run.beginReplicaFault("destroy-servers", "zones " + zones)) {
       Zones.destroyReplicas(run, ZONE);
       Zones.waitForOtherZones(run, ledger, zones);
       long start = System.nanoTime();
@@ -87,7 +87,7 @@ final class LostGroup extends CrowdScenario {
 
   private void sealZones(ChaosRun run, LedgerTally ledger, List<Integer> zones) {
     // The zones never return, so the fault is never closed.
-    var _ = run.beginFault("destroy-servers", "zones " + zones);
+    var _ = run.beginReplicaFault("destroy-servers", "zones " + zones);
     Zones.destroyReplicas(run, ZONE);
     zones.forEach(this::silenceZone);
     run.getClients().readNextAudit();

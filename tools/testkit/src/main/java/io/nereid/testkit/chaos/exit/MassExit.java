@@ -67,7 +67,7 @@ class MassExit extends CrowdScenario {
     run.waitUntilHealthy();
 
     // The zone never returns, so the fault is never closed.
-    var _ = run.beginFault("destroy-zone", "zone " + ZONE);
+    var _ = run.beginReplicaFault("destroy-zone", "zone " + ZONE);
     Zones.destroyReplicas(run, ZONE);
     silenceZone(ZONE);
     run.getClients().readNextAudit();

@@ -24,7 +24,7 @@ public final class Dust implements Scenario {
     long accountCount =
         Math.ceilDiv(run.getOptions().workload().getAccountCount(), run.getOptions().zoneCount());
     NodeSettings.setChannelLimit(run, zone, accountCount + FREE_CHANNELS);
-    try (var _ = run.beginFault("dust", "zone " + zone)) {
+    try (var _ = run.beginReplicaFault("dust", "zone " + zone)) {
       run.recordMeasurement("dust_channels", openChannelsUntilRefused(dustSender, zone, 1));
       run.recordMeasurement(
           "reserve_channels", openChannelsUntilRefused(dustSender, zone, minAmount));

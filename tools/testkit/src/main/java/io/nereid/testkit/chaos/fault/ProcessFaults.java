@@ -17,7 +17,7 @@ public final class ProcessFaults {
 
   public static void killLeader(Round round) {
     NodeId leader = round.findLeader();
-    try (var _ = round.run().beginFault("kill-leader", leader)) {
+    try (var _ = round.run().beginReplicaFault("kill-leader", leader)) {
       round.getCluster().kill(leader);
       round.expectFailover();
       round.getCluster().start(leader);
@@ -27,7 +27,7 @@ public final class ProcessFaults {
   /** The leader wakes up deposed, with reads and submissions waiting in its sockets. */
   public static void pauseLeader(Round round) {
     NodeId leader = round.findLeader();
-    try (var _ = round.run().beginFault("pause-leader", leader)) {
+    try (var _ = round.run().beginReplicaFault("pause-leader", leader)) {
       round.getCluster().pause(leader);
       round.expectFailover();
       round.holdFault();
@@ -57,7 +57,7 @@ public final class ProcessFaults {
   }
 
   public static void killZone(Round round) {
-    try (var _ = round.run().beginFault("kill-zone", round.listReplicas())) {
+    try (var _ = round.run().beginReplicaFault("kill-zone", round.listReplicas())) {
       round.listReplicas().forEach(round.getCluster()::kill);
       round.holdFault();
       startShuffled(round, round.listReplicas());

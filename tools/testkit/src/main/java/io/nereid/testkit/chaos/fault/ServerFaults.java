@@ -66,7 +66,7 @@ public final class ServerFaults {
   public static void killServer(Round round) {
     NodeId leader = round.findLeader();
     String server = round.getCluster().getNode(leader).getProcessName();
-    try (var _ = round.run().beginFault("kill-server", server)) {
+    try (var _ = round.run().beginReplicaFault("kill-server", server)) {
       round.getCluster().kill(leader);
       long killTime = System.nanoTime();
       round
@@ -83,7 +83,7 @@ public final class ServerFaults {
   private static void restartBesideLostServer(Round round) {
     LocalCluster cluster = round.getCluster();
     NodeId lost = round.chooseNode(round.listReplicas());
-    try (var _ = round.run().beginFault("restart-beside-lost-server", lost)) {
+    try (var _ = round.run().beginReplicaFault("restart-beside-lost-server", lost)) {
       cluster.kill(lost);
       for (NodeId survivor : Round.excludeNodes(round.listReplicas(), List.of(lost))) {
         round.expectPayments();
@@ -159,7 +159,7 @@ public final class ServerFaults {
     ChaosRun run = round.run();
     for (NodeId gateway :
         round.getCluster().getClientConfig().topology().listNames(NodeId.Role.GATEWAY)) {
-      try (var _ = run.beginFault("kill-gateway", gateway)) {
+      try (var _ = run.beginReplicaFault("kill-gateway", gateway)) {
         round.getCluster().kill(gateway);
         round.expectFailover();
         long streamedCount = run.getClients().getStreamedCount();

@@ -11,6 +11,7 @@ import io.nereid.testkit.check.HistoryChecker;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Records every ledger block, and an audit each second. */
 public final class LedgerProbe {
@@ -35,7 +36,7 @@ public final class LedgerProbe {
         context.repeatStep(
             "an audit",
             AUDIT_PERIOD,
-            () -> auditClient.fetchNewest(TIMEOUT).thenAccept(this::recordAudit));
+            () -> auditClient.fetchNewest(TIMEOUT).whenComplete(this::recordAudit));
     return () -> {
       blocks.cancel();
       audits.cancel();
@@ -80,8 +81,12 @@ public final class LedgerProbe {
             });
   }
 
-  private void recordAudit(AuditProof proof) {
-    checker.recordAudit(proof);
-    auditCount++;
+  private void recordAudit(AuditProof proof, @Nullable Throwable failure) {
+    if (failure == null) {
+      checker.recordAudit(proof);
+      auditCount++;
+    } else {
+      checker.recordAuditFailure(failure);
+    }
   }
 }

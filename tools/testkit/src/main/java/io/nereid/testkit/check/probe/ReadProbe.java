@@ -103,9 +103,8 @@ public final class ReadProbe {
   }
 
   private void recordStatuses(ReadStart start, HttpResponse response, List<StateRecord> records) {
-    if (!"unknown".equals(response.headers().get("nereid-finality"))) {
-      checker.recordStatuses(start, records);
-    }
+    checker.recordStatuses(
+        start, records, "unknown".equals(response.headers().get("nereid-finality")));
   }
 
   /** Half the pages are at the head, where races are, and half anywhere in the history. */
