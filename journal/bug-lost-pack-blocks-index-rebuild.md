@@ -1,16 +1,20 @@
-# A lost pack blocks the rebuild of the archive's index (open)
+# A lost pack blocks index rebuilds and empty watchtowers (open)
 
-Found by a model-run tester of the storage, by reading, and reproduced in the simulation.
+Found by a model-run tester of the storage, by reading. A model-run tester of the operator's tools showed the second symptom on real processes.
 
-**Symptom.** A shared bucket loses a pack, which no node can supply. A watchtower that then needs to rebuild its archived index never finishes. It fails `data_damaged`, and its
-reads of archived history fail in all its zones. By reading, a new watchtower cannot copy that zone's chain either. Restoring the object from the bucket's versions cures it
-(`ArchiveFaultTest.indexRebuildFinishesOnceALostPackIsRestored`).
+**Symptom.** A shared bucket loses a pack, which no node can supply.
 
-**Cause.** One index run covers all zones, and `IndexRepair` waits for each block of it.
+- A watchtower that must rebuild its archived index never finishes, and its reads of archived history fail in all its zones.
+- A watchtower with an empty disk stops at the lost block, and never counts toward that zone's quorum.
+
+Restoring the object cures it (`ArchiveFaultTest.indexRebuildFinishesOnceALostPackIsRestored`). So does [a copy of a peer](../docs/archive.md#a-lost-pack)
+(`copyOfAPeerRecoversDespiteALostPack`), as long as a peer with an intact index stores all of the node's zones. That procedure has run only in the simulation.
+
+**Cause.** One index run covers all zones, and `IndexRepair` waits for each block of it. `ZoneRepair` copies a chain from block 1, in order.
 
 **Why the gap is not skipped.** The index would then give an older state as a channel's last, which a watchtower attests, and would miss a paid reference, which a wallet pays again.
 
-**Proposal, not built.** Store the zones that a run lacks in its descriptor, fail only their lookups, and rebuild the run when the pack returns. Keys are salted hashes,
-so each lookup, merge and summary would have to carry its zone. That is a new manifest version.
+**Proposal, not built.** Let a node fetch a zone's index records for the lost heights from a peer. Keys are hashes under each node's own salt and do not name their zone,
+so this needs a new index format.
 
-**Test.** `ArchiveFaultTest.lostPackDoesNotKeepAnotherZoneFromBeingIndexed`, expected to fail.
+**Tests.** `ArchiveFaultTest.lostPackDoesNotKeepAnotherZoneFromBeingIndexed` and `emptyWatchtowerRecoversDespiteALostPack`, both expected to fail.

@@ -5,6 +5,8 @@ import io.nereid.cluster.deploy.Placement;
 import io.nereid.node.ClusterException;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
+import io.nereid.runtime.health.Problem;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.util.List;
 import java.util.Objects;
@@ -27,10 +29,16 @@ public final class NodeReplacement {
     if (topology.listHostedNodes(process).contains(NodeId.LEDGER)) {
       throw new ClusterException("node is ledger, which cannot be replaced");
     }
-    return RollingRestart.listBlockers(topology, health, process).stream()
+    return RollingRestart.listPeerProblems(topology, health, process).stream()
+        .filter(NodeReplacement::preventsCopy)
         .flatMap(problem -> Stream.ofNullable(problem.node()))
         .distinct()
         .toList();
+  }
+
+  /** A new watchtower copies the archived blocks too, which a quorum does not need. */
+  static boolean preventsCopy(Problem problem) {
+    return problem.disqualifying() || problem.check().equals(HealthCheck.DATA_DAMAGED.getLabel());
   }
 
   /**

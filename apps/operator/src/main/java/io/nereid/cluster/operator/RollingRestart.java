@@ -50,6 +50,13 @@ public final class RollingRestart {
   /** Returns the problems of the nodes that payments rely on while {@code process} is down. */
   public static List<Problem> listBlockers(
       Topology topology, NetworkHealth health, String process) {
+    return listPeerProblems(topology, health, process).stream()
+        .filter(Problem::disqualifying)
+        .toList();
+  }
+
+  /** Returns every problem of the nodes that share a quorum with {@code process}. */
+  static List<Problem> listPeerProblems(Topology topology, NetworkHealth health, String process) {
     List<NodeId> hosted = topology.listHostedNodes(process);
     List<NodeId> peers =
         hosted.stream()
@@ -57,7 +64,7 @@ public final class RollingRestart {
             .filter(peer -> !hosted.contains(peer))
             .toList();
     return health.problems().stream()
-        .filter(it -> it.disqualifying() && it.node() != null && peers.contains(it.node()))
+        .filter(it -> it.node() != null && peers.contains(it.node()))
         .toList();
   }
 

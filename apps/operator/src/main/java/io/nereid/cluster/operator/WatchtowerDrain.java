@@ -57,7 +57,9 @@ public record WatchtowerDrain(
     List<Problem> problems =
         assessNetwork.get().problems().stream()
             .filter(
-                it -> it.disqualifying() || (it.zone() != null && move.zones().contains(it.zone())))
+                it ->
+                    NodeReplacement.preventsCopy(it)
+                        || (it.zone() != null && move.zones().contains(it.zone())))
             .toList();
     if (!problems.isEmpty()) {
       throw new ClusterException(

@@ -7,6 +7,8 @@ import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
+import io.nereid.cluster.operator.NodeReplacement;
+import io.nereid.cluster.operator.RollingRestart;
 import io.nereid.cluster.operator.WatchtowerDrain;
 import io.nereid.cluster.operator.WatchtowerMove;
 import io.nereid.harness.SimulatedCluster;
@@ -19,6 +21,7 @@ import io.nereid.runtime.health.HealthProbe;
 import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.health.NodeReport;
 import io.nereid.runtime.health.NodeStatus;
+import io.nereid.runtime.health.Problem;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.VersionRange;
 import io.nereid.simulator.Host;
@@ -158,6 +161,21 @@ class WatchtowerDrainTest {
     simulation.getHost(MOVE.target()).crash();
 
     assertPays(0);
+  }
+
+  @Test
+  void lostArchivedBlockPreventsAMoveAndAReplacementButNoRestart() {
+    NodeId peer = NodeId.ofWatchtower(1);
+    Problem damage = new Problem(peer, null, "data_damaged", false, "block 1 is unreadable");
+    NetworkHealth health = new NetworkHealth(List.of(damage), List.of(), List.of(), List.of());
+    WatchtowerDrain drain =
+        new WatchtowerDrain(deployment, () -> health, this::restartProcess, TIMEOUT);
+
+    assertThatThrownBy(() -> drain.executeMove(MOVE)).hasMessageContaining(damage.message());
+    assertThat(NodeReplacement.listUnreadyPeers(cluster.getTopology(), health, "watchtower-0"))
+        .containsExactly(peer);
+    assertThat(RollingRestart.listBlockers(cluster.getTopology(), health, "watchtower-0"))
+        .isEmpty();
   }
 
   private void interruptMoveAt(String failingProcess) {

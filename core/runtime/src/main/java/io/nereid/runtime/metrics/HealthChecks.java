@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,18 @@ public final class HealthChecks {
   private final Map<String, Supplier<Optional<Failure>>> checks = new TreeMap<>();
 
   /** Registering a check with the same labels again replaces it, as when a component is rebuilt. */
-  void register(HealthCheck check, Supplier<@Nullable String> findFailure, String... labels) {
+  void register(
+      HealthCheck check,
+      Supplier<@Nullable String> findFailure,
+      BooleanSupplier isDisqualifying,
+      String... labels) {
     checks.put(
         check.getLabel() + List.of(labels),
         () ->
             Optional.ofNullable(findFailure.get())
-                .map(message -> new Failure(check.getLabel(), check.isDisqualifying(), message)));
+                .map(
+                    message ->
+                        new Failure(check.getLabel(), isDisqualifying.getAsBoolean(), message)));
   }
 
   public List<Failure> listFailures() {

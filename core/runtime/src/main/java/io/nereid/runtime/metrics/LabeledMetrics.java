@@ -1,6 +1,7 @@
 package io.nereid.runtime.metrics;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -27,8 +28,11 @@ public record LabeledMetrics(Metrics target, String labelName, String labelValue
 
   @Override
   public void registerHealthCheck(
-      HealthCheck check, Supplier<@Nullable String> findFailure, String... labels) {
-    target.registerHealthCheck(check, findFailure, addLabel(labels));
+      HealthCheck check,
+      Supplier<@Nullable String> findFailure,
+      BooleanSupplier isDisqualifying,
+      String... labels) {
+    target.registerHealthCheck(check, findFailure, isDisqualifying, addLabel(labels));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.nereid.runtime.metrics;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,7 +27,16 @@ public interface Metrics {
    */
   default void registerHealthCheck(
       HealthCheck check, Supplier<@Nullable String> findFailure, String... labels) {
-    getHealthChecks().register(check, findFailure, labels);
+    registerHealthCheck(check, findFailure, check::isDisqualifying, labels);
+  }
+
+  /** Registers a check for which the cause decides whether a failure is disqualifying. */
+  default void registerHealthCheck(
+      HealthCheck check,
+      Supplier<@Nullable String> findFailure,
+      BooleanSupplier isDisqualifying,
+      String... labels) {
+    getHealthChecks().register(check, findFailure, isDisqualifying, labels);
     registerGauge(
         "nereid_health_check_failed",
         "1 while the check fails. GET /v1/node gives the cause.",

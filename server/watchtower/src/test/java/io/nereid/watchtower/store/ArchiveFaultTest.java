@@ -394,8 +394,71 @@ class ArchiveFaultTest {
         .isEqualTo(hasSecondPass);
   }
 
+  @Test
+  void lostPackDisqualifiesNoWatchtowerUnlikeALostLocalBlock() {
+    loseAPack();
+    assertThat(getCheck("data_damaged")).isOne();
+    assertThat(fixture.watchtowers).noneMatch(ArchiveFaultTest::isDisqualified);
+
+    fixture.watchtowers.forEach(Host::crash);
+    String segment =
+        host.getDrive().listPaths().stream()
+            .filter(path -> path.matches("/blocks/.*\\.log"))
+            .findFirst()
+            .orElseThrow();
+    host.getDrive().deleteFile(segment);
+    host.start();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(isDisqualified(host)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-lost-pack-blocks-index-rebuild.md",
+      withExceptions = AssertionError.class)
+  void emptyWatchtowerRecoversDespiteALostPack() {
+    loseAPack();
+    host.crash();
+    host.getDrive().wipe();
+    host.start();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.getStatus(0).actionableHeight())
+        .isEqualTo(leaders.getFirst().releasedHeight);
+  }
+
+  /** Follows the steps of docs/archive.md. */
+  @Test
+  void copyOfAPeerRecoversDespiteALostPack() {
+    loseAPack();
+    host.crash();
+    host.getDrive().restoreImage(fixture.watchtowers.getLast().getDrive().copyImage());
+    bucket
+        .copyImage()
+        .files()
+        .forEach(
+            (path, content) ->
+                bucket.writeFile(path.replace("/watchtower-2/", "/watchtower-0/"), content));
+    host.start();
+    fixture.zones.forEach(fixture::waitUntilConverged);
+
+    fixture.watchtowers.getLast().crash();
+    extendHistory(0);
+
+    assertThat(isDisqualified(host)).isFalse();
+    assertThat(getMetric("rebuilt_index_runs_total")).isZero();
+    assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
+    assertServesHistory(1);
+  }
+
+  private static boolean isDisqualified(Host watchtower) {
+    return watchtower.getMetrics().getHealthChecks().listFailures().stream()
+        .anyMatch(failure -> failure.check().equals("data_damaged") && failure.disqualifying());
+  }
+
   /** Returns the packs of zone 0 as they were. */
-  private DiskImage loseAPackAndTheIndex() {
+  private DiskImage loseAPack() {
     useBucket();
     extendHistory(1);
     extendHistory(0);
@@ -403,11 +466,17 @@ class ArchiveFaultTest {
     NavigableMap<String, Bytes> packs = new TreeMap<>(bucket.copyImage().files());
     packs.keySet().removeIf(path -> !path.contains("/zone-0/"));
     fixture.watchtowers.forEach(Host::crash);
-    bucket.deleteFile(packs.keySet().iterator().next());
+    bucket.deleteFile(packs.firstKey());
     fixture.watchtowers.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(15));
+    return new DiskImage(packs);
+  }
+
+  private DiskImage loseAPackAndTheIndex() {
+    DiskImage packs = loseAPack();
     restartWithoutIndex();
     simulation.runFor(Duration.ofSeconds(30));
-    return new DiskImage(packs);
+    return packs;
   }
 
   private void restartWithoutIndex() {

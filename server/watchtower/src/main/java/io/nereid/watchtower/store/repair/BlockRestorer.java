@@ -29,6 +29,10 @@ final class BlockRestorer {
       return new Range(fromPosition, toPosition, height, toHeight);
     }
 
+    boolean isLocal() {
+      return toHeight == Long.MAX_VALUE;
+    }
+
     boolean contains(Range other) {
       return fromPosition <= other.fromPosition
           && other.toPosition <= toPosition
@@ -50,6 +54,7 @@ final class BlockRestorer {
   private final int zone;
   private final Deque<Range> ranges = new ArrayDeque<>();
   private long corruptHeight;
+  private boolean hasLocalDamage;
   private long restoredCount;
 
   BlockRestorer(StoreContext context, BlockFetcher fetcher, int zone) {
@@ -69,6 +74,11 @@ final class BlockRestorer {
   /** Returns the height of a block that awaits its replacement, or 0. */
   long getCorruptHeight() {
     return corruptHeight;
+  }
+
+  /** Returns whether a block of the local log awaits its replacement. */
+  boolean hasLocalDamage() {
+    return hasLocalDamage;
   }
 
   /**
@@ -142,6 +152,7 @@ final class BlockRestorer {
           zone);
     }
     corruptHeight = range.fromHeight;
+    hasLocalDamage |= range.isLocal();
     fetcher.fetchBlocks(
         zone,
         range.fromHeight,
@@ -170,6 +181,7 @@ final class BlockRestorer {
     if (remainder != null) {
       ranges.add(remainder);
     }
+    hasLocalDamage = hasLocalDamage && ranges.stream().anyMatch(Range::isLocal);
     if (ranges.isEmpty()) {
       corruptHeight = 0;
     } else {

@@ -59,7 +59,8 @@ public final class StoreRepair {
         context.store().getIndex()::getRebuiltCount);
     metrics.registerHealthCheck(
         HealthCheck.DATA_DAMAGED,
-        () -> loop.nanoTime() - lastIntactNanos < ALERT_DELAY.toNanos() ? null : describeDamage());
+        () -> loop.nanoTime() - lastIntactNanos < ALERT_DELAY.toNanos() ? null : describeDamage(),
+        this::affectsQuorum);
   }
 
   /** Repairs a block that a read found corrupt, and then the rest of its segment. */
@@ -92,6 +93,12 @@ public final class StoreRepair {
     if (describeDamage() == null) {
       lastIntactNanos = loop.nanoTime();
     }
+  }
+
+  /** A quorum needs no archived block, and one that a bucket has lost is missing at every node. */
+  private boolean affectsQuorum() {
+    return context.store().getIndex().findDamagedFile() != null
+        || restorers.values().stream().anyMatch(BlockRestorer::hasLocalDamage);
   }
 
   private @Nullable String describeDamage() {
