@@ -2,18 +2,15 @@ package io.nereid.cluster.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.node.ClusterException;
 import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -111,7 +108,10 @@ class ProcedureFaultsTest {
                   .withGroupSize(kind.getGroupSize()));
       operator = new SimulatedOperator(cluster, directory.resolve(fault + "-" + faultStep));
       procedure = Procedure.create(kind, cluster, operator);
-      wallets = List.of(createWallet(0), createWallet(1));
+      wallets =
+          List.of(
+              SimulatedOperator.createWallet(cluster, 0),
+              SimulatedOperator.createWallet(cluster, 1));
       cluster.deposit(wallets.getLast().getAddress(), DEPOSIT);
       assertPays(wallets.getLast(), wallets.getFirst(), 100);
       leader = cluster.waitForLeader(Procedure.ZONE);
@@ -192,16 +192,6 @@ class ProcedureFaultsTest {
       Payment payment = new Payment(payee.getAddress(), amount, "payment of " + amount);
       PaymentResult result = cluster.await(payer.pay(payment, TIMEOUT));
       assertThat(result.status()).as("%s", result).isEqualTo(PaymentResult.Status.FINAL);
-    }
-
-    private AsyncWallet createWallet(int zone) {
-      Host host = cluster.getClientHost();
-      return new AsyncWallet(
-          new NetworkClient(
-              host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology()),
-          host.getDisk().openDirectory("wallet-" + zone),
-          zone,
-          SigningKey.generate(simulation.getRandom()));
     }
   }
 }

@@ -2,9 +2,11 @@ package io.nereid.cluster.deploy;
 
 import io.nereid.client.Connection;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.JsonFiles;
@@ -83,6 +85,16 @@ final class SimulatedOperator implements Connection {
     network = createNetwork();
   }
 
+  static AsyncWallet createWallet(SimulatedCluster cluster, int zone) {
+    Host host = cluster.getClientHost();
+    return new AsyncWallet(
+        new NetworkClient(
+            host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology()),
+        host.getDisk().openDirectory("wallet-" + zone),
+        zone,
+        SigningKey.generate(cluster.getSimulation().getRandom()));
+  }
+
   Deployment getDeployment() {
     return deployment;
   }
@@ -144,6 +156,12 @@ final class SimulatedOperator implements Connection {
 
   /** Sends SIGTERM to {@code process}, and starts it again. */
   void restartProcess(String process) {
+    stopProcess(process);
+    startNode(NodeId.parse(process));
+    announceStep();
+  }
+
+  void stopProcess(String process) {
     requireRunning();
     NodeId node = NodeId.parse(process);
     Host target = simulation.getHost(node);
@@ -152,8 +170,6 @@ final class SimulatedOperator implements Connection {
       simulation.tryRunUntil(() -> !target.isRunning(), Duration.ofSeconds(5));
     }
     target.crash();
-    startNode(node);
-    announceStep();
   }
 
   /** Adds a zone to the cluster and to the deployment, and starts its replicas. */
