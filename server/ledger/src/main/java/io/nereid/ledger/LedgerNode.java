@@ -72,6 +72,11 @@ public final class LedgerNode {
     return node;
   }
 
+  /** Sets the channel count of a zone from which deposits open more only from a reserve. */
+  public void setMaxChannels(int maxChannels) {
+    chain.getQueue().setMaxChannels(maxChannels);
+  }
+
   /** Returns the newest durable head, or null before the first block. */
   public @Nullable LedgerHead getHead() {
     return chain.getHead();

@@ -38,7 +38,6 @@ class OpenLimitsTest {
 
   /** A replica's default heap is sized for 1,500,000 channels. */
   @Test
-  @ExpectedToFail(value = "journal/bug-dust-deposits.md", withExceptions = AssertionError.class)
   void dustDepositsOpenNoMoreChannelsThanAReplicaHolds() {
     makeDeposits(160, index -> index);
     assertThat(contract.summarize().pool()).isLessThanOrEqualTo(Int128.of(1_500_000));

@@ -34,12 +34,13 @@ final class Servers {
     return switch (environment.network().getLocalNode().role()) {
       case LEDGER -> {
         LedgerNode.start(
-            environment,
-            genesis,
-            topology,
-            KeyFiles.read(config.getSigningKeyFile(0)),
-            Objects.requireNonNullElse(
-                settings.fallbackWindow(), DisputeSummary.getDefaultFallbackWindow(genesis)));
+                environment,
+                genesis,
+                topology,
+                KeyFiles.read(config.getSigningKeyFile(0)),
+                Objects.requireNonNullElse(
+                    settings.fallbackWindow(), DisputeSummary.getDefaultFallbackWindow(genesis)))
+            .setMaxChannels(settings.resolveZoneOptions().maxChannels());
         yield Runnable::run;
       }
       case WATCHTOWER -> {

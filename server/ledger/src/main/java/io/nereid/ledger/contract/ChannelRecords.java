@@ -28,6 +28,14 @@ final class ChannelRecords {
     this.debits = new KnownDebits(tables);
   }
 
+  int getChannelCount() {
+    return channels.getSize();
+  }
+
+  boolean hasChannel(PublicKey owner) {
+    return channels.findBlob(accounts.findNumber(owner)) != null;
+  }
+
   void addDeposit(PublicKey owner, long amount) {
     Channel prior = readChannel(owner);
     writeChannel(

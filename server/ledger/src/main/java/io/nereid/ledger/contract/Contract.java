@@ -52,7 +52,7 @@ public final class Contract {
   final Accounts accounts;
   final Pool pool;
   final List<ZoneState> zones;
-  private final Genesis genesis;
+  final Genesis genesis;
   private final TableSet tables;
   private final Rules rules;
   private final Incomes incomes;

@@ -3,6 +3,7 @@ package io.nereid.ledger.queue;
 import io.nereid.ledger.contract.ClaimRejectedException;
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
+import io.nereid.ledger.contract.DepositLimit;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.contract.Instruction.Dispute;
 import io.nereid.protocol.api.ClaimResult;
@@ -61,6 +62,7 @@ public final class ClaimQueue {
 
   private final Contract contract;
   private final ContractReader reader;
+  private final DepositLimit depositLimit;
   private final FairLane<Class<?>, Instruction> books =
       new FairLane<>(Instruction::zone, Instruction::getClass, BOOKS_CAPACITY);
   private final FairLane<Object, Instruction> approvals =
@@ -104,6 +106,7 @@ public final class ClaimQueue {
     }
     this.contract = contract;
     this.reader = new ContractReader(contract);
+    this.depositLimit = new DepositLimit(contract);
     this.challenges = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
     this.challengeLane = new AlternatingLane(challenges, urgentPayments);
     this.exits = new ExitLane(reader, disputeCapacity);
@@ -127,12 +130,24 @@ public final class ClaimQueue {
             new Allocation("bonds", bonds, 2, Priority.SHARED));
   }
 
+  /** Sets the {@link DepositLimit} of every zone. */
+  public void setMaxChannels(int maxChannels) {
+    depositLimit.setMaxChannels(maxChannels);
+  }
+
   public ClaimResult offer(Instruction instruction) {
     try {
       if (instruction instanceof Dispute dispute && !reader.hasExit(dispute.channel())) {
         return offerExit(dispute);
       }
-      return contract.check(instruction) ? toResult(enqueue(instruction)) : ClaimResult.DONE;
+      if (!contract.check(instruction)) {
+        return ClaimResult.DONE;
+      }
+      ClaimRejectedException rejection = depositLimit.findRejection(instruction);
+      if (rejection != null) {
+        throw rejection;
+      }
+      return toResult(enqueue(instruction));
     } catch (ClaimRejectedException e) {
       // The precondition may hold again when the queued copy's turn comes.
       return isQueued(instruction) ? ClaimResult.QUEUED : ClaimResult.ofRejection(e);
@@ -316,7 +331,7 @@ public final class ClaimQueue {
       if (instruction == null) {
         return;
       }
-      if (contract.tryApply(instruction)) {
+      if (depositLimit.findRejection(instruction) == null && contract.tryApply(instruction)) {
         block.add(instruction);
         includedCounts.merge(lane, 1L, Long::sum);
       } else {

@@ -12,6 +12,10 @@ public final class BlobMap {
     values = tables.openBlobList();
   }
 
+  public int getSize() {
+    return keys.getRowCount();
+  }
+
   public @Nullable VarintReader findBlob(long key) {
     int row = keys.findRow(key);
     return row < 0 ? null : values.readBlob(row);

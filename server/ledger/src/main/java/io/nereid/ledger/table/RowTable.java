@@ -74,6 +74,10 @@ public final class RowTable {
     return -1;
   }
 
+  public int getRowCount() {
+    return rowCount;
+  }
+
   public long getKeyWord(int row, int wordIndex) {
     return getPage(row)[getOffset(row) + wordIndex];
   }

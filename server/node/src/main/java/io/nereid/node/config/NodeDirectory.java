@@ -41,7 +41,7 @@ public record NodeDirectory(Path path) {
    * @param bindAddress by default the node's host if that is loopback, else every interface
    * @param workerCount threads for signature checks, or for a gateway's clients; by default one per
    *     core, at most 8
-   * @param zone replaces defaults of a replica
+   * @param zone replaces defaults of a replica. The ledger reads its {@code max_channels}
    * @param store replaces defaults of a watchtower
    * @param fallbackWindow for the ledger, in blocks; by default 7 days
    * @param gateway replaces defaults of a gateway
