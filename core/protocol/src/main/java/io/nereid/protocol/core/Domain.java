@@ -39,6 +39,7 @@ public enum Domain {
   CHANNEL_ROW(0x69, 1),
   REFUSAL_ROW(0x6a, 1),
   REPLICA_STATE(0x6b, 1),
+  LATTICE_SUM(0x6c, 1),
   LEDGER_HEADER(0x20, 1),
   LEDGER_SUMMARY(0x21, 1),
   LEDGER_EVENTS(0x22, 1),

@@ -48,8 +48,8 @@ final class ChannelTable {
     return rowCount;
   }
 
-  Hash getDigest() {
-    return digest.toHash();
+  Hash getDigest(ExecutionRules rules) {
+    return digest.toHash(rules);
   }
 
   /** Returns the row of {@code key}, or -1. */

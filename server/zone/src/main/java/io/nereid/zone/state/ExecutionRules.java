@@ -18,7 +18,9 @@ public enum ExecutionRules {
    * Signs a digest of the state in a key's first block and after each checkpoint, and revocations
    * of delegates.
    */
-  V2;
+  V2,
+  /** The digest of the state is collision-resistant. */
+  V3;
 
   public static final ExecutionRules LATEST = values()[values().length - 1];
 

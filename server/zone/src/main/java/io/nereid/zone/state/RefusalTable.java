@@ -22,8 +22,8 @@ final class RefusalTable {
 
   private final SetDigest digest = new SetDigest();
 
-  Hash getDigest() {
-    return digest.toHash();
+  Hash getDigest(ExecutionRules rules) {
+    return digest.toHash(rules);
   }
 
   Entry.@Nullable Refusal find(Hash transferId) {

@@ -149,8 +149,8 @@ public final class ZoneState {
             zone,
             digestRules.getVersion(),
             toSummary(head.withLedgerHeight(0)),
-            channels.getDigest(),
-            refusals.getDigest()));
+            channels.getDigest(digestRules),
+            refusals.getDigest(digestRules)));
   }
 
   private Summary toSummary(ChainHead summaryHead) {

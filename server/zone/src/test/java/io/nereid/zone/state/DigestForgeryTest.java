@@ -11,23 +11,20 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Applies a precomputed second preimage of the channels' digest. */
+/** Applies a precomputed second preimage of the channels' digest under the second rules. */
 class DigestForgeryTest {
   private static final int ROW_COUNT = 1 << 17;
   private static final long DEPOSIT = 1_000;
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-state-digest-forgeable.md",
-      withExceptions = AssertionError.class)
   void raisedBalancesChangeTheDigest() throws IOException {
     ChannelTable table = new ChannelTable(1, List.of(), 0);
     for (int row = 0; row < ROW_COUNT; row++) {
       table.put(createChannel(row, DEPOSIT));
     }
-    Hash originalDigest = table.getDigest();
+    Hash originalSum = table.getDigest(ExecutionRules.V2);
+    Hash originalDigest = table.getDigest(ExecutionRules.LATEST);
 
     Properties forgedDeposits = new Properties();
     try (InputStream input =
@@ -41,7 +38,22 @@ class DigestForgeryTest {
       assertThat(table.get(row).computeTitle()).isGreaterThan(Int128.of(DEPOSIT));
     }
 
-    assertThat(table.getDigest()).isNotEqualTo(originalDigest);
+    assertThat(table.getDigest(ExecutionRules.V2)).isEqualTo(originalSum);
+    assertThat(table.getDigest(ExecutionRules.LATEST)).isNotEqualTo(originalDigest);
+  }
+
+  /** The expected value is from OpenSSL's ChaCha20. Signed blocks depend on it. */
+  @Test
+  void latticeHashMatchesAnIndependentImplementation() {
+    SetDigest digest = new SetDigest();
+    digest.add(new Hash(1, 0, 0, 0));
+    digest.add(Hash.ZERO);
+    Hash intermediate = digest.toHash(ExecutionRules.V3);
+    digest.remove(new Hash(1, 0, 0, 0));
+
+    assertThat(digest.toHash(ExecutionRules.V3))
+        .isNotEqualTo(intermediate)
+        .isEqualTo(Hash.parse("e68f8201f57d66d8e54bfd0b5dd72370a265e3beef094dc704c61c6cbef44843"));
   }
 
   private static Channel createChannel(int row, long deposit) {

@@ -48,6 +48,21 @@ class ExecutionRulesTest {
   }
 
   @Test
+  void aReplayCrossesTheChangeOfTheDigest() {
+    for (int version = 2; version <= 3; version++) {
+      zone.rulesVersion = version;
+      zone.submit(zone.createOwner(10).sign(zone.createOwner(0).address, 3));
+      zone.consumeLedgerBlock();
+    }
+
+    ZoneStateMachine replayed = new ZoneFixture(0).machine;
+    zone.blocks.forEach(block -> replayed.replay(block.getBlock()));
+    assertThat(replayed.getState().getRules()).isEqualTo(ExecutionRules.V3);
+    assertThat(replayed.getState().computeDigest())
+        .isEqualTo(zone.machine.getState().computeDigest());
+  }
+
+  @Test
   void refusesABatchOfANewerVersion() {
     zone.rulesVersion = ExecutionRules.LATEST.getVersion() + 1;
     assertThatThrownBy(zone::deliver).isInstanceOf(NewerVersionException.class);
