@@ -1,14 +1,16 @@
-# Two wrong clocks move a zone's block time (open)
+# Two wrong clocks moved a zone's block time
 
 **Found by.** A model-run review of the code.
 
-**Symptom.** If two of a group's three clocks are ahead, its zones sign blocks with that time. Block time never falls, and runs at 7/8 speed once the clocks are
-right, so it stays ahead for 8 times the error. The SDKs date transfers by the zone's time and keep paying. A client that uses its own clock gets `expired`, and
-receipts and statements show the wrong time.
+**Symptom.** If two of a group's three clocks were ahead, its zones signed blocks with that time. Block time never falls, and runs at 7/8 speed once the clocks are
+right, so it stayed ahead for 8 times the error. A client that used its own clock got `expired`, and receipts and statements showed the wrong time.
 
-**Cause.** `GroupClock` takes the median of three clocks, and `ZoneClock` has no other source.
+**Cause.** `GroupClock` takes the median of three clocks, and `ZoneClock` had no other source.
 
-**Test.** `ClockSkewTest.twoClocksThatWereAnHourAheadDoNotMoveTheZonesTime`, which is expected to fail.
+**Fix.** The ledger's clock is a fourth: the newest head's time, plus the monotonic time since it arrived. `GroupReplica` caps the median at the later of that plus 5 s and the earliest replica's clock.
+So no single clock, the ledger's included, moves the time or holds it back. It is the leader's policy, and needs no version of the rules.
 
-**Possible fix.** Cap the time at the last ledger head's time, plus the monotonic time since and a margin. That alone would let one wrong clock, the ledger's, hold
-every zone back, which is worse. The cap must be the later of that and the earliest replica's clock, so `GroupClock` has to report its minimum too. It was not tried.
+**Test.** `ClockSkewTest`.
+
+**Cost.** Two against two cannot be decided, and the earlier pair wins, since a time that is behind catches up at once. So a slow ledger clock together with a slow replica's now slows the zone's time, as two slow replicas did.
+Three clocks that are ahead still move it, and so do two if the leader has not reached the ledger since its start.

@@ -25,6 +25,15 @@ final class GroupClock {
   }
 
   long getTimeMillis() {
+    long[] times = readSortedTimes();
+    return times[(times.length - 1) / 2];
+  }
+
+  long getEarliestTimeMillis() {
+    return readSortedTimes()[0];
+  }
+
+  private long[] readSortedTimes() {
     long nowNanos = loop.nanoTime();
     long[] times = new long[reports.size() + 1];
     int count = 0;
@@ -34,6 +43,6 @@ final class GroupClock {
     }
     times[count] = loop.currentTimeMillis();
     Arrays.sort(times);
-    return times[count / 2];
+    return times;
   }
 }

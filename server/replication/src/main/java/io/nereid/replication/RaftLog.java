@@ -192,6 +192,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long getEarliestTimeMillis() {
+    return clock.getEarliestTimeMillis();
+  }
+
+  @Override
   public long getLagMillis() {
     return comparison.getLagMillis();
   }

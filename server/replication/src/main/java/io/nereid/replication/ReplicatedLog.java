@@ -65,6 +65,9 @@ public interface ReplicatedLog {
   /** Returns the median of the replicas' wall clocks, in Unix milliseconds. */
   long getTimeMillis();
 
+  /** Returns the earliest of the replicas' wall clocks, in Unix milliseconds. */
+  long getEarliestTimeMillis();
+
   /** Returns for how long this replica has lacked a command that a peer has applied. */
   long getLagMillis();
 

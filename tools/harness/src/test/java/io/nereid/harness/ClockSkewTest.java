@@ -11,9 +11,8 @@ import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A leader whose clock is ahead. */
+/** Wrong clocks of replicas and of the ledger. */
 class ClockSkewTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
@@ -36,9 +35,6 @@ class ClockSkewTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-two-wrong-clocks-move-block-time.md",
-      withExceptions = AssertionError.class)
   void twoClocksThatWereAnHourAheadDoNotMoveTheZonesTime() {
     List<Host> skewed = cluster.listReplicas(0).subList(0, 2);
     skewed.forEach(replica -> replica.setClockSkew(Duration.ofHours(1)));
@@ -47,6 +43,24 @@ class ClockSkewTest {
     simulation.runFor(Duration.ofMinutes(1));
 
     assertThat(alice.readView().zoneTime()).isLessThan(alice.getTime() + 30_000);
+  }
+
+  @Test
+  void paymentsContinueWhileTwoClocksAreAnHourAhead() {
+    cluster.listReplicas(0).subList(1, 3).forEach(it -> it.setClockSkew(Duration.ofHours(1)));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(alice.readView().zoneTime()).isLessThanOrEqualTo(alice.getTime() + 5_000);
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+  }
+
+  @Test
+  void aLedgerClockThatIsBehindDoesNotDelayTheZonesTime() {
+    simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofHours(-1));
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+    assertThat(alice.readView().zoneTime()).isBetween(alice.getTime() - 1_000, alice.getTime());
   }
 
   @Test

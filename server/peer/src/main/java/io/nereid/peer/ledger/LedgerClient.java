@@ -51,6 +51,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,7 @@ public final class LedgerClient {
   private final List<Call<CheckHeader, CheckHeader>> checkCalls = new ArrayList<>();
   private final Map<Long, Consumer<@Nullable Response>> openRequests = new HashMap<>();
   private @Nullable LedgerHead head;
+  private long headReceivedNanos;
   private @Nullable SignedLedgerHeader storedHeader;
 
   public LedgerClient(Environment environment, Genesis genesis) {
@@ -121,6 +124,15 @@ public final class LedgerClient {
   /** Returns the newest head that this client has seen. */
   public @Nullable LedgerHead getHead() {
     return head;
+  }
+
+  /** Returns the time of the newest head plus the monotonic time since its arrival, if any. */
+  public OptionalLong estimateTimeMillis() {
+    return head == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            head.signedHeader().header().time()
+                + TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - headReceivedNanos));
   }
 
   /**
@@ -333,6 +345,7 @@ public final class LedgerClient {
       return;
     }
     head = newHead;
+    headReceivedNanos = loop.nanoTime();
     // A request for a block that did not exist yet need not wait for its retry timer.
     for (Call<FetchBlocks, List<LedgerBlock>> call : blockCalls) {
       long fromHeight = call.request.fromHeight();

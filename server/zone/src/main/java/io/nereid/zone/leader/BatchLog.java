@@ -8,7 +8,7 @@ public interface BatchLog {
   /** Appends {@code batches}. {@code onApplied} follows their execution, unless the term ends. */
   void propose(List<ZoneBatch> batches, Runnable onApplied);
 
-  /** Returns the median of the replicas' wall clocks, in Unix milliseconds. */
+  /** Returns the time in Unix milliseconds, which two clocks that are ahead cannot move. */
   long getTimeMillis();
 
   /** Returns the newest version of the execution rules that every replica supports. */

@@ -4,8 +4,8 @@ import io.nereid.runtime.EventLoop;
 import java.util.function.LongSupplier;
 
 /**
- * The time that a leader puts in batches: the median of the replicas' clocks. Block time never
- * falls, so after a median that was ahead, it keeps advancing at 7/8 speed until the wall clock
+ * The time that a leader puts in batches: that of {@link BatchLog#getTimeMillis}. Block time never
+ * falls, so after a time that was ahead, it keeps advancing at 7/8 speed until the wall clock
  * catches up, and transfers still expire.
  */
 final class ZoneClock {

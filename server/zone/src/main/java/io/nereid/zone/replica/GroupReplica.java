@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog {
   private static final Codec<Command> COMMAND = Command.getCodec();
 
+  /** How far the median may be ahead of the ledger's time, whose heads arrive with a delay. */
+  private static final long MAX_LEAD_MILLIS = 5_000;
+
   private final GroupContext group;
   private final int logGeneration;
   private final Consumer<GroupReplica> onDiscarded;
@@ -113,9 +116,15 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     log.propose(COMMAND.encode(chunk));
   }
 
+  /**
+   * The ledger's clock is a fourth one. If two clocks disagree with the other two, the earlier pair
+   * wins, because block time can catch up but never fall.
+   */
   @Override
   public long getTimeMillis() {
-    return log.getTimeMillis();
+    long median = log.getTimeMillis();
+    long limit = group.ledger().estimateTimeMillis().orElse(median) + MAX_LEAD_MILLIS;
+    return median <= limit ? median : Math.max(limit, log.getEarliestTimeMillis());
   }
 
   @Override
