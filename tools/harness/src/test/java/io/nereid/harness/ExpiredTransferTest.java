@@ -38,6 +38,26 @@ class ExpiredTransferTest extends ZoneFixture {
   }
 
   @Test
+  void unexpiredTransferIsRefusedWhileTheRecipientsZoneCreditsNothing() {
+    Account payer = new Account(cluster, 0, 100);
+    pay(alice, carol, 1);
+    cluster.listWatchtowers(1).forEach(Host::pause);
+    var _ =
+        alice.sendBatch(
+            cluster.waitForLeader(0), alice.signPipeline(Collections.nCopies(1_000, carol), 1));
+    simulation.runFor(Duration.ofSeconds(11));
+
+    assertThat(payer.submit(payer.sign(carol, 1)))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.LINK_DOWN));
+
+    cluster.listWatchtowers(1).forEach(Host::resume);
+    simulation.runFor(Duration.ofSeconds(2));
+    pay(payer, carol, 2);
+  }
+
+  @Test
   void hasAKnownOutcomeIfItsChannelHasReceivedNothing() {
     Submission payment = sign(bob, carol.address, 5_000);
     assertThat(getError(bob.submit(payment)).outcomeKnown()).isFalse();

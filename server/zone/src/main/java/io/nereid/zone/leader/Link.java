@@ -32,6 +32,9 @@ final class Link {
   /** Longer than an election, so that a failover delays payments without refusing any. */
   private static final long DOWN_NANOS = Duration.ofMillis(2_500).toNanos();
 
+  /** An overloaded peer still credits something within this time, and a stalled one does not. */
+  private static final long STALLED_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** A debit that a responsive peer has not credited for this long shows congestion. */
   private static final Duration LAGGING_AGE = Duration.ofMillis(500);
 
@@ -72,6 +75,7 @@ final class Link {
   private long markedSequence;
 
   private long markedNanos;
+  private long lastCreditNanos;
 
   Link(
       ZoneContext context,
@@ -114,6 +118,7 @@ final class Link {
 
     lastHeardNanos = loop.nanoTime();
     lastPollNanos = lastHeardNanos;
+    lastCreditNanos = lastHeardNanos;
     // A new leader is connected to its peers' leaders only. Dialling all their followers at once
     // would delay the failover by the handshakes (journal/tail-latency.md).
     NodeId localNode = context.env().network().getLocalNode();
@@ -159,7 +164,14 @@ final class Link {
   boolean isDown() {
     return !isRegistered()
         || loop.nanoTime() - lastHeardNanos > DOWN_NANOS
+        || isStalled()
         || ledger.isSealed(peer);
+  }
+
+  /** A peer that cannot release its blocks keeps sending heartbeats. */
+  private boolean isStalled() {
+    return loop.nanoTime() - lastCreditNanos > STALLED_NANOS
+        && getPendingAge().toNanos() > STALLED_NANOS;
   }
 
   /**
@@ -302,6 +314,7 @@ final class Link {
         return;
       }
       credits.advance();
+      lastCreditNanos = loop.nanoTime();
       confirmations.add(segment);
       creditListener.onCredits(segment, tree);
     }
