@@ -11,6 +11,7 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +105,26 @@ class NetDebitCapTest {
     ledger.runForBlocks(1);
 
     assertThat(submitBatch(first.sign(merchant, BOND))).containsExactly("final");
+  }
+
+  @Test
+  void resubmissionsDuringALoanDisplaceNoOtherPayment() {
+    Host ledgerHost = simulation.getHost(NodeId.LEDGER);
+    NodeId leader = cluster.waitForLeader(0);
+    ledgerHost.pause();
+    assertThat(submitBatch(first.sign(merchant, BOND))).containsExactly("final");
+    List<Submission> copies = Collections.nCopies(1_024, second.sign(merchant, 1));
+    for (int round = 0; round < 9; round++) {
+      var _ = second.sendBatch(leader, copies);
+      simulation.runFor(Duration.ofMillis(50));
+    }
+
+    CompletableFuture<List<Outcome>> outcomes =
+        shopper.sendBatch(leader, List.of(shopper.sign(merchant, 1)));
+    simulation.runFor(Duration.ofMillis(50));
+    ledgerHost.resume();
+
+    assertThat(cluster.await(outcomes)).singleElement().isInstanceOf(Outcome.Final.class);
   }
 
   @Test

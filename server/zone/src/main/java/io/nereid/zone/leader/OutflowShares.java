@@ -12,7 +12,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -61,7 +63,10 @@ final class OutflowShares {
   private final EventLoop loop;
   private final ZoneState state;
   private final Consumer<Request> onReady;
-  private final Deque<Request> deferred = new ArrayDeque<>();
+
+  /** By transfer id, since clients resubmit while they wait for the netting. */
+  private final SequencedMap<Hash, Request> deferred = new LinkedHashMap<>();
+
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final Supplier<Int128> netDebitCap;
 
@@ -97,8 +102,15 @@ final class OutflowShares {
     if (!mayAddOutflow(request, batchTime)) {
       return false;
     }
-    if (isReserveLent && deferred.size() < MAX_DEFERRED_REQUESTS) {
-      return deferred.add(request);
+    if (isReserveLent) {
+      Request displaced =
+          deferred.size() < MAX_DEFERRED_REQUESTS
+              ? deferred.put(request.submission.transfer().id(), request)
+              : request;
+      if (displaced != null) {
+        displaced.fail(Admission.OVERLOADED);
+      }
+      return true;
     }
     Verdict verdict = decide(request.terms(), batchTime);
     // A proposed credit may fund it. It waits only once, since each wait costs a verification.
@@ -180,7 +192,6 @@ final class OutflowShares {
       return Verdict.WITHIN_SHARE;
     }
     if (NetDebitReserve.needsLoan(terms, cap)
-        && !isReserveLent
         && !outflow.add(amount).isGreaterThan(cap)
         && batchTime - state.getLastLoanTime() >= MIN_LOAN_INTERVAL.toMillis()) {
       return Verdict.LOAN;
@@ -208,7 +219,7 @@ final class OutflowShares {
       loop.schedule(LOAN_CHECK_INTERVAL, () -> checkLoan(loan));
     }
     while (!isReserveLent && !deferred.isEmpty()) {
-      onReady.accept(deferred.remove());
+      onReady.accept(deferred.pollFirstEntry().getValue());
     }
   }
 
