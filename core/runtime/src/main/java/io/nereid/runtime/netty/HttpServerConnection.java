@@ -39,6 +39,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   private static final String CODEC_NAME = "codec";
+
+  /** A client's default request rate. A proxy's connection carries many clients' cancellations. */
+  private static final int MAX_RESETS_PER_SECOND = 5_000;
+
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
   private static final HttpRequest INVALID_REQUEST =
@@ -55,6 +59,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   /** The error that follows the waiting requests and ends the connection. */
   private @Nullable ApiError rejection;
 
+  private boolean isHttp2;
   private boolean isDiscardingInput;
   private boolean isClosing;
   private boolean isReceivingRequest;
@@ -98,7 +103,12 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
             server.accept(stream, HttpServerConnection::startHttp2Stream);
           }
         };
-    ChannelHandler codec = Http2FrameCodecBuilder.forServer().initialSettings(settings).build();
+    isHttp2 = true;
+    ChannelHandler codec =
+        Http2FrameCodecBuilder.forServer()
+            .initialSettings(settings)
+            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
+            .build();
     channel.pipeline().replace(CODEC_NAME, CODEC_NAME, codec);
     channel.pipeline().addAfter(CODEC_NAME, null, new Http2MultiplexHandler(streamInitializer));
   }
@@ -126,8 +136,9 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     return new HttpServerCodec(decoding);
   }
 
+  /** Over HTTP/2 the input may be a control frame, and each stream has its own request timeout. */
   private void onInput() {
-    if (!isReceivingRequest) {
+    if (!isReceivingRequest && !isHttp2) {
       isReceivingRequest = true;
       waitingSince = loop.nanoTime();
     }

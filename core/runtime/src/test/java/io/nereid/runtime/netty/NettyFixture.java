@@ -6,7 +6,10 @@ import io.nereid.runtime.metrics.PrometheusMetrics;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.tls.CertificateAuthority;
 import io.nereid.runtime.tls.TlsCredentials;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,6 +18,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
 
 /** Event loops and certificates for tests on real loopback sockets. */
 final class NettyFixture implements AutoCloseable {
@@ -27,6 +33,18 @@ final class NettyFixture implements AutoCloseable {
 
   static TlsCredentials issue(CertificateAuthority authority, NodeId node, String host) {
     return authority.issue(node, List.of(host), Instant.now(), Duration.ofDays(1));
+  }
+
+  /** Returns the JDK's TLS client, which trusts {@link #AUTHORITY}. */
+  static SSLSocketFactory createSocketFactory() throws GeneralSecurityException, IOException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    authorities.setCertificateEntry("authority", AUTHORITY.getCertificate());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(authorities);
+    SSLContext client = SSLContext.getInstance("TLS");
+    client.init(null, trust.getTrustManagers(), null);
+    return client.getSocketFactory();
   }
 
   static <T> T takeNext(BlockingQueue<T> queue) throws InterruptedException {
