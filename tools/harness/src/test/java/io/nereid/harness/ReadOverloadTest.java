@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** Watchtowers with slow storage and no cache, which are asked for more than they can read. */
 class ReadOverloadTest {
-  private static final int ZONE_COUNT = 4;
+  private static final int ZONE_COUNT = 6;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
@@ -73,7 +73,7 @@ class ReadOverloadTest {
 
     cluster.pollUntil(
         "every pending transfer",
-        Duration.ofSeconds(30),
+        Duration.ofSeconds(20),
         () -> Optional.of(countPendingTransfers()).filter(count -> count == 0));
     assertThat(accounts).allMatch(account -> account.readBalance() == 10_000);
   }
@@ -103,6 +103,26 @@ class ReadOverloadTest {
     isFlooding = false;
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(cluster.fetch(leader, page).status()).isEqualTo(200);
+  }
+
+  @Test
+  void requestsForBlockHashesDelayNoSettlementRead() {
+    payRepeatedly(600);
+    Host watchtower = watchtowers.getFirst();
+    watchtower.getDrive().setReadLatency(Duration.ofMillis(120));
+    HttpRequest request = HttpRequest.ofGet("/v1/zones/0/hashes/1");
+    List<CompletableFuture<HttpResponse>> responses =
+        Stream.generate(() -> cluster.send(watchtower.getNodeId(), request, Duration.ofSeconds(10)))
+            .limit(500)
+            .toList();
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(
+            watchtower
+                .getMetrics()
+                .getValue("nereid_watchtower_queued_reads", "priority", "settlement"))
+        .isZero();
+    assertThat(responses.stream().map(it -> cluster.await(it).status())).containsOnly(200, 503);
   }
 
   @Test

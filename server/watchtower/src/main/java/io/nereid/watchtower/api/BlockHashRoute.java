@@ -33,12 +33,13 @@ final class BlockHashRoute implements Router.Handler {
       throw new ApiException(
           ErrorCode.NOT_FOUND, "height is " + height + ", but the stored head is " + storedHeight);
     }
-    archive.findHeader(
+    archive.lookUpHeader(
         height,
         signed -> {
           if (signed == null) {
             Responses.sendError(
-                exchange, ApiError.of(ErrorCode.UNAVAILABLE, "block " + height + " is unreadable"));
+                exchange,
+                ApiError.of(ErrorCode.UNAVAILABLE, "block " + height + " cannot be read now"));
           } else {
             Responses.sendJson(exchange, BlockId.of(signed.header()));
           }

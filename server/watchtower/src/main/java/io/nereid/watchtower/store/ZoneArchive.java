@@ -42,6 +42,9 @@ public interface ZoneArchive {
    */
   void findHeader(long height, Consumer<@Nullable SignedHeader> callback);
 
+  /** Like {@link #findHeader}, for a public route, whose reads must not delay settlement. */
+  void lookUpHeader(long height, Consumer<@Nullable SignedHeader> callback);
+
   /** Returns whether {@code header} is that of one of the last few hundred actionable blocks. */
   boolean hasRecentHeader(BlockHeader header);
 

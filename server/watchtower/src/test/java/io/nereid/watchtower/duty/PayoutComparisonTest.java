@@ -180,6 +180,11 @@ class PayoutComparisonTest {
     }
 
     @Override
+    public void lookUpHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+      throw new UnsupportedOperationException("lookUpHeader");
+    }
+
+    @Override
     public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
       throw new UnsupportedOperationException("findHeader");
     }

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store.quorum;
 
 import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.evidence.ProvenBlock;
@@ -11,6 +12,7 @@ import io.nereid.watchtower.store.ZoneHead;
 import io.nereid.watchtower.store.ZoneHistory;
 import io.nereid.watchtower.store.log.ZoneChain;
 import io.nereid.watchtower.store.read.HistoryReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The read side of a {@link ZoneStore}. Owned by the event loop. */
 final class StoredArchive implements ZoneArchive {
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
   private final StoreContext context;
   private final ZoneChain chain;
   private final StandingTracker tracker;
@@ -66,6 +70,23 @@ final class StoredArchive implements ZoneArchive {
       callback.accept(known);
     } else {
       context.reads().read(getZone(), blocks -> blocks.findHeader(height), callback);
+    }
+  }
+
+  @Override
+  public void lookUpHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+    if (chain.findHeader(height) != null) {
+      findHeader(height, callback);
+    } else {
+      context
+          .reads()
+          .read(
+              getZone(),
+              null,
+              ReadPriority.RESUBMISSION,
+              LOOKUP_TIMEOUT,
+              blocks -> blocks.findHeader(height),
+              callback);
     }
   }
 
