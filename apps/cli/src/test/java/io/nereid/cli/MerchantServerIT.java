@@ -343,6 +343,11 @@ class MerchantServerIT {
         "not_found",
         "payment '9'");
     assertError(
+        shop.post(
+            "/v1/refunds", "s", Map.of("payment_sequence", "4611686018427387904", "amount", 1)),
+        "malformed",
+        "payment_sequence is 4611686018427387904");
+    assertError(
         shop.post("/v1/invoices", null, Map.of("reference", "a", "amount", 12.5)),
         "malformed",
         "amount");

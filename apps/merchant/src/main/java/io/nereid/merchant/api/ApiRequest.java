@@ -2,6 +2,7 @@ package io.nereid.merchant.api;
 
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
@@ -35,7 +36,7 @@ record ApiRequest(HttpRequest http, List<String> pathParameters, ApiKey key) {
   }
 
   long getPathSequence() {
-    return Ranges.parse("sequence", pathParameters.getFirst(), 1, Long.MAX_VALUE);
+    return Ranges.parse("sequence", pathParameters.getFirst(), 1, StatePage.MAX_SEQUENCE);
   }
 
   long getQueryLong(String name, long defaultValue, long min, long max) {

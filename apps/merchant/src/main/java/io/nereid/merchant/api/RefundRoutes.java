@@ -9,6 +9,7 @@ import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.merchant.store.Sql;
+import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.CreditRecord;
 import java.time.Duration;
@@ -45,7 +46,7 @@ public record RefundRoutes(Database database, ChannelViewer viewer, ZoneMonitor 
   private OutgoingPayment queueRefund(ApiRequest request) {
     String id = request.getIdempotencyKey();
     NewRefund body = request.decodeBody(NewRefund.class);
-    Ranges.requirePositive("payment_sequence", body.paymentSequence);
+    Ranges.require("payment_sequence", body.paymentSequence, 1, StatePage.MAX_SEQUENCE);
     CreditRecord credit = ChannelRoutes.readPayment(viewer, body.paymentSequence);
     long paidAmount = credit.credit().state().amount();
     long amount = Ranges.require("amount", body.amount, 1, paidAmount);

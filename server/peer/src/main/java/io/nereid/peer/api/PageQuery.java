@@ -1,5 +1,6 @@
 package io.nereid.peer.api;
 
+import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
@@ -81,7 +82,7 @@ public record PageQuery(
     }
     return new PageQuery(
         channel,
-        parsePositive(request, "from", 1, Long.MAX_VALUE / 2),
+        parsePositive(request, "from", 1, StatePage.MAX_SEQUENCE),
         (int) parsePositive(request, "limit", DEFAULT_LIMIT, MAX_LIMIT),
         reference);
   }

@@ -114,7 +114,7 @@ public final class ZoneApi implements ChannelHistory {
           Address channel = Address.parse(path.getFirst());
           Hash id = Hash.parse(path.getLast());
           long sequence =
-              PageQuery.parsePositive(exchange.getRequest(), "sequence", 0, Long.MAX_VALUE / 2);
+              PageQuery.parsePositive(exchange.getRequest(), "sequence", 0, StatePage.MAX_SEQUENCE);
           if (sequence == 0) {
             throw new MalformedException("the query parameter sequence is missing");
           }
