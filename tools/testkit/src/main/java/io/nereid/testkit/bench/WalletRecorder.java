@@ -7,7 +7,6 @@ import io.nereid.testkit.load.PaymentResult;
 import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.WalletVisits;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +20,6 @@ final class WalletRecorder implements WalletVisits.ReadObserver, Merchants.Liste
   /** One shard's measurements. Histograms and logs are Base64. */
   public record Encoded(
       String payerLog, String payeeLog, Map<WalletVisits.Read, String> readHistograms) {}
-
-  /**
-   * Another shard's payment can be signed and become final one timeout late each. This also
-   * outlasts the 45 s after which a merchant replaces a silent connection.
-   */
-  private static final Duration MAX_CREDIT_WAIT = LoadEngine.PAYMENT_TIMEOUT.multipliedBy(2);
 
   private final int firstMerchant;
   private final Violations violations;
@@ -81,7 +74,7 @@ final class WalletRecorder implements WalletVisits.ReadObserver, Merchants.Liste
   void waitForMerchants(Shard shard) throws InterruptedException {
     lastVerifiedTime = System.nanoTime();
     while ((shard.count() > 1 || unverifiedCount.get() > 0)
-        && System.nanoTime() - lastVerifiedTime < MAX_CREDIT_WAIT.toNanos()) {
+        && System.nanoTime() - lastVerifiedTime < LoadEngine.PAYMENT_TIMEOUT.toNanos()) {
       Thread.sleep(100);
     }
   }

@@ -91,8 +91,8 @@ final class LostCredits extends CrowdScenario {
   }
 
   /**
-   * Returns false, after a heal, if the payer's zone found the link down before it signed, or the
-   * payee could not read its credit in time.
+   * Returns false, after a heal, if the payer's zone found the link down before it signed. A credit
+   * that the payee cannot read in time fails a timing check.
    */
   private boolean tryPay(ChaosRun run, List<NodeId> lostNodes, Wallet payer, Wallet payee) {
     // Half a window without the ledger fences the watchtowers, and then no read is answered.
@@ -125,6 +125,11 @@ final class LostCredits extends CrowdScenario {
         return false;
       }
       Wallets.requireFinal("the payment", payment.join().status());
+      run.requireTiming(
+          false,
+          "Progress",
+          "the payer's zone signed, but the payee saw no credit within %d ms"
+              .formatted(timeout.toMillis()));
     }
     paidAmount = expectedBalance;
     return isCredited;
