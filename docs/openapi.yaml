@@ -7,7 +7,7 @@ info:
     the signatures and the binary encoding.
 
     Only a zone's leader answers for channels. Another replica answers `not_leader`, with `leader_url` if it
-    knows the leader. Bodies are limited to 1 MiB. An authorized read, except a stream, returns the byte 01 and the
+    knows the leader. Bodies are limited to 1 MiB, and a single transfer to 16 KiB. An authorized read, except a stream, returns the byte 01 and the
     binary encoding if `Accept` is `application/vnd.nereid.batch`.
 
     A read at any node reflects every final transfer, or fails. Two response headers mark the exceptions:
@@ -583,7 +583,7 @@ components:
     limit:
       name: limit
       in: query
-      description: "1 to 1,000; default 100. A page may be shorter"
+      description: "1 to 1,000, or to 2,000 at the ledger; default 100. A page may be shorter"
       schema: { type: integer }
     reference:
       name: reference
