@@ -17,6 +17,8 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shares of the net debit cap count only what the zone signs. */
 class NetDebitCapTest {
@@ -51,6 +53,25 @@ class NetDebitCapTest {
 
     assertThat(submitBatch(large, large, first.signAfter(large, merchant, 1)))
         .containsExactly("final", "final", "final");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10, 20, 40})
+  void copiesInSeveralRoundsDoNotMakeTheNextPaymentUnfunded(int diskMillis) {
+    cluster.listReplicas(0).forEach(it -> it.getDrive().setLatency(Duration.ofMillis(diskMillis)));
+    NodeId leader = cluster.waitForLeader(0);
+    Account payer = new Account(cluster, 0, BOND / 10);
+    Submission prior = payer.sign(merchant, BOND / 50);
+    Submission next = payer.signAfter(prior, merchant, BOND / 10 - BOND / 50);
+
+    CompletableFuture<List<Outcome>> outcomes =
+        payer.sendBatch(leader, List.of(prior, prior, next));
+    for (int round = 0; round < 20; round++) {
+      simulation.runFor(Duration.ofMillis(3));
+      var _ = payer.sendBatch(leader, List.of(prior));
+    }
+
+    assertThat(cluster.await(outcomes)).hasSize(3).allMatch(Outcome.Final.class::isInstance);
   }
 
   @Test

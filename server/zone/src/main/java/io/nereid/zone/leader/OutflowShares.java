@@ -5,6 +5,7 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.NetDebitReserve;
 import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
@@ -43,6 +44,11 @@ final class OutflowShares {
   private static final Duration LOAN_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_DEFERRED_REQUESTS = 8_192;
 
+  /**
+   * One wait for a transfer's predecessors, and one for their copies that were proposed meanwhile.
+   */
+  private static final int MAX_FUNDS_WAIT_COUNT = 2;
+
   private enum Verdict {
     BELOW_RESERVE,
     WITHIN_SHARE,
@@ -52,6 +58,9 @@ final class OutflowShares {
 
     /** Above both the share and the sender's title. */
     UNFUNDED,
+
+    /** Above the title only together with copies or conflicting transfers that are proposed. */
+    CONTESTED,
     LOAN,
     REFUSED,
     UNDECIDED
@@ -112,15 +121,19 @@ final class OutflowShares {
       }
       return true;
     }
-    Verdict verdict = decide(request.terms(), batchTime);
+    Verdict verdict = decide(request, batchTime);
     // A proposed credit may fund it. It waits only once, since each wait costs a verification.
     boolean awaitsFunds =
-        verdict == Verdict.UNFUNDED && appliedCount < proposalCount && !request.hasAwaitedFunds;
+        verdict == Verdict.CONTESTED
+            || (verdict == Verdict.UNFUNDED
+                && appliedCount < proposalCount
+                && request.fundsWaitCount == 0);
     if (verdict != Verdict.UNDECIDED && !awaitsFunds) {
       return false;
     }
-    request.hasAwaitedFunds |= awaitsFunds;
+    request.fundsWaitCount += awaitsFunds ? 1 : 0;
     if (waiters.size() < MAX_DEFERRED_REQUESTS
+        && request.fundsWaitCount <= MAX_FUNDS_WAIT_COUNT
         && loop.nanoTime() - request.arrivalNanos < MAX_UNDECIDED_TIME.toNanos()) {
       waiters.add(new Waiter(request, proposalCount));
     } else {
@@ -136,7 +149,7 @@ final class OutflowShares {
       return;
     }
     Transfer terms = request.terms();
-    Verdict verdict = decide(terms, batchTime);
+    Verdict verdict = decide(request, batchTime);
     if (verdict == Verdict.REFUSED || verdict == Verdict.UNFUNDED) {
       request.refusal =
           verdict == Verdict.REFUSED
@@ -170,7 +183,8 @@ final class OutflowShares {
     }
   }
 
-  private Verdict decide(Transfer terms, long batchTime) {
+  private Verdict decide(Request request, long batchTime) {
+    Transfer terms = request.terms();
     Int128 cap = netDebitCap.get();
     Int128 reserveStart = NetDebitReserve.computeStart(cap);
     long share = Math.max(1, cap.subtract(reserveStart).toLongSaturated() / SHARE_DIVISOR);
@@ -182,8 +196,21 @@ final class OutflowShares {
     Hash sender = terms.sender().key().value();
     Int128 senderTotal = proposedAmounts.getOrDefault(sender, Int128.ZERO).add(amount);
     Int128 freeShare = Int128.of(share - usedShares.getOrDefault(sender, 0L));
-    if (senderTotal.isGreaterThan(state.getChannel(terms.sender()).computeTitle())) {
-      return senderTotal.isGreaterThan(freeShare) ? Verdict.UNFUNDED : Verdict.UNFUNDED_SHARE;
+    Channel channel = state.getChannel(terms.sender());
+    Int128 title = channel.computeTitle();
+    if (senderTotal.isGreaterThan(title)) {
+      if (!senderTotal.isGreaterThan(freeShare)) {
+        return Verdict.UNFUNDED_SHARE;
+      }
+      // Unlike senderTotal, the opening counts each unapplied predecessor exactly once.
+      Int128 chainTotal =
+          request
+              .submission
+              .opening()
+              .totals()
+              .debitTotal()
+              .subtract(channel.stateTotals().debitTotal());
+      return chainTotal.max(amount).isGreaterThan(title) ? Verdict.UNFUNDED : Verdict.CONTESTED;
     }
     if (!outflow.add(proposedTotal).add(amount).isGreaterThan(reserveStart)) {
       return Verdict.BELOW_RESERVE;

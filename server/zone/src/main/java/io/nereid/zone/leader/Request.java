@@ -19,7 +19,7 @@ final class Request extends OpenReplies.Tracked<Outcome> {
 
   boolean isRecipientValid;
   boolean isProposed;
-  boolean hasAwaitedFunds;
+  int fundsWaitCount;
   PeerChannels.RecipientStatus recipientStatus = PeerChannels.RecipientStatus.UNKNOWN;
 
   /** Set by {@link ChannelLimit} if the state machine must not accept the transfer. */
