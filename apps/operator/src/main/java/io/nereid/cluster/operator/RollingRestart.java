@@ -18,7 +18,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,17 +79,16 @@ public final class RollingRestart {
             .filter(process -> !hasOnlySealedZones(topology, health, process))
             .sorted(Comparator.comparing(process -> listFailures(health, process).isEmpty()))
             .toList();
-    for (int index = 0; index < plan.size(); index++) {
-      if (isExpired(health, plan.get(index))) {
-        if (!allowExpired) {
-          throw describeExpiry(health, plan.get(index));
-        }
-        continue;
+    List<String> expired = plan.stream().filter(process -> isExpired(health, process)).toList();
+    if (!expired.isEmpty()) {
+      if (!allowExpired) {
+        throw describeExpiry(health, expired.getFirst());
       }
-      List<String> restarted =
-          Stream.concat(
-                  plan.stream().limit(index), plan.stream().filter(it -> isExpired(health, it)))
-              .toList();
+      // The others' problems may end with the expiries. Each is still checked before its restart.
+      return plan;
+    }
+    for (int index = 0; index < plan.size(); index++) {
+      List<String> restarted = plan.subList(0, index);
       List<Problem> blockers =
           listBlockers(topology, health, plan.get(index)).stream()
               .filter(problem -> !restarted.contains(findProcess(problem)))

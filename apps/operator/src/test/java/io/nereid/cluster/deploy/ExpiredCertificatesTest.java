@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.cluster.operator.RollingRestart;
+import io.nereid.node.ClusterException;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -14,6 +15,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.VersionRange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,28 @@ class ExpiredCertificatesTest {
     restartProcesses(processes, true);
 
     assertThat(restartedProcesses).containsExactlyInAnyOrderElementsOf(processes);
+  }
+
+  @Test
+  void finishesARunThatWasInterruptedAfterTwoWatchtowers() {
+    List<String> renewed = List.of("watchtower-0", "watchtower-1");
+    restartedProcesses.addAll(renewed);
+    expiredProcesses.addAll(processes);
+    renewed.forEach(expiredProcesses::remove);
+
+    restartProcesses(processes, true);
+
+    assertThat(expiredProcesses).isEmpty();
+    assertThat(restartedProcesses).endsWith("watchtower-0", "watchtower-1");
+  }
+
+  @Test
+  void stopsNoValidProcessThatAZoneStillNeedsAfterTheExpiredOnes() {
+    expiredProcesses.addAll(List.of("watchtower-0", "ledger"));
+
+    assertThatThrownBy(() -> restartProcesses(List.of("ledger", "watchtower-1"), true))
+        .isInstanceOf(ClusterException.class);
+    assertThat(restartedProcesses).containsExactly("ledger");
   }
 
   @Test
@@ -75,7 +99,13 @@ class ExpiredCertificatesTest {
     for (NodeId node : topology.listNames()) {
       boolean isRestarted = restartedProcesses.contains(node.toString());
       NodeReport report =
-          new NodeReport(isRestarted ? 2 : 1, 2, VersionRange.SUPPORTED, 1, Hash.ZERO, List.of());
+          new NodeReport(
+              1 + Collections.frequency(restartedProcesses, node.toString()),
+              3,
+              VersionRange.SUPPORTED,
+              1,
+              Hash.ZERO,
+              List.of());
       if (expiredProcesses.contains(node.toString())) {
         problems.add(new Problem(node, null, "certificate_expired", true, EXPIRY_MESSAGE));
         report = null;
