@@ -1,0 +1,47 @@
+package io.nereid.watchtower.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The bounds of docs/watchtower-storage.md, at every sample while blocks arrive. */
+class LocalDiskUseTest {
+  private static final int SEGMENT_BYTES = 32 << 10;
+
+  /** Above the index of the local log, which cannot be archived. */
+  private static final int LOCAL_INDEX_BYTES = 128 << 10;
+
+  private final StoreFixture fixture =
+      new StoreFixture(1, new StoreOptions(48, 16 << 10, 0, SEGMENT_BYTES, 2, LOCAL_INDEX_BYTES));
+  private final Host host = fixture.watchtowers.getFirst();
+
+  @Test
+  void indexStaysWithinItsLimitAndOneMerge() {
+    fixture.zones.getFirst().paysOtherZones = false;
+    StoreFixture.Leader leader = fixture.new Leader(fixture.zones.getFirst(), 0, 0);
+
+    while (measureBytes("/archive/.*\\.part") <= 2 * LOCAL_INDEX_BYTES) {
+      assertThat(leader.releasedHeight).isLessThan(20_000);
+      leader.releaseBlocks(5);
+      leader.uploadSnapshot();
+      fixture.simulation.runFor(Duration.ofMillis(200));
+      assertThat(measureBytes("/index/.*\\.run")).isLessThanOrEqualTo(LOCAL_INDEX_BYTES * 5 / 4);
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(measureBytes("/index/.*\\.run")).isLessThanOrEqualTo(LOCAL_INDEX_BYTES);
+    assertThat(
+            host.getMetrics().getValue("nereid_watchtower_log_bytes")
+                - host.getMetrics().getValue("nereid_watchtower_trimmed_log_bytes"))
+        .isLessThanOrEqualTo(3 * SEGMENT_BYTES);
+  }
+
+  private long measureBytes(String pathPattern) {
+    return host.getDrive().copyImage().files().entrySet().stream()
+        .filter(file -> file.getKey().matches(pathPattern))
+        .mapToLong(file -> file.getValue().size())
+        .sum();
+  }
+}
