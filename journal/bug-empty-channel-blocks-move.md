@@ -1,12 +1,16 @@
-# An emptied channel keeps its key from paying in another zone
+# An emptied channel kept its key from paying in another zone
 
-**Open.** Found by a model-run tester of the wallet's fixes. It is a consequence of [paying from one channel at a time](bug-old-store-pays-again.md).
+**Found by** a model-run tester of the wallet's fixes. It was a consequence of [paying from one channel at a time](bug-old-store-pays-again.md).
 
-**Symptom.** A key spends or withdraws its whole balance, and deposits in another zone. Payments and withdrawals there are `abandoned` with `other_channel_open`, and the ledger rejects
-the old channel's exit, since its balance is 0. No money is lost: a deposit of the smallest amount to the old channel lets it exit.
+**Symptom.** A key spent its whole balance, and deposited in another zone. Payments there were `abandoned` with `other_channel_open`, and the ledger rejected the old channel's exit.
 
-**Why an empty channel cannot just be ignored.** Anyone can credit it again, and its stores would then repeat the new channel's payments.
+**Cause.** An exit needed a positive balance, so nothing could close that channel.
 
-**Not tried.** The ledger could accept the exit of an empty channel that has a signed state, which needs a rules version and a bound on such free exits.
+**Fix.** Under rules version 3, an exit with a signed state needs no balance. That admits no new flood: a channel with a state has had a credit, with which alone it could already exit.
 
-**Tests.** `TwoZoneKeyTest.keyWithAnEmptiedChannelPaysFromAnotherZone` is expected to fail, and `emptiedChannelClosesAfterADeposit` shows the way out.
+**Rejected.** An empty channel cannot just be ignored, since anyone can credit it again, and its stores would then repeat the new channel's payments. Searching again after each
+state that empties a channel would make every payment of a shopper who tops up exact amounts ask all zones.
+
+**Tests.** `TwoZoneKeyTest.keyWithAnEmptiedChannelPaysFromAnotherZone`, and `moves-and-exits.test.ts`. One test each of `LostZoneExitTest` and `ExitRulesTest` had asserted the rejection.
+
+**Cost.** Such an exit takes room in a block and on the ledger, and pays nothing. That includes a stale one that a challenge empties in the queue, which was dropped before.

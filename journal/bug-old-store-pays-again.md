@@ -21,10 +21,21 @@ A first version searched again for calls made while the first transfer was in fl
 An exited channel's search then waited over 3 s for a dead zone at each call, so calls with a timeout of 4 s got no verdict (simulation seed 42). A repeated search now asks
 the watchtowers after 0.5 s, and a sealed zone once.
 
+**Overlapping first payments** at first remained: each search saw no payment in the other channel, and both started. A wallet now sets a flag on its own channel, then searches,
+and treats another channel's flag like a payment. Each zone orders the write and the read of its own flag, so at least one wallet sees the other. The flag is a revocation of the
+owner's own key as a delegate, which dceecdca's servers already store and serve. A flag that is set only when the search finds a second funded channel is not enough: the
+second channel may be funded while the first one's transfer is in flight. A wallet sets it only for a payment that it would sign, so a low balance claims nothing.
+
 **Tests.** `TwoZoneKeyTest`, `moves-and-exits.test.ts`, and the moves in `scenarios/table.ts`.
 
-**Cost.** A key can no longer start to pay in a second zone without an exit. A channel's first payment makes one request for each zone, and waits 0.5 s for a silent one in Java, or 3 to 6 s if its watchtowers are silent too.
+**Cost.** A key can no longer start to pay in a second zone without an exit, also if the zone refused its first transfer. Two first payments within one round trip can both be
+refused, until one channel exits. A channel's first payment makes one more write, which takes a block entry, and one request for each zone. It waits 0.5 s for a silent zone in
+Java, or 3 to 6 s if its watchtowers are silent too.
 
-**What remains.** Two first payments in different zones that overlap see no payment in each other's channel, and both start. So does a first payment while the other channel's zone and
-watchtowers are all silent, which is the price of [letting a new key pay](bug-new-key-waits-for-every-zone.md). Each store finds the other channel at its next search. Closing these
-needs one place that orders a key's channels, and no such place exists. `TwoZoneKeyTest.overlappingFirstPaymentsInTwoZonesPayOnce` is expected to fail.
+**Open.** A first payment passes over a zone that is silent together with its watchtowers, so that [a new key can pay](bug-new-key-waits-for-every-zone.md). If a copy of the key has
+paid there, references can be paid twice until the store's next start finds that zone answering. `TwoZoneKeyTest.firstPaymentBesideASilentZoneRepeatsNoneOfItsPayments` is
+expected to fail.
+
+The store cannot tell that run from one without the copy, unless the copy has left a mark in a zone that the store reaches, and only its own is certain. A seed phrase names no zone,
+and the first channel may be unfunded, so the copy would have to write to all 48. Zones admit 10 such writes a second, since anyone can sign them without funds. A mark in only the
+funded channels would narrow the case, and was not built.

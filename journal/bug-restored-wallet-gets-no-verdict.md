@@ -1,11 +1,15 @@
-# A wallet that lost its store gets no verdict beside a sealed zone
+# A sealed zone without one watchtower stopped every restored wallet
 
-**Open. Found by** the simulation, in 1 of the 400 seeds from 7,100,000: `./nereid simulate --trace --seed 7100385`.
+**Found by** the simulation, in seed 7100385.
 
-**How it shows.** A zone is destroyed with two of its watchtowers, and sealed. A wallet of another zone then gets a corrupt disk. Its next payment has no
-verdict 40 s after the heal, which breaks P4. The run reports no other violation.
+**Symptom.** A wallet lost its disk, and then answered `not_sent` for good: "zone 0 and its watchtowers do not answer". Its own zone was healthy.
 
-**Cause.** Not established. The likely one is that [a new store now waits](bug-silent-watchtowers-taken-for-lost.md) for that zone's watchtowers.
+**Cause.** A destroyed zone had lost one watchtower, and the other two had attested its books and later restarted. A restarted watchtower counts for current reads only after it has heard
+from a leader or both peers, so those two never served one again. With every exit attested, no fallback ended the wallet's wait either. The first guess, another zone of that
+run which lost two watchtowers, was wrong.
 
-**Test.** `SimulationTest.givesARestoredWalletAVerdictBesideAZoneWithoutTwoWatchtowers`, which is expected to fail. Any change to the servers can alter the
-seed's run, so a pass does not show a fix.
+**Fix.** Attested books end the chain, so a watchtower that holds them counts without recovering. A read still needs two.
+
+**Tests.** `MoveTest.newStoresPayAfterASealedZoneHasLostOneWatchtowerAndRestartedTheOthers`.
+
+**Cost.** None.

@@ -103,7 +103,9 @@ describe('the search of a zone whose watchtowers are silent', { concurrency: tru
   });
 
   test('stays incomplete while the zone is only sealed', async () => {
-    assert.equal((await lookUpPayment('recipient_retired_and_sealed')).earlierZones, undefined);
+    const { lookup, earlierZones } = await lookUpPayment('recipient_retired_and_sealed');
+    assert.equal(lookup.status, 'unknown');
+    assert.equal(earlierZones, undefined);
   });
 
   test('finds no channel once the zone is in the fallback', async () => {
@@ -134,6 +136,7 @@ describe('the silent watchtowers of a sealed zone', { concurrency: true }, () =>
     assert.equal(await searchSealedZone('fallback', true), undefined));
   test('decide nothing before the fallback', () =>
     assert.rejects(searchSealedZone('recipient_retired_and_sealed', true), TimeoutError));
-  test('decide nothing if the device is offline', () =>
-    assert.rejects(searchSealedZone('fallback', false), TimeoutError));
+  for (const headName of ['recipient_retired_and_sealed', 'fallback'])
+    test(`decide nothing if the device is offline, with the head ${headName}`, () =>
+      assert.rejects(searchSealedZone(headName, false), TimeoutError));
 });

@@ -136,6 +136,12 @@ export class Network {
     return zone < (await this.#fetchCurrentHead(options)).summary.zones.length;
   }
 
+  /** Unlike `isSealed`, it takes no watchtower's head, which may predate the seal. */
+  async isCurrentlySealed(zone: number, options: CallOptions): Promise<boolean> {
+    if (!this.isKnownSealed(zone)) await this.#fetchCurrentHead(options);
+    return this.isKnownSealed(zone);
+  }
+
   #fetchCurrentHead(options?: CallOptions): Promise<LedgerHead> {
     return this.fetchHead(options, this.ledger, '?consistency=current');
   }

@@ -87,8 +87,7 @@ export class ChannelExit {
       );
     await submitExit().catch(async (error: unknown) => {
       if (!hasErrorCode(error, 'claim_rejected')) throw error;
-      // An exit needs a balance, which the ledger may know only from these claims. Without a balance,
-      // the payees and the withdrawals still need them.
+      // An exit without a state needs a balance, which the ledger may know only from these claims.
       await this.#fileSupportingClaims(options);
       await submitExit();
     });

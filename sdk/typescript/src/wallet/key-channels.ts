@@ -8,6 +8,7 @@ import { formatAddress } from '../encoding/address.js';
 import { TimeoutError, ZoneSealedError } from '../errors.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { searchDebit } from './debit-search.js';
+import { FirstPaymentFlag } from './first-payment-flag.js';
 import type { PaymentKey } from './references.js';
 
 /** Allows for one silent watchtower. */
@@ -25,6 +26,8 @@ export interface Standing {
   readonly phase: 'open' | 'closed' | 'silent' | 'lost';
   /** Absent unless an open zone, or a silent one's watchtowers, answered. */
   readonly hasPaid?: boolean;
+  /** Whether an open channel without payments has its `FirstPaymentFlag`. Read only on request. */
+  readonly isFlagged?: boolean;
 }
 
 /** Reads one key's channels, in any zone, from the watchtowers, which outlive their zones. */
@@ -53,18 +56,30 @@ export class KeyChannels {
     return new Channel(this.network, { ...this.#getAccess(zone), useWatchtowers: true }, observer);
   }
 
+  getFlag(zone: number): FirstPaymentFlag {
+    return new FirstPaymentFlag(this.network, this.key, zone);
+  }
+
   /** Asks `zone` itself, since its watchtowers cannot tell whether an unsealed zone has more payments. */
-  async readStanding(zone: number, signal: AbortSignal): Promise<Standing> {
+  async readStanding(zone: number, needsFlag: boolean, signal: AbortSignal): Promise<Standing> {
     const channel = this.#zoneChannels.get(zone) ?? new Channel(this.network, this.#getAccess(zone));
     this.#zoneChannels.set(zone, channel);
     try {
-      const view = await this.#tryRead(signal, (readSignal) => channel.getView({ signal: readSignal }));
-      if (view) return { phase: view.exiting ? 'closed' : 'open', hasPaid: view.sequence > 0n };
+      const standing = await this.#tryRead(signal, async (readSignal): Promise<Standing> => {
+        const { exiting, sequence } = await channel.getView({ signal: readSignal });
+        const hasPaid = sequence > 0n;
+        if (exiting) return { phase: 'closed', hasPaid };
+        const isFlagged = needsFlag && !hasPaid && (await this.getFlag(zone).isSet(readSignal));
+        return { phase: 'open', hasPaid, isFlagged };
+      });
+      if (standing) return standing;
     } catch (error) {
       if (!(error instanceof ZoneSealedError)) throw error;
     }
     if (await this.checkFreeze(zone, signal)) return { phase: 'closed' };
     if (this.network.isKnownLost(zone)) return { phase: 'lost' };
+    if (await this.#tryRead(signal, (readSignal) => this.#isExitApproved(zone, readSignal)))
+      return { phase: 'closed' };
     const evidence = await this.#tryRead(signal, (readSignal) =>
       this.getChannel(zone).getEvidence({ signal: readSignal }),
     );
@@ -172,6 +187,14 @@ export class KeyChannels {
       .then(() => this.network.isRegistered(zone, { signal }))
       .catch(() => undefined);
     return Promise.race([answer, isRegistered.then((value) => (value === false ? false : answer))]);
+  }
+
+  /** An approval ends the channel's chain. A seal starts the challenge window too, but ends no chain. */
+  async #isExitApproved(zone: number, signal: AbortSignal): Promise<boolean> {
+    const exit = await new Ledger(this.network).findExit(this.#getAccess(zone).address, { signal });
+    return exit?.phase === 'challenge_window'
+      ? !(await this.network.isCurrentlySealed(zone, { signal }))
+      : exit?.phase === 'due' || exit?.phase === 'paid';
   }
 
   async #queryLedger(zone: number, signal: AbortSignal): Promise<boolean | undefined> {

@@ -18,9 +18,11 @@ export class OtherChannels {
   /** Names the zones that block the search. */
   failure: TimeoutError | undefined;
   readonly #zone: number;
-  /** For each open channel, whether it had a payment at the last read. */
+  /** For each open channel, whether it has a payment or a `FirstPaymentFlag`. */
   readonly #hasPaid = new Map<number, boolean>();
   readonly #silentAt = new Map<number, number>();
+  #isOwnFlagSet = false;
+  #hasSearchedAfterFlag = false;
 
   constructor(
     private readonly network: Network,
@@ -30,7 +32,17 @@ export class OtherChannels {
     this.#zone = parseAddress(state.address).zone;
   }
 
-  /** Whether another open channel has paid. Its stores search no more, so this one must not start. */
+  /** Whether the next transfer needs `setOwnFlag`, and a search after it. */
+  needsSearchAfterFlag(): boolean {
+    return this.state.sequence === 0n && !this.#hasSearchedAfterFlag;
+  }
+
+  async setOwnFlag(signal: AbortSignal): Promise<void> {
+    if (!this.#isOwnFlagSet) await this.keyChannels.getFlag(this.#zone).set(signal);
+    this.#isOwnFlagSet = true;
+  }
+
+  /** Whether another open channel has begun to pay. Its stores search no more, so this one must not start. */
   hasPayingChannel(): boolean {
     return [...this.#hasPaid.values()].includes(true);
   }
@@ -48,6 +60,7 @@ export class OtherChannels {
     // A random reference has no earlier payment.
     const hasReferences = payments.length > 0;
     if (!hasReferences && state.sequence > 0n) return [];
+    const followsFlag = this.#isOwnFlagSet;
     const wasClosed = this.#isOwnChannelClosed();
     const needsEveryZone = hasReferences && (!state.earlierZones || wasClosed);
     const isFullSearch = needsEveryZone || !state.isSearchFinal;
@@ -73,6 +86,7 @@ export class OtherChannels {
       throw this.failure;
     }
     this.failure = undefined;
+    this.#hasSearchedAfterFlag ||= followsFlag && silentZones.length === 0;
     return debits;
   }
 
@@ -105,7 +119,11 @@ export class OtherChannels {
   ): Promise<boolean> {
     const { state } = this;
     if (state.closedZones.includes(zone)) return true;
-    const { phase, hasPaid } = await this.keyChannels.readStanding(zone, signal);
+    const { phase, hasPaid, isFlagged } = await this.keyChannels.readStanding(
+      zone,
+      state.sequence === 0n,
+      signal,
+    );
     if (phase === 'closed') state.closedZones = [...new Set([...state.closedZones, zone])];
     if (phase === 'closed' || phase === 'lost') {
       this.#hasPaid.delete(zone);
@@ -117,7 +135,9 @@ export class OtherChannels {
       this.#forgetChannel(zone);
       return true;
     }
-    if (phase === 'open') this.#hasPaid.set(zone, hasPaid === true);
+    // A slower, earlier read must not undo a later one.
+    if (phase === 'open' && !this.#hasPaid.get(zone))
+      this.#hasPaid.set(zone, hasPaid === true || isFlagged === true);
     return phase === 'open';
   }
 

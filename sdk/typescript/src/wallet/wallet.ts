@@ -12,13 +12,7 @@ import { type Receipt, referenceText } from '../protocol/channel-types.js';
 import type { ExitView } from '../protocol/claims.js';
 import { canSign, type SigningKey, unusedKeys } from '../protocol/ed25519.js';
 import { computeTransferId } from '../protocol/hashes.js';
-import {
-  type Delegation,
-  generateRandomHex,
-  Revocation,
-  signDelegation,
-  signRevocation,
-} from '../protocol/signing.js';
+import { type Delegation, generateRandomHex, signDelegation } from '../protocol/signing.js';
 import { fetchMissingCredits } from './credit-fetcher.js';
 import { depositOnce, type DepositParams, type DepositResult } from './deposit.js';
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
@@ -37,6 +31,7 @@ import {
   formatRefundReference,
   type PaymentKey,
 } from './references.js';
+import { submitRevocation } from './revocation.js';
 import type { WalletStore } from './store.js';
 import { WalletState } from './wallet-state.js';
 import { checkUnpaidWithdrawals } from './withdrawals.js';
@@ -348,11 +343,8 @@ export class Wallet extends Channel {
 
   /** Ends the reads and streams of the public key `delegate` for good. It is safe to repeat. */
   async revokeDelegate(delegate: Hex, options: CallOptions = {}): Promise<void> {
-    const terms = { networkId: this.#state.networkId, channel: this.address, delegate };
-    const body = JSON.stringify(Revocation.toJson(await signRevocation(this.#key, terms)));
-    const request = { path: '/v1/revocations', headers: { 'content-type': 'application/json' }, body };
-    const { replicas } = this.network.getZone(parseAddress(this.address).zone);
-    await this.runCall(options, (signal) => replicas.fetchJson(Revocation, { ...request, signal }));
+    const order = { key: this.#key, channel: this.address, delegate };
+    await this.runCall(options, (signal) => submitRevocation(this.network, order, signal));
   }
 
   /** Ends every call and stream as an abort would, saves the state and closes the store. */

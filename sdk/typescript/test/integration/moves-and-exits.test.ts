@@ -91,12 +91,49 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     const { key, payer, rent } = await createPayer();
     assertStatus(await payer.pay({ ...rent, reference: 'first' }), 'final');
     await exitChannel(payer);
-    const fault = createFault(new RegExp(`/v1/channels/${payer.address}$`));
+    // Without the ledger's view of the exit, nothing shows that the zone has closed the channel.
+    const fault = createFault(new RegExp(`/v1/(channels|exits)/${payer.address}$`));
     const moved = await moveKey(key, fault.fetch);
     assert.equal((await moved.getPayment(rent)).status, 'unknown');
     assertStatus(await moved.pay(rent, { timeoutMillis: 15_000 }), 'not_sent');
     fault.isActive = false;
     assertStatus(await moved.pay(rent), 'final');
+  });
+
+  test('pays while the zone that has approved its exit is silent', async () => {
+    const { key, payer, shop, rent } = await createPayer();
+    assertStatus(await payer.pay(rent), 'final');
+    await exitChannel(payer);
+    const moved = await moveKey(key, createFault(new RegExp(`/v1/channels/${payer.address}$`)).fetch);
+    for (const reference of ['new', 'rent'])
+      assertStatus(await moved.pay({ ...rent, reference }, { timeoutMillis: 120_000 }), 'final');
+    assert.equal(await shop.getBalance(), 140n);
+  });
+
+  test('pays from the second after the exit of an emptied first', async () => {
+    const { key, payer, rent } = await createPayer();
+    assertStatus(await payer.pay({ ...rent, amount: 1000n, reference: 'everything' }), 'final');
+    await exitChannel(payer);
+    assertStatus(await (await moveKey(key)).pay(rent), 'final');
+  });
+
+  test('pays once if the first payments of both overlap', async () => {
+    let isSubmitting = false;
+    let isHeld = true;
+    const { key, payer, shop, rent } = await createPayer(async (url, init) => {
+      if (url.includes('/v1/transfers')) {
+        isSubmitting = true;
+        if (isHeld) return new Response('', { status: 502 });
+      }
+      return fetch(url, init);
+    });
+    const first = payer.pay(rent);
+    await waitUntil('the first transfer', () => isSubmitting);
+    const second = await (await moveKey(key)).pay(rent);
+    isHeld = false;
+    assertStatus(await first, 'final');
+    assert.equal(second.status === 'abandoned' && second.reason, 'other_channel_open');
+    assert.equal(await shop.getBalance(), 70n);
   });
 
   test('pays while another zone is unreachable if it is new, and not if it is imported', async () => {

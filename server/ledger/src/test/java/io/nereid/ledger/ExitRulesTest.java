@@ -140,16 +140,22 @@ class ExitRulesTest {
   }
 
   @Test
-  void exitWithoutABalanceIsRejectedOrDroppedFromTheQueue() {
+  void exitWithoutABalanceNeedsAStateAndPaysNothing() {
     ledger.assertRejected(ledger.signExit(zoneA, BOB, null, null), "is 0");
     StateEvidence spent = payBob(100);
     ledger.assertRejected(createChallenge(spent), "no exit");
 
     assertThat(ledger.submit(ledger.signExit(zoneA, ALICE, null, null)))
         .isEqualTo(ClaimResult.QUEUED);
-    ledger.assertDone(createChallenge(spent));
-    ledger.runBlocks(1);
-    assertThat(ledger.blocks.getLast()).isEmpty();
+    ledger.include(createChallenge(spent));
+    assertThat(ledger.blocks.getLast())
+        .containsExactly(new LedgerEvent.ExitUpdated(alice, Int128.of(100), Int128.ZERO, 1, 1));
+
+    long balance = ledger.getBalance(ALICE);
+    ledger.acknowledge(zoneA);
+    ledger.runBlocks(2 * WINDOW);
+    assertThat(ledger.getExit(zoneA, ALICE).phase()).isEqualTo(ExitView.Phase.PAID);
+    assertThat(ledger.getBalance(ALICE)).isEqualTo(balance);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.nereid.client.rpc;
 
 import io.nereid.client.ZoneSealedException;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.WatchtowerSlot;
@@ -69,6 +71,29 @@ public final class SealMonitor {
                 && (head.getDisputes(zone).isInFallback()
                     || head.getDisputes(zone).slots().stream().allMatch(WatchtowerSlot::lost)),
         timeout);
+  }
+
+  /**
+   * Returns whether the ledger has approved the exit of {@code channel}, which ends its chain.
+   * Without an answer, the result is false. A seal starts the challenge window too, but ends no
+   * chain.
+   */
+  public CompletableFuture<Boolean> checkApproval(Address channel, Duration timeout) {
+    Deadline deadline = Deadline.after(loop, timeout);
+    return ledger
+        .findExit(channel, timeout)
+        .thenCompose(
+            exit ->
+                switch (exit.map(ExitView::phase).orElse(ExitView.Phase.QUEUED)) {
+                  case DUE, PAID -> CompletableFuture.completedFuture(true);
+                  case CHALLENGE_WINDOW ->
+                      ledger
+                          .getCurrentHead(deadline.getRemaining())
+                          .thenApply(head -> !head.isSealed(channel.zone()));
+                  case QUEUED, AWAITING_ACKNOWLEDGEMENT, AWAITING_ATTESTATION ->
+                      CompletableFuture.completedFuture(false);
+                })
+        .exceptionally(unused -> false);
   }
 
   private CompletableFuture<Boolean> checkHead(Predicate<LedgerHead> condition, Duration timeout) {

@@ -12,6 +12,7 @@ import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Brings the wallet's evidence, its orphans and its estimate of the zone's time up to date. */
 final class ChannelRefresher {
@@ -97,17 +98,26 @@ final class ChannelRefresher {
    * Like {@link #refreshAllChannels}, from the caller's {@code viewRead} and with {@code timeout}
    * for each step. A search of the other zones follows the wallet's own, on the same connections:
    * each further one costs a TLS handshake.
+   *
+   * @param isPayable tells, once the store has the view, whether the wallet would sign the payment
    */
   CompletableFuture<ChannelView> refreshBeforePayment(
-      CompletableFuture<ChannelView> viewRead, Duration timeout) {
+      CompletableFuture<ChannelView> viewRead, BooleanSupplier isPayable, Duration timeout) {
     Deadline deadline = Deadline.after(loop, timeout);
     CompletableFuture<ChannelView> view = refreshFromView(viewRead, deadline);
     if (!otherChannels.needsFullSearch()) {
       return indexOtherChannels(view, deadline);
     }
-    return view.handle((unused, ignored) -> Deadline.after(loop, timeout))
+    CompletableFuture<ChannelView> flagged =
+        view.thenCompose(
+            unused ->
+                otherChannels.needsSearchAfterFlag() && isPayable.getAsBoolean()
+                    ? otherChannels.setOwnFlag(timeout).thenCompose(ignored -> view)
+                    : view);
+    return flagged
+        .handle((unused, ignored) -> Deadline.after(loop, timeout))
         .thenCompose(otherChannels::indexOpenChannels)
-        .thenCompose(unused -> view);
+        .thenCompose(unused -> flagged);
   }
 
   /**

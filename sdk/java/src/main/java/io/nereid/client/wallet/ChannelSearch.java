@@ -40,7 +40,7 @@ final class ChannelSearch {
   private final WalletStore store;
 
   /** The zones that have answered the current search, with the expiry of each answer. */
-  private final Map<Integer, Deadline> answeredZones = new HashMap<>();
+  private Map<Integer, Deadline> answeredZones = new HashMap<>();
 
   private final Map<Integer, Deadline> silentZones = new HashMap<>();
 
@@ -80,6 +80,11 @@ final class ChannelSearch {
   CompletableFuture<Void> searchAllZones(Deadline deadline) {
     answeredZones.clear();
     return searchZones(unused -> true, deadline);
+  }
+
+  /** Makes the next search ask every zone, whatever the requests that are in flight return. */
+  void discardAnswers() {
+    answeredZones = new HashMap<>();
   }
 
   /** Silence says something about a server only if the device is online, which this shows. */
@@ -160,10 +165,11 @@ final class ChannelSearch {
 
   private CompletableFuture<Optional<Location>> storeResult(
       int zone, CompletableFuture<Optional<Location>> search) {
+    Map<Integer, Deadline> answers = answeredZones;
     return store.commitAfter(
         search,
         found -> {
-          answeredZones.put(zone, createExpiry());
+          answers.put(zone, createExpiry());
           if (found.isEmpty() && network.getSeals().isSealed(zone)) {
             sealedZones.add(zone);
           }

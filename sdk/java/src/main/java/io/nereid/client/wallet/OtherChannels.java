@@ -6,11 +6,14 @@ import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.WalletStore;
 import io.nereid.client.store.WalletStore.OtherChannel;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -36,6 +39,12 @@ final class OtherChannels {
    */
   private final Set<Integer> lostZones = new HashSet<>();
 
+  /** The zones whose channels have a {@link FirstPaymentFlag}. */
+  private final Set<Integer> flaggedZones = new HashSet<>();
+
+  private boolean isOwnFlagSet;
+  private boolean hasSearchedAfterFlag;
+
   OtherChannels(NetworkClient network, ReadCredentials owner, WalletStore store) {
     this.network = network;
     this.owner = owner;
@@ -54,15 +63,35 @@ final class OtherChannels {
   }
 
   /**
-   * Returns the zone of a channel whose payments keep the wallet's own from making its first. That
-   * channel's stores search no more, so they would pay the same references again.
+   * Returns the zone of a channel that has begun to pay, which keeps the wallet's own from making
+   * its first payment. That channel's stores search no more, so they would repeat its references.
    */
   Optional<Integer> findPayingZone() {
     return store.listOtherChannels().stream()
-        .filter(channel -> channel.indexedSequence() > 0 && mayHaveUnreadStates(channel))
+        .filter(channel -> channel.indexedSequence() > 0 || flaggedZones.contains(channel.zone()))
+        .filter(this::mayHaveUnreadStates)
         .filter(unused -> store.getLatestSequence() == 0)
         .map(OtherChannel::zone)
         .findFirst();
+  }
+
+  /** Returns whether the next transfer needs {@link #setOwnFlag}, and a search after it. */
+  boolean needsSearchAfterFlag() {
+    return store.getSignedSequence() == 0
+        && store.getLatestSequence() == 0
+        && !hasSearchedAfterFlag;
+  }
+
+  CompletableFuture<Void> setOwnFlag(Duration timeout) {
+    return isOwnFlagSet
+        ? CompletableFuture.completedFuture(null)
+        : new FirstPaymentFlag(network, owner)
+            .set(timeout)
+            .thenRun(
+                () -> {
+                  isOwnFlagSet = true;
+                  search.discardAnswers();
+                });
   }
 
   /** Searches the other zones again, and records the key's channels in those that answer. */
@@ -105,6 +134,7 @@ final class OtherChannels {
   }
 
   private CompletableFuture<Void> attemptIndexing(Deadline deadline) {
+    boolean followsFlag = isOwnFlagSet && search.needsFullSearch();
     return search
         .searchIfNeeded(deadline)
         .thenCompose(
@@ -113,7 +143,8 @@ final class OtherChannels {
                     store.listOtherChannels().stream()
                         .filter(this::mayHaveUnreadStates)
                         .map(channel -> indexChannel(channel, deadline.clamp(READ_TIMEOUT)))
-                        .toList()));
+                        .toList()))
+        .thenRun(() -> hasSearchedAfterFlag |= followsFlag);
   }
 
   private boolean mayHaveUnreadStates(OtherChannel channel) {
@@ -132,13 +163,13 @@ final class OtherChannels {
                     (view.sequence() <= channel.indexedSequence()
                             ? CompletableFuture.completedFuture(view.sequence())
                             : indexStates(zoneReader, channel, timeout))
-                        .thenApply(head -> new OtherChannel(zone, head, view.exiting())))
+                        .thenCombine(
+                            readFlag(view, credentials, timeout),
+                            (head, unused) -> new OtherChannel(zone, head, view.exiting())))
             .exceptionallyCompose(
                 unused ->
-                    network
-                        .getSeals()
-                        .checkFreeze(zone, timeout.dividedBy(2))
-                        .thenCompose(isFrozen -> indexFromWatchtowers(channel, isFrozen, timeout)));
+                    checkChainEnd(credentials.channel(), timeout.dividedBy(2))
+                        .thenCompose(hasEnded -> indexFromWatchtowers(channel, hasEnded, timeout)));
     return store.commitAfter(
         indexed,
         current -> {
@@ -152,25 +183,52 @@ final class OtherChannels {
         });
   }
 
+  /** A flag matters only between two open channels that have no payment. */
+  private CompletableFuture<Void> readFlag(
+      ChannelView view, ReadCredentials credentials, Duration timeout) {
+    if (view.sequence() > 0 || view.exiting() || store.getLatestSequence() > 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return new FirstPaymentFlag(network, credentials)
+        .isSet(timeout)
+        .thenAccept(
+            isSet -> {
+              if (isSet) {
+                flaggedZones.add(credentials.channel().zone());
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> checkChainEnd(Address channel, Duration timeout) {
+    SealMonitor seals = network.getSeals();
+    return seals
+        .checkFreeze(channel.zone(), timeout)
+        .thenCompose(
+            isFrozen ->
+                isFrozen
+                    ? CompletableFuture.completedFuture(true)
+                    : seals.checkApproval(channel, timeout));
+  }
+
   /**
-   * The watchtowers' head ends the chain only once the zone's books are frozen. Until then, the
+   * The watchtowers' head is the last state only if the chain {@code hasEnded}. Until then, the
    * zone may hold payments that it has committed and will still release.
    */
   private CompletableFuture<OtherChannel> indexFromWatchtowers(
-      OtherChannel channel, boolean isFrozen, Duration timeout) {
+      OtherChannel channel, boolean hasEnded, Duration timeout) {
     int zone = channel.zone();
     ReadCredentials credentials = ReadCredentials.ofOwner(zone, owner.key());
     CompletableFuture<OtherChannel> read =
         indexStates(network.createWatchtowerReader(credentials), channel, timeout)
             .thenApply(
                 head -> {
-                  if (!isFrozen && (head > 0 || !search.isOwnChannelPaying())) {
+                  if (!hasEnded && (head > 0 || !search.isOwnChannelPaying())) {
                     throw new ApiException(
                         ErrorCode.UNAVAILABLE,
                         "cannot read the key's last payments in zone %d, which neither answers nor has frozen books"
                             .formatted(zone));
                   }
-                  return new OtherChannel(zone, head, isFrozen);
+                  return new OtherChannel(zone, head, hasEnded);
                 });
     if (!timeout.equals(READ_TIMEOUT)) {
       return read;

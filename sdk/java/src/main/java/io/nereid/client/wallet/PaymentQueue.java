@@ -215,6 +215,10 @@ final class PaymentQueue implements Pipeline.Listener {
       return true;
     }
     PaymentResult violation = checks.findViolation(call);
+    if (violation == null && wallet.otherChannels().needsSearchAfterFlag()) {
+      refreshChannel();
+      return false;
+    }
     if (violation == null) {
       pipeline.sign(call);
       return true;
@@ -273,7 +277,7 @@ final class PaymentQueue implements Pipeline.Listener {
     observeRead(
         wallet
             .refresher()
-            .refreshBeforePayment(viewRead, READ_TIMEOUT)
+            .refreshBeforePayment(viewRead, () -> checks.findViolation(first) == null, READ_TIMEOUT)
             .thenCompose(unused -> search)
             .thenRun(() -> lastCompletedRefresh = number));
   }

@@ -10,7 +10,6 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.simulator.Host;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key whose exit from zone 0 is paid does not depend on that zone's replicas. */
 class ExitedZoneOutageTest {
@@ -35,14 +34,27 @@ class ExitedZoneOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-exited-zone-outage-stops-moved-key.md",
-      withExceptions = AssertionError.class)
   void newStorePaysWhileTheExitedZoneIsDown() {
     cluster.listReplicas(0).forEach(Host::crash);
 
     PaymentResult result = newStore.pay(shop, 5, "tea");
 
     assertThat(result.status()).as("status of %s", result).isEqualTo(Status.FINAL);
+    assertThat(newStore.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void keyPaysInTheChallengeWindowWhileTheZoneThatApprovedItsExitIsDown() {
+    TestWallet bob = new TestWallet(cluster, 0).fund(1_000);
+    bob.pay(shop, 70, "rent");
+    bob.join(bob.getCore().exit(TIMEOUT));
+    bob.waitForExitPhase(ExitView.Phase.CHALLENGE_WINDOW);
+    TestWallet moved = bob.restoreInZone(1).fund(500);
+    cluster.listReplicas(0).forEach(Host::crash);
+
+    assertThat(moved.pay(shop, 5, "tea").status()).isEqualTo(Status.FINAL);
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+    assertThat(bob.join(bob.getCore().getExitStatus(TIMEOUT)).orElseThrow().phase())
+        .isEqualTo(ExitView.Phase.CHALLENGE_WINDOW);
   }
 }

@@ -2,7 +2,6 @@ package io.nereid.client.wallet;
 
 import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.nereid.client.TestWallet;
@@ -80,8 +79,7 @@ class LostZoneExitTest {
     assertThat(shop.pay(supplier, 6_000, "the rest").status()).isEqualTo(Status.PENDING);
     destroyZone();
 
-    assertThatThrownBy(() -> shop.join(shop.getCore().exit(TIMEOUT)))
-        .hasMessageContaining("expected more than 0");
+    assertThat(shop.join(shop.getCore().exit(TIMEOUT)).exit().balance().signum()).isZero();
     runBlocks(4 * WINDOW);
 
     assertThat(List.of(shop.getLedgerBalance(), supplier.getBalance()))

@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sealed zones, exits, and keys that go on in another zone. */
 class MoveTest {
@@ -52,6 +54,7 @@ class MoveTest {
     alice.pay(shop, 5, "after the move");
     moved.getHost().restart();
     assertThat(moved.pay(shop, 5, "after the move").duplicate()).isTrue();
+    assertThat(moved.pay(shop, 1, "new").reason()).isEqualTo(AbandonReason.OTHER_CHANNEL_OPEN);
     exitAlice();
     assertThat(moved.pay(shop, 1, "new").duplicate()).isFalse();
     assertThat(shop.getBalance()).isEqualTo(176);
@@ -175,9 +178,14 @@ class MoveTest {
     assertThat(moved.getCore().getStoredBalance().balance()).isEqualTo(100);
   }
 
-  @Test
-  void offlineDeviceDoesNotTreatTheWatchtowersOfASealedZoneAsLost() {
-    startFallbackInZoneOfAlice();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineDeviceDoesNotTreatTheWatchtowersOfASealedZoneAsLost(boolean isInFallback) {
+    if (isInFallback) {
+      startFallbackInZoneOfAlice();
+    } else {
+      sealZoneOfAlice();
+    }
     TestWallet moved = alice.restoreInZone(1).fund(100);
     simulation.getNetwork().isolate(moved.getHost());
     assertThat(moved.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
@@ -195,6 +203,38 @@ class MoveTest {
     simulation.getNetwork().heal();
     moved.getHost().restart();
 
+    assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void newStoresAnswerInTimeWhileTheWatchtowersOfASealedZoneAreSilent() {
+    sealZoneOfAlice();
+    for (TestWallet payer : List.of(alice.restoreInZone(1).fund(100), shop.restoreFromKey())) {
+      simulation.getNetwork().partition(cluster.listWatchtowers(0), List.of(payer.getHost()));
+      TestWallet payee = new TestWallet(cluster, 1);
+      Deadline deadline = Deadline.after(payer.getNetwork().getLoop(), TIMEOUT.plusSeconds(1));
+      Status status = payer.pay(payee, 1, "new").status();
+
+      assertThat(status).isEqualTo(Status.NOT_SENT);
+      assertThat(deadline.isExpired()).isFalse();
+      simulation.getNetwork().heal();
+      assertThat(payer.pay(payee, 1, "new").status()).isEqualTo(Status.FINAL);
+    }
+  }
+
+  @Test
+  void newStoresPayAfterASealedZoneHasLostOneWatchtowerAndRestartedTheOthers() {
+    sealZoneOfAlice();
+    alice.waitForExitPhase(ExitView.Phase.PAID);
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    watchtowers.get(0).crash();
+    for (Host survivor : watchtowers.subList(1, watchtowers.size())) {
+      survivor.restart();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    TestWallet moved = alice.restoreInZone(1).fund(100);
+
+    assertThat(shop.restoreFromKey().pay(moved, 1, "new").status()).isEqualTo(Status.FINAL);
     assertThat(moved.pay(shop, 70, "rent").duplicate()).isTrue();
   }
 

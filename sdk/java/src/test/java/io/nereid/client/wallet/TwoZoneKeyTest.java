@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key with channels in several zones pays a reference once, and silence proves no absence. */
@@ -54,14 +56,14 @@ class TwoZoneKeyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-empty-channel-blocks-move.md",
-      withExceptions = AssertionError.class)
   void keyWithAnEmptiedChannelPaysFromAnotherZone() {
     alice.pay(shop, 1_000, "everything");
+    exit(alice);
     TestWallet moved = alice.restoreInZone(1).fund(500);
 
     assertThat(moved.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+    shop.pay(alice, 100, "refill");
+    assertThat(alice.pay(shop, 70, "rent").duplicate()).isTrue();
   }
 
   @Test
@@ -181,6 +183,15 @@ class TwoZoneKeyTest {
   @ExpectedToFail(
       value = "journal/bug-old-store-pays-again.md",
       withExceptions = AssertionError.class)
+  void firstPaymentBesideASilentZoneRepeatsNoneOfItsPayments() {
+    alice.restoreInZone(1).fund(500).pay(shop, 70, "rent");
+    simulation.getNetwork().partition(listHosts(1), List.of(alice.getHost()));
+    alice.pay(shop, 70, "rent");
+
+    assertThat(shop.getBalance()).isEqualTo(170);
+  }
+
+  @Test
   void overlappingFirstPaymentsInTwoZonesPayOnce() {
     TestWallet other = alice.restoreInZone(1).fund(500);
 
@@ -198,6 +209,43 @@ class TwoZoneKeyTest {
     alice.join(first);
 
     assertThat(shop.getBalance()).isEqualTo(170);
+  }
+
+  /** The second channel is funded only after the first one's search. */
+  @Test
+  void firstPaymentInFlightStopsAChannelThatOpensLater() {
+    CompletableFuture<PaymentResult> first = alice.startPayment(shop, 70, "rent");
+    simulation.runUntil(() -> !alice.getCore().listUnresolvedPayments().isEmpty(), TIMEOUT);
+    alice.getHost().pause();
+
+    PaymentResult second = alice.restoreInZone(1).fund(500).pay(shop, 70, "rent");
+    alice.getHost().resume();
+
+    assertThat(alice.join(first).status()).isEqualTo(Status.FINAL);
+    assertThat(shop.getBalance()).isEqualTo(170);
+    assertThat(second.reason()).isEqualTo(AbandonReason.OTHER_CHANNEL_OPEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 4, 8, 16, 32})
+  void simultaneousFirstPaymentsPayOnceAndAnExitResolvesATie(int offsetMillis) {
+    TestWallet other = alice.restoreInZone(1).fund(500);
+    CompletableFuture<PaymentResult> first = alice.startPayment(shop, 70, "rent");
+    simulation.runFor(Duration.ofMillis(offsetMillis));
+    other.pay(shop, 70, "rent");
+    alice.join(first);
+    exit(other);
+
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+    assertThat(shop.getBalance()).isEqualTo(170);
+  }
+
+  @Test
+  void paymentThatWasNeverSignedStopsNoOtherChannel() {
+    assertThat(alice.pay(shop, 5_000, "rent").reason()).isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
+
+    assertThat(alice.restoreInZone(1).fund(5_000).pay(shop, 5_000, "rent").status())
+        .isEqualTo(Status.FINAL);
   }
 
   @Test

@@ -111,8 +111,11 @@ final class Exits {
     if (!dispute.signedByOwner()) {
       throw new ClaimRejectedException("channel %s has no exit to challenge", dispute.channel());
     }
-    Int128 balance = evaluateQueued(dispute).computeBalance();
-    if (balance.signum() <= 0) {
+    ExitValuation valuation = evaluateQueued(dispute);
+    Int128 balance = valuation.computeBalance();
+    // A channel that has paid keeps its key from paying elsewhere until it is closed.
+    boolean hasPaid = !zone.rules.isBeforeV3() && valuation.getDebits().sequence() > 0;
+    if (balance.signum() <= 0 && !hasPaid) {
       throw new ClaimRejectedException(
           "the balance of channel %s is %s, expected more than 0", dispute.channel(), balance);
     }

@@ -36,10 +36,6 @@ import java.util.stream.Stream;
 final class HealedPhase {
   private static final Duration PROGRESS_BOUND = Duration.ofSeconds(30);
   private static final Duration DELIVERY_BOUND = Duration.ofSeconds(8);
-
-  /** The timeout of one search for a key's channels. */
-  private static final Duration SEARCH_BOUND = Duration.ofSeconds(10);
-
   private static final Duration POLL_PERIOD = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -90,7 +86,8 @@ final class HealedPhase {
   /**
    * P4: within 30 s, every wallet has made a new payment, and every payment has a verdict. Only one
    * that is pending to a destroyed or sealed zone may take longer: until soon after the ledger has
-   * frozen that zone's books.
+   * frozen that zone's books. Beside a zone whose history is lost, {@code not_sent} is an answer
+   * too, until {@link #getUnsentDeadline}.
    */
   void checkProgress() {
     pollUntilNoProblem(
@@ -250,36 +247,37 @@ final class HealedPhase {
       if (wallets.isExiting(wallet.getAddress().zone())) {
         continue;
       }
-      Duration bound = getProgressBound(wallet);
+      Duration unsentDeadline = getUnsentDeadline(wallet);
       for (Payment payment : wallet.getOpenPayments()) {
         int zone = payment.recipient().zone();
         Duration deadline =
             wallet.isPending(payment) && wallets.isExiting(zone)
                 ? deliveryDeadlines.getOrDefault(zone, getSettlementDeadline())
-                : bound;
+                : wallet.isNotSent(payment) ? unsentDeadline : PROGRESS_BOUND;
         problems.add(new Problem(payment + " has no verdict", deadline));
       }
       if (!tryPayment(wallet)) {
-        problems.add(new Problem(wallet.getHost() + " cannot pay", bound));
+        problems.add(new Problem(wallet.getHost() + " cannot pay", unsentDeadline));
       }
     }
     return problems.stream().min(Comparator.comparing(Problem::deadline));
   }
 
   /**
-   * A key without its store, or after its exit, may have paid in a zone whose watchtowers are lost,
-   * and only that zone's fallback shows that nobody can tell (docs/payments.md).
+   * A key without its store, or after its exit, may have paid in a zone whose history is lost. It
+   * must sign nothing until the fallback shows that nobody can tell (docs/payments.md).
    */
-  private Duration getProgressBound(HonestWallet wallet) {
-    Duration bound = PROGRESS_BOUND;
+  private Duration getUnsentDeadline(HonestWallet wallet) {
+    Duration deadline = PROGRESS_BOUND;
     boolean needsEveryZone = wallet.hasLostStore() || wallet.isExiting();
     for (int zone = 0; zone < context.getZoneCount() && needsEveryZone; zone++) {
-      if (context.scenario().incidents().get(zone).losesWatchtowerQuorum()) {
-        Duration freeze = deliveryDeadlines.getOrDefault(zone, getSettlementDeadline());
-        bound = Collections.max(List.of(bound, freeze.plus(SEARCH_BOUND)));
+      if (context.checker().isHistoryLost(zone)) {
+        deadline =
+            Collections.max(
+                List.of(deadline, deliveryDeadlines.getOrDefault(zone, getSettlementDeadline())));
       }
     }
-    return bound;
+    return deadline;
   }
 
   /** Returns whether the wallet has paid another zone, or has been refused for a lasting reason. */

@@ -45,6 +45,10 @@ final class HonestWallet {
   private final Host host;
   private final Set<Payment> openPayments = new LinkedHashSet<>();
   private final Set<Payment> pendingPayments = new HashSet<>();
+
+  /** The open payments whose last call ended as not sent. */
+  private final Set<Payment> unsentPayments = new HashSet<>();
+
   private final Map<Payment, PaymentResult> verdicts = new LinkedHashMap<>();
 
   /** A transfer for one of these may be in flight without the wallet's knowledge. */
@@ -80,6 +84,10 @@ final class HonestWallet {
   /** Returns whether the wallet has reported its zone's signature on {@code payment}. */
   boolean isPending(Payment payment) {
     return pendingPayments.contains(payment);
+  }
+
+  boolean isNotSent(Payment payment) {
+    return unsentPayments.contains(payment);
   }
 
   boolean isForgotten(Payment payment) {
@@ -187,6 +195,11 @@ final class HonestWallet {
         loop,
         current.pay(payment, timeout),
         result -> {
+          if (result.status() == Status.NOT_SENT) {
+            unsentPayments.add(payment);
+          } else {
+            unsentPayments.remove(payment);
+          }
           if (result.status() == Status.PENDING) {
             pendingPayments.add(payment);
           }
@@ -216,7 +229,10 @@ final class HonestWallet {
     }
   }
 
-  /** The ledger rejects an exit without a balance, and one that has evidence of a retired key. */
+  /**
+   * The ledger rejects an exit without a balance or a state, and one that has evidence of a retired
+   * key.
+   */
   private void requestExit(AsyncWallet current) {
     EventLoop loop = current.getNetwork().getLoop();
     Runnable retry = () -> loop.schedule(RETRY_DELAY.multipliedBy(3), () -> requestExit(current));

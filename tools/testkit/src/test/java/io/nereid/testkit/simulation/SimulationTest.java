@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds that CI runs. docs/simulation.md describes longer runs. */
 class SimulationTest {
@@ -68,14 +67,6 @@ class SimulationTest {
   @MethodSource("listFailedSeeds")
   void passesASeedThatOnceFailed(long seed) {
     assertThat(SimulationRun.runSeed(seed, _ -> {}).violations()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-restored-wallet-gets-no-verdict.md",
-      withExceptions = AssertionError.class)
-  void givesARestoredWalletAVerdictBesideAZoneWithoutTwoWatchtowers() {
-    assertThat(SimulationRun.runSeed(7100385, _ -> {}).violations()).isEmpty();
   }
 
   @Test

@@ -164,7 +164,16 @@ public final class StandingTracker {
    * restored agree with each other, so only a leader can tell; a sealed zone has none.
    */
   public boolean isReadWitness() {
-    return isWitness(0) && (isSealed() || recovery.isConfirmedByLeader(chain.getSyncedHeight()));
+    return holdsAttestedBooks()
+        || (isWitness(0) && (isSealed() || recovery.isConfirmedByLeader(chain.getSyncedHeight())));
+  }
+
+  /** Attested books end the chain, so a restart then needs no peer, which may be lost for good. */
+  private boolean holdsAttestedBooks() {
+    return fence != null
+        && fence.hasAttestedBooks()
+        && !contradictsLedger
+        && chain.getSyncedHeight() >= fence.account().booksHeight();
   }
 
   /**
