@@ -1,15 +1,14 @@
-# A migrated store misses near-duplicates of an earlier zone's payments
+# A migrated store missed near-duplicates of an earlier zone's payments
 
-**Open. Found by** a model-run tester of the wallets' fixes.
+**Found by** a model-run tester of the wallets' fixes.
 
-**How it shows.** With dceecdca, pay `INV 001` from zone 0, exit, restore the key in zone 1, and pay anything. After the upgrade, a payout row `INV001` is
-paid again. A store that this release wrote refuses it. By reading, localized dates and deleted batch rows of the earlier zone are missed too.
+**Symptom.** With dceecdca, a key paid `INV 001` from zone 0, exited and moved. After the upgrade, a payout row `INV001` was paid again.
 
-**Cause.** `WalletStore.migratePayoutKeys` adds the new keys only for the store's own channel. The other channels' records are keyed by a hash of their
-reference, so they cannot be listed, and they are never read again.
+**Cause.** The migration added the new index keys only for the store's own channel. The other channels' records are keyed by a hash of their reference, and nothing listed them.
 
-**Test.** `WalletStoreMigrationTest.migratedStoreRefusesANearDuplicateOfAnEarlierZone`, expected to fail. It derives the store of version 2 from a
-current one, by clearing the new keys. `migratedStoreRefusesANearDuplicateOfItsOwnZone` is the control, and passes.
+**Fix.** The migration scans the store's names in 4,096 ranges of the trie, in committed steps, and indexes each state that it finds. Reading those channels again from the network
+was rejected, since their zones may be lost.
 
-**Next.** Read each other channel once more before a payout, without making payments wait for a zone that is lost. Until then, a restore into a new
-directory indexes them.
+**Tests.** `WalletStoreMigrationTest.migratedStoreRefusesANearDuplicateOfAnEarlierZone`, and `KeyValueLogTest.rangesListEachNamedValueOnce`.
+
+**Cost.** The first payout of a migrated store that has other channels reads each of its named records once.

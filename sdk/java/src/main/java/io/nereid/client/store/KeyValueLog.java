@@ -39,6 +39,11 @@ import org.jspecify.annotations.Nullable;
 public final class KeyValueLog implements AutoCloseable {
   public static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
 
+  /** Includes the first bit, which all names share. */
+  private static final int NAME_RANGE_BITS = 13;
+
+  static final int NAME_RANGE_COUNT = 1 << (NAME_RANGE_BITS - 1);
+
   private static final int PREFIX_BYTES = 64 << 10;
 
   /** The window of Deflate. */
@@ -166,6 +171,34 @@ public final class KeyValueLog implements AutoCloseable {
         : Codec.of(type).decode(readValue(readRecord(position)).array());
   }
 
+  /**
+   * Returns the values of the names in one of {@link #NAME_RANGE_COUNT} ranges of the trie. Unlike
+   * a position in the log, a range stays valid during a compaction.
+   */
+  List<Bytes> listNamedValues(int range) {
+    Hash prefix = new Hash(Long.MIN_VALUE | (long) range << (Long.SIZE - NAME_RANGE_BITS), 0, 0, 0);
+    List<Bytes> values = new ArrayList<>();
+    collectValues(findPosition(prefix, NAME_RANGE_BITS), NAME_RANGE_BITS, values);
+    return values;
+  }
+
+  /**
+   * Adds the entries whose first {@code bitCount} bits are those of the newest, at {@code
+   * position}.
+   */
+  private void collectValues(long position, int bitCount, List<Bytes> values) {
+    if (position < compaction.startPosition) {
+      return;
+    }
+    values.add(readValue(readRecord(position)));
+    TrieNode node = getNode(position);
+    for (int i = 0; i < node.getBranchCount(); i++) {
+      if (node.getBitIndex(i) >= bitCount) {
+        collectValues(node.getPosition(i), node.getBitIndex(i) + 1, values);
+      }
+    }
+  }
+
   /** Sets {@code key} at once for readers, and on disk with the next {@link #commit}. */
   public <T> void put(TrieKey key, Class<T> type, T value) {
     Node node = createNode(key.bits);
@@ -278,10 +311,17 @@ public final class KeyValueLog implements AutoCloseable {
   }
 
   private long findPosition(Hash keyBits) {
+    return findPosition(keyBits, KEY_BITS);
+  }
+
+  /**
+   * Returns the newest entry whose key starts with the first {@code bitCount} of {@code keyBits}.
+   */
+  private long findPosition(Hash keyBits, int bitCount) {
     for (long position = rootPosition; position >= compaction.startPosition; ) {
       TrieNode node = getNode(position);
       int bitIndex = node.findFirstDifference(keyBits);
-      if (bitIndex == KEY_BITS) {
+      if (bitIndex >= bitCount) {
         return position;
       }
       position = node.findBranch(bitIndex);

@@ -75,8 +75,6 @@ public final class WalletStore implements AutoCloseable {
   private static final TrieKey VERSION_KEY = TrieKey.ofName("version");
   private static final TrieKey IDENTITY = TrieKey.ofName("identity");
   private static final TrieKey HEAD = TrieKey.ofName("head");
-  private static final TrieKey LAST_UNMIGRATED_SEQUENCE = TrieKey.ofName("last-unmigrated");
-  private static final int STATES_PER_MIGRATION_STEP = 2_048;
   private static final TrieKey SUMMARY = TrieKey.ofName("summary");
 
   private static final String GENERATED_KEY_FILE = "generated-key";
@@ -90,6 +88,7 @@ public final class WalletStore implements AutoCloseable {
   private final Address address;
   private final Hash initialStateHash;
   private final PaymentIndex index;
+  private final PayoutKeyMigration payoutKeyMigration;
   private final OrphanedTransfers orphans;
   private final UnpaidWithdrawals withdrawals;
   private final ZoneSearch zoneSearch;
@@ -137,6 +136,7 @@ public final class WalletStore implements AutoCloseable {
     isExiting |= hasMarker(directory, EXIT_FILE, address);
     this.zoneSearch = new ZoneSearch(log);
     this.index = new PaymentIndex(log, this::getState, !otherChannels.isEmpty());
+    this.payoutKeyMigration = new PayoutKeyMigration(log, index, this::findState);
     this.orphans = new OrphanedTransfers(log);
     this.withdrawals = new UnpaidWithdrawals(log, this::getState);
     committedPosition = version >= 2 ? log.get(HEAD, Position.class) : null;
@@ -428,31 +428,17 @@ public final class WalletStore implements AutoCloseable {
     return durable;
   }
 
-  /**
-   * Adds the keys for payouts to the states that an earlier release indexed. It commits in steps,
-   * since uncommitted records stay on the heap.
-   */
+  /** Completes the {@link PayoutKeyMigration} of a store that an earlier release wrote. */
   public CompletableFuture<?> migratePayoutKeys() {
-    return Futures.<Long>repeatUntilPresent(
+    return Futures.<Boolean>repeatUntilPresent(
         loop,
-        () -> {
-          long last = Objects.requireNonNullElse(log.get(LAST_UNMIGRATED_SEQUENCE, Long.class), 0L);
-          return last == 0
-              ? CompletableFuture.completedFuture(Optional.of(last))
-              : commitAfter(CompletableFuture.completedFuture(last), this::migrateStatesUpTo)
-                  .thenApply(unused -> Optional.empty());
-        });
-  }
-
-  private void migrateStatesUpTo(long last) {
-    long remaining = Math.max(0, last - STATES_PER_MIGRATION_STEP);
-    for (long sequence = last; sequence > remaining; sequence--) {
-      StateRecord record = findState(sequence);
-      if (record != null) {
-        index.addPayoutKeys(record.terms());
-      }
-    }
-    log.put(LAST_UNMIGRATED_SEQUENCE, Long.class, remaining);
+        () ->
+            payoutKeyMigration.isComplete()
+                ? CompletableFuture.completedFuture(Optional.of(true))
+                : commitAfter(
+                        CompletableFuture.completedFuture(payoutKeyMigration),
+                        PayoutKeyMigration::runStep)
+                    .thenApply(unused -> Optional.empty()));
   }
 
   /** Compacts the whole log, and returns its size in bytes. */
@@ -522,9 +508,7 @@ public final class WalletStore implements AutoCloseable {
       }
     }
     log.put(VERSION_KEY, Integer.class, VERSION);
-    if (latestSequence > 0) {
-      log.put(LAST_UNMIGRATED_SEQUENCE, Long.class, latestSequence);
-    }
+    payoutKeyMigration.schedule(latestSequence, !otherChannels.isEmpty());
   }
 
   private boolean isObsolete(TrieKey key) {

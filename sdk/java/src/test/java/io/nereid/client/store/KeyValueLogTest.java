@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +76,31 @@ class KeyValueLogTest {
       }
     }
     assertThat(expected).hasSizeGreaterThan(1_000);
+  }
+
+  @Test
+  void rangesListEachNamedValueOnce() {
+    Simulation simulation = new Simulation(1);
+    simulation.addClient("wallet", this::openLog);
+    Map<TrieKey, Long> expected = new HashMap<>();
+    for (int round = 0; round < 2; round++) {
+      for (int i = 0; i < 20_000; i++) {
+        TrieKey key = TrieKey.ofName("key" + simulation.getRandom().nextInt(20_000));
+        expected.put(key, simulation.getRandom().nextLong(Long.MAX_VALUE));
+        log.put(key, Long.class, expected.get(key));
+        log.put(TrieKey.ofSequence(2, i), Long.class, 0L);
+      }
+      log.startPass();
+      log.movePrefix(log.readPrefix(_ -> false));
+    }
+
+    assertThat(
+            IntStream.range(0, KeyValueLog.NAME_RANGE_COUNT)
+                .boxed()
+                .flatMap(range -> log.listNamedValues(range).stream())
+                .map(value -> Codec.of(Long.class).decode(value.array()))
+                .sorted())
+        .isEqualTo(expected.values().stream().sorted().toList());
   }
 
   @Test

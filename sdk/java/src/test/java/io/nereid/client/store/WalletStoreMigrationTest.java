@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WalletStoreMigrationTest {
   private final SimulatedCluster cluster = TestWallet.startCluster(5);
@@ -63,9 +62,6 @@ class WalletStoreMigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-migration-omits-earlier-zone.md",
-      withExceptions = AssertionError.class)
   void migratedStoreRefusesANearDuplicateOfAnEarlierZone() throws IOException {
     TestWallet payee = new TestWallet(cluster, 1);
     alice.pay(payee, 100, "INV 001");
