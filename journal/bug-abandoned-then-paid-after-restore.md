@@ -9,7 +9,13 @@
 **Fix.** A restore stores the zone's time plus the longest lifetime of a transfer. Until no block can be earlier than that, a lookup of an unpaid reference is `unknown`. A payment of the new
 store ends the wait, since it takes the sequence that the lost transfers need. So does an exit, and a channel that was never funded has none.
 
-**Tests.** `RestoreTest`, and `moves-and-exits.test.ts`.
+A `pay` that was refused in that time was at first still `abandoned`, and the simulation's `WalletVerdicts` exempted it. It is now `unknown`, unless the reason stops the lost
+transfer too: a low balance, an exit, or an amount that no refund or withdrawal may have.
 
-**Cost.** 40 s of `unknown` after `restore` or `restoreWallet`. A store that is copied back, or merely opened with an existing key, is like a second device, and does not wait:
-every start of every wallet would. That case is open, and an expected failure in `RestoreTest`. A refused `pay` in those 40 s is still `abandoned`, which speaks only of this wallet's transfers.
+**Tests.** `RestoreTest`, `moves-and-exits.test.ts`, and the simulation, whose wallets restore after a disk loss, without the exemption.
+
+**Cost.** 40 s of `unknown` after `restore` or `restoreWallet`.
+
+**Limit.** A copy of a store that is opened without a restore is a second device, and `abandoned` speaks only of its own transfers. Take two runs that differ only in whether the other
+device has a transfer in the network. The copy's files and every server's answers are the same in both, so a lookup must answer the same. Only a wait of 40 s in every lookup of
+every wallet would tell them apart, and a live device could still sign after that. `RestoreTest.paymentInFlightIsNotAbandonedByAnEarlierCopyOfTheStore` is expected to fail.

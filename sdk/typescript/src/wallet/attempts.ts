@@ -8,6 +8,8 @@ const ZONE_TIME_LEAD_MILLIS = 10_000n;
 const MAX_TRANSFER_LIFETIME_MILLIS = 30_000n;
 /** The zone has not reported its time since the restore. */
 export const UNKNOWN_EXPIRY = 0n;
+export const LOST_TRANSFER_MESSAGE =
+  'it is not paid yet, but a transfer from before the restore is valid for up to 40 s';
 
 /** One signed transfer. `unsent` is a proof that no copy has left this process. */
 export class Attempt {

@@ -7,7 +7,7 @@ import type { Hex } from '../encoding/primitives.js';
 import { NereidError, requireEvidence, TimeoutError, ZoneSealedError } from '../errors.js';
 import type { ChannelView } from '../protocol/api-types.js';
 import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
-import { UNKNOWN_EXPIRY } from './attempts.js';
+import { LOST_TRANSFER_MESSAGE, UNKNOWN_EXPIRY } from './attempts.js';
 import { DebitIndex, MIN_SCAN_PAYMENT_COUNT } from './debit-index.js';
 import { searchDebit } from './debit-search.js';
 import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
@@ -151,9 +151,7 @@ export class PaymentLookup {
       if (!isSent && this.state.attempts.lostTransferExpiry === undefined)
         return { ...payment, status: 'abandoned', reason: 'not_found' };
       const cause = new NereidError(
-        isSent
-          ? 'a transfer was sent, and the zone can sign it until it expires'
-          : 'it is not paid yet, but a transfer from before the restore is valid for up to 40 s',
+        isSent ? 'a transfer was sent, and the zone can sign it until it expires' : LOST_TRANSFER_MESSAGE,
       );
       return { ...payment, status: 'unknown', cause };
     }

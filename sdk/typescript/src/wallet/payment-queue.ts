@@ -9,12 +9,12 @@ import { NereidError, TimeoutError, ZoneSealedError } from '../errors.js';
 import type { StateRecord } from '../protocol/channel-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { signTransfer } from '../protocol/signing.js';
-import { Attempt } from './attempts.js';
+import { Attempt, LOST_TRANSFER_MESSAGE } from './attempts.js';
 import { BatchPlanner } from './batch-planner.js';
 import { FinalityWatcher } from './finality-watcher.js';
 import { type CallContext, PaymentCall, type PaymentRequest } from './payment-call.js';
 import type { PaymentLookup } from './payment-lookup.js';
-import type { Abandoned, PaymentResult } from './payment.js';
+import type { Abandoned, AbandonReason, PaymentResult } from './payment.js';
 import { type Decision, submitBatch } from './submit-batch.js';
 import type { WalletState } from './wallet-state.js';
 
@@ -22,6 +22,13 @@ const MAX_BATCH_SIZE = 512;
 const MAX_CALL_COUNT = 100_000;
 const REPLAN_DELAY_MILLIS = 1000;
 const SEAL_CHECK_TIMEOUT_MILLIS = 3000;
+/** For these, the zone would also refuse an earlier transfer of the same payment. */
+const REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS: readonly AbandonReason[] = [
+  'insufficient_funds',
+  'channel_exiting',
+  'below_minimum_withdrawal',
+  'refund_exceeds_payment',
+];
 
 interface BatchEntry {
   readonly call: PaymentCall;
@@ -255,6 +262,15 @@ export class PaymentQueue {
       // An earlier transfer for the reference is still valid, so the answer is not known yet.
       const replan = () => this.#scheduleCall(call);
       sleep(REPLAN_DELAY_MILLIS, this.#activity.signal, outcome.reason).then(replan, replan);
+      return;
+    }
+    if (
+      state.attempts.lostTransferExpiry !== undefined &&
+      call.request.givenReference !== undefined &&
+      !REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS.includes(outcome.reason)
+    ) {
+      const cause = new NereidError(`${LOST_TRANSFER_MESSAGE}; this call failed with ${outcome.reason}`);
+      call.settle({ status: 'unknown', cause });
       return;
     }
     const options = { signal: this.#activity.signal, timeoutMillis: SEAL_CHECK_TIMEOUT_MILLIS };

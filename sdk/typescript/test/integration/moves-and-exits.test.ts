@@ -194,6 +194,18 @@ test('a restored wallet calls no payment abandoned while a transfer of the lost 
   assert.ok(status === 'unknown' || status === outcome, `${status}, then ${outcome}`);
 });
 
+test('a restored wallet calls no expired invoice abandoned while a lost transfer may pay it', async () => {
+  const { key, shop } = await createPayer();
+  const { uri } = await shop.createInvoice({ amount: 70n, reference: 'rent', expiresInMillis: 1 });
+  const startMillis = performance.now();
+  const restored = await nereid.restoreWallet({ key, store: new MemoryStore() });
+  const { status } = await restored.payInvoice(uri);
+  // On a slow machine, the lost transfers may have expired.
+  assert.ok(status === 'unknown' || performance.now() - startMillis > 30_000, status);
+  const result = await restored.pay({ recipient: shop.address, amount: 5000n, reference: 'car' });
+  assert.equal(result.status === 'abandoned' && result.reason, 'insufficient_funds');
+});
+
 test('a restore stores the exit', async () => {
   const { key, payer } = await createPayer();
   await exitChannel(payer);

@@ -347,6 +347,12 @@ class WalletCommandsIT {
                 .get("address")
                 .asString())
         .isEqualTo(address);
+    // A restored wallet answers unknown until the lost store's transfers have expired, in 40 s.
+    assertThat(
+            runCommand(4, "wallet status -w @tablet " + shop + " -r other")
+                .get("status")
+                .asString())
+        .isEqualTo("unknown");
     assertThat(
             runCommand(0, "wallet status -w @tablet " + shop + " -r order")
                 .get("decimal_amount")
@@ -355,7 +361,6 @@ class WalletCommandsIT {
     assertThat(
             runCommand(1, "wallet status -w @phone " + shop + " -r other").get("reason").asString())
         .isEqualTo("not_found");
-    // A restored wallet answers unknown until the lost store's transfers have expired.
     runCommand(0, "wallet pay -w @tablet " + shop + " 1 -r first");
     assertThat(
             runCommand(1, "wallet status -w @tablet " + shop + " -r other")

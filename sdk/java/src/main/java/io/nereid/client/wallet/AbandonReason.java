@@ -41,6 +41,15 @@ public enum AbandonReason {
     };
   }
 
+  /** Returns whether the zone would also refuse an earlier transfer of the same payment. */
+  boolean excludesEarlierTransfers() {
+    return switch (this) {
+      case INSUFFICIENT_FUNDS, CHANNEL_EXITING, BELOW_MINIMUM_WITHDRAWAL, REFUND_EXCEEDS_PAYMENT ->
+          true;
+      default -> false;
+    };
+  }
+
   public String getDescription() {
     return description;
   }

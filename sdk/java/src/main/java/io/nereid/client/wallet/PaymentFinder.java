@@ -137,8 +137,7 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     if (zoneFailure == null) {
       return CompletableFuture.completedFuture(
           wallet.store().getOrphans().mayHaveLostTransfers()
-              ? PaymentLookup.ofUnknown(
-                  "it is not paid yet, but a transfer from before the restore is valid for up to 40 s")
+              ? PaymentLookup.ofUnknown(PaymentQueue.LOST_TRANSFER_MESSAGE)
               : PaymentLookup.ofNotFound());
     }
     return Futures.hasCode(zoneFailure, ErrorCode.UNAVAILABLE)

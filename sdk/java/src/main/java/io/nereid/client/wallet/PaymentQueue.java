@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class PaymentQueue implements Pipeline.Listener {
   static final int MAX_OPEN_CALLS = 16_384;
   static final String ORPHAN_MESSAGE = "a transfer with this reference may still be signed";
+  static final String LOST_TRANSFER_MESSAGE =
+      "it is not paid yet, but a transfer from before the restore is valid for up to 40 s";
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WATCHTOWER_TIMEOUT = Duration.ofSeconds(3);
@@ -195,7 +197,10 @@ final class PaymentQueue implements Pipeline.Listener {
     boolean isRefreshed = lastCompletedRefresh > call.priorRefreshCount;
     Transfer orphan = wallet.findOrphan(call.key);
     if (!wallet.clock().isSynchronized()
-        || (!isRefreshed && (orphan != null || wallet.otherChannels().mayLackPayments()))) {
+        || (!isRefreshed
+            && (orphan != null
+                || store.getOrphans().mayHaveLostTransfers()
+                || wallet.otherChannels().mayLackPayments()))) {
       refreshChannel();
       return false;
     }
@@ -236,11 +241,17 @@ final class PaymentQueue implements Pipeline.Listener {
   }
 
   private void reportAbandonment(PaymentCall call, PaymentResult abandonment) {
-    pipeline.report(
-        call,
-        wallet.findOrphan(call.key) == null
-            ? abandonment
-            : PaymentResult.ofUnknown(call.payment, ORPHAN_MESSAGE));
+    PaymentResult result = abandonment;
+    if (wallet.findOrphan(call.key) != null) {
+      result = PaymentResult.ofUnknown(call.payment, ORPHAN_MESSAGE);
+    } else if (store.getOrphans().mayHaveLostTransfers()
+        && !Objects.requireNonNull(abandonment.reason()).excludesEarlierTransfers()) {
+      result =
+          PaymentResult.ofUnknown(
+              call.payment,
+              LOST_TRANSFER_MESSAGE + "; this call failed because " + abandonment.message());
+    }
+    pipeline.report(call, result);
   }
 
   private boolean attachToEarlierTransfer(PaymentCall call) {

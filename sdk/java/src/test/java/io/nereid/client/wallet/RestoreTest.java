@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.Invoice;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -38,13 +40,7 @@ class RestoreTest {
 
   private void assertNotAbandonedWhileInFlight(Supplier<TestWallet> replacement) {
     alice.pay(shop, 1, "first");
-    Duration delay = Duration.ofSeconds(3);
-    for (Host replica : cluster.listReplicas(0)) {
-      simulation
-          .getNetwork()
-          .setConditions(
-              alice.getHost(), replica, NetworkConditions.RELIABLE.withDelay(delay, delay));
-    }
+    delayRequestsOfAlice(Duration.ofSeconds(3));
     alice.startPayment(shop, 70, "rent");
     simulation.runFor(Duration.ofMillis(100));
     alice.getHost().pause();
@@ -58,6 +54,43 @@ class RestoreTest {
   }
 
   @Test
+  void expiredInvoiceIsNotAbandonedWhileItsPaymentIsInFlight() {
+    alice.pay(shop, 1, "first");
+    Invoice invoice =
+        shop.getSigner()
+            .signInvoice(
+                70,
+                "rent",
+                "",
+                Instant.ofEpochMilli(shop.getHost().getLoop().currentTimeMillis() + 1_000));
+    delayRequestsOfAlice(Duration.ofSeconds(6));
+    var unused = alice.getCore().payInvoice(invoice, TIMEOUT);
+    simulation.runFor(Duration.ofMillis(100));
+    alice.getHost().pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    TestWallet restored = restoreWallet();
+
+    Status firstStatus = restored.join(restored.getCore().payInvoice(invoice, TIMEOUT)).status();
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(restored.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
+    assertThat(firstStatus).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void refusalIsAnAbandonmentOnceItExcludesTheLostTransfers() {
+    TestWallet restored = restoreWallet();
+    cluster.listReplicas(1).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(restored.pay(shop, 5_000, "car").reason())
+        .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
+    assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.UNKNOWN);
+    simulation.runFor(Duration.ofSeconds(31));
+    assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.ABANDONED);
+  }
+
+  @Test
   void unpaidReferenceIsAbandonedAfterTheLongestLifetimeOrAPayment() {
     TestWallet waiting = restoreWallet();
     waiting.getHost().restart();
@@ -68,6 +101,15 @@ class RestoreTest {
     TestWallet paying = restoreWallet();
     paying.pay(shop, 1, "first");
     assertThat(paying.getPayment(shop, "rent").status()).isEqualTo(Status.ABANDONED);
+  }
+
+  private void delayRequestsOfAlice(Duration delay) {
+    for (Host replica : cluster.listReplicas(0)) {
+      simulation
+          .getNetwork()
+          .setConditions(
+              alice.getHost(), replica, NetworkConditions.RELIABLE.withDelay(delay, delay));
+    }
   }
 
   private TestWallet restoreWallet() {

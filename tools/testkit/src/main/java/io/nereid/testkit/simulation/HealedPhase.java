@@ -186,7 +186,7 @@ final class HealedPhase {
               StateRecord record = records.get(payment.reference());
               boolean isConsistent =
                   result.status() == Status.ABANDONED
-                      ? record == null || wallet.isForgotten(payment)
+                      ? record == null
                       : record != null && record.state().debit().equals(result.debit());
               if (!isConsistent) {
                 context.reportViolation(

@@ -51,13 +51,11 @@ final class HonestWallet {
 
   private final Map<Payment, PaymentResult> verdicts = new LinkedHashMap<>();
 
-  /** A transfer for one of these may be in flight without the wallet's knowledge. */
-  private final Set<Payment> forgottenPayments = new HashSet<>();
-
   private @Nullable AsyncWallet wallet;
   private int requestCount;
   private boolean isExiting;
   private boolean hasLostStore;
+  private boolean needsRestore;
 
   HonestWallet(RunContext context, String name, ReadCredentials owner) {
     this.context = context;
@@ -90,16 +88,12 @@ final class HonestWallet {
     return unsentPayments.contains(payment);
   }
 
-  boolean isForgotten(Payment payment) {
-    return forgottenPayments.contains(payment);
-  }
-
   boolean isExiting() {
     return isExiting;
   }
 
   void recordDiskLoss() {
-    forgottenPayments.addAll(openPayments);
+    needsRestore = true;
     hasLostStore = true;
   }
 
@@ -182,6 +176,13 @@ final class HonestWallet {
             owner.key(),
             SEGMENT_BYTES);
     wallet = opened;
+    if (needsRestore) {
+      Futures.observe(
+          started.getLoop(),
+          opened.restoreFromNetwork(LONG_TIMEOUT),
+          _ -> needsRestore = false,
+          failure -> context.requireApiError("restore", failure));
+    }
     openPayments.forEach(payment -> requestPayment(opened, payment));
     if (isExiting) {
       requestExit(opened);
