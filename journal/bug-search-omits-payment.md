@@ -1,14 +1,20 @@
 # A search that omits a payment makes it pay again
 
-**Open.** Found by a model-run review of the known faults.
+**Found by** a model-run review of the known faults.
 
-**Symptom.** A wallet whose store lacks some states asks the zone whether they hold a reference. If the answer wrongly omits the match, the wallet pays it again. That takes a
+**Symptom.** A wallet whose store lacks some states asks the zone whether they hold a reference. If the answer wrongly omits the match, the wallet pays it again. That took a
 compromised node, or a fault in one watchtower's index that passes its checksums.
 
-**Cause.** Each element of a page is signed, but the absence of others is not. The leader checks a filtered page's head, and takes the rest from one watchtower.
+**Cause.** Each element of a page is signed, but the absence of others is not. The leader checked a filtered page's head, and took the rest from one watchtower.
 
-**Test.** The expected failure in `moves-and-exits.test.ts` changes the reference in the search's URL.
+**Fix, for a faulty index.** A leader reports an empty search for a payment only after two watchtowers have. A zone needs two to pay in any case.
 
-**Not tried.** The leader could require an empty filtered page from two watchtowers, which covers one bad index and costs a second read for every payment with a new reference. Against
-a compromised node, the wallet must read the states that it lacks by their hash chain, as `payouts` does. For a long history that never ends on a slow link, and the cold start's limit
-of 25 KB allows only about ten states. A signed index of references would be a new protocol.
+**Tests.** `HistoryTest.paymentIsFoundAlthoughOneIndexOmitsIt` and `emptySearchForAPaymentNeedsAnyTwoWatchtowers`.
+
+**Cost.** A second watchtower read, after the first, for each search of an unpaid reference. Such a search fails while one watchtower is down and another rebuilds that part of its index.
+
+**Open.** A node that lies can still omit a match: the expected failure in `moves-and-exits.test.ts` changes the reference in the search's URL. A signature on the answer would not help,
+since each replica holds the zone's key. A state commits only to its predecessor, so the only proof of absence is every state that the store lacks, as `payouts` reads them. The cold
+start's limit of 25 KB allows about ten. A commitment to the paid references in each state would be a new protocol, and would cover no existing history.
+
+TypeScript also searches a key's earlier zones at one watchtower, where no leader compares the answers.

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,21 @@ final class QueryDispatcher {
       Function<byte[], T> decoder,
       Duration timeout,
       Consumer<@Nullable T> callback) {
+    send(watchtowers, zone, query, priority, decoder, _ -> false, timeout, callback);
+  }
+
+  /**
+   * Passes on an answer that {@code needsTwoSenders} only after another watchtower's such answer.
+   */
+  <T> void send(
+      List<NodeId> watchtowers,
+      int zone,
+      Query query,
+      ReadPriority priority,
+      Function<byte[], T> decoder,
+      Predicate<T> needsTwoSenders,
+      Duration timeout,
+      Consumer<@Nullable T> callback) {
     if (priority.isClientDriven()) {
       if (calls.size() >= MAX_CALLS) {
         loop.execute(() -> callback.accept(null));
@@ -91,7 +107,7 @@ final class QueryDispatcher {
     }
     // A read that starts in the first half of its attempt usually ends before the next attempt.
     Request request = new Request(nextRequestId++, zone, query, priority, (int) attemptMillis / 2);
-    Call<T> call = new Call<>(watchtowers, request, decoder, timeout, callback);
+    Call<T> call = new Call<>(watchtowers, request, decoder, needsTwoSenders, timeout, callback);
     calls.put(request.requestId(), call);
     call.startRound();
   }
@@ -115,6 +131,7 @@ final class QueryDispatcher {
     private final Request request;
     private final byte[] payload;
     private final Function<byte[], T> decoder;
+    private final Predicate<T> needsTwoSenders;
     private final long deadlineNanos;
     private final Consumer<@Nullable T> callback;
     private final Backoff backoff = new Backoff(loop.getRandom(), MIN_RETRY_DELAY, MAX_RETRY_DELAY);
@@ -126,14 +143,20 @@ final class QueryDispatcher {
     private boolean isFirstAttempt = true;
     private long attemptEndNanos;
     private @Nullable T emptyAnswer;
+
+    /** The watchtower whose answer awaits a second one. */
+    private @Nullable NodeId firstSender;
+
     private Cancellable timer = () -> {};
 
     Call(
         List<NodeId> watchtowers,
         Request request,
         Function<byte[], T> decoder,
+        Predicate<T> needsTwoSenders,
         Duration timeout,
         Consumer<@Nullable T> callback) {
+      this.needsTwoSenders = needsTwoSenders;
       this.watchtowers = watchtowers;
       this.request = request;
       this.payload = QueryTopics.REQUESTS.codec().encode(request);
@@ -152,6 +175,7 @@ final class QueryDispatcher {
       // After a partition all are suspected, and a fixed order could repeat the lost one.
       suspects.sort(Comparator.comparingLong(it -> failureNanos.getOrDefault(it, 0L)));
       untried.addAll(suspects);
+      untried.remove(firstSender);
       startAttempt();
     }
 
@@ -232,8 +256,15 @@ final class QueryDispatcher {
         if (isNewestAttempt) {
           failureNanos.remove(sender);
         }
-        complete(answer.get());
-        return;
+        if (!needsTwoSenders.test(answer.get())
+            || (firstSender != null && !firstSender.equals(sender))) {
+          complete(answer.get());
+          return;
+        }
+        // The second read is no retry, so it takes no budget and has a hedge of its own.
+        isFirstAttempt |= firstSender == null;
+        firstSender = sender;
+        untried.remove(sender);
       }
       if (isNewestAttempt) {
         startAttempt();

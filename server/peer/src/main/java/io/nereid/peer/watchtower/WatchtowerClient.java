@@ -21,6 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +109,11 @@ public final class WatchtowerClient {
     }
   }
 
-  /** Reads a state chain as of {@code head} or later. A short page counts as no answer. */
+  /**
+   * Reads a state chain as of {@code head} or later. A short page counts as no answer. Nothing
+   * checks an empty search for a payment, after which a wallet pays, so that takes two watchtowers'
+   * indexes.
+   */
   public void queryStates(
       PageQuery query,
       KnownHead head,
@@ -128,6 +133,7 @@ public final class WatchtowerClient {
         new QueryTopics.States(query, head.blockHeight()),
         priority,
         decoder,
+        page -> query.recipient() != null && page.states().isEmpty(),
         callback);
   }
 
@@ -301,6 +307,16 @@ public final class WatchtowerClient {
       ReadPriority priority,
       Function<byte[], T> decoder,
       Consumer<@Nullable T> callback) {
+    sendQuery(zone, query, priority, decoder, _ -> false, callback);
+  }
+
+  private <T> void sendQuery(
+      int zone,
+      Query query,
+      ReadPriority priority,
+      Function<byte[], T> decoder,
+      Predicate<T> needsTwoSenders,
+      Consumer<@Nullable T> callback) {
     BlockReleaser releaser = releasers.get(zone);
     if (releaser != null) {
       releaser.sendPendingNotice(); // The query may name a height that was just released.
@@ -308,7 +324,14 @@ public final class WatchtowerClient {
     // Segments and blocks are signed evidence, which is useful however late it arrives.
     Duration timeout = priority.isClientDriven() ? QUERY_TIMEOUT : BULK_TIMEOUT;
     dispatcher.send(
-        topology.getWatchtowers(zone), zone, query, priority, decoder, timeout, callback);
+        topology.getWatchtowers(zone),
+        zone,
+        query,
+        priority,
+        decoder,
+        needsTwoSenders,
+        timeout,
+        callback);
   }
 
   private static List<SignedBlock> decodeBlocks(byte[] body) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.KnownHead;
+import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.peer.watchtower.ZoneSnapshot;
@@ -12,6 +13,8 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.Countersignature;
@@ -175,6 +178,53 @@ class HistoryTest {
     }
     assertThat(queryStates(ScriptedZone.getChannel(0, 99), 1, 10, null))
         .contains(new StatePage(List.of(), 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void paymentIsFoundAlthoughOneIndexOmitsIt(int faultyIndex) {
+    Host faulty = fixture.watchtowers.get(faultyIndex);
+    StateRecord paid = states.getFirst();
+    Bytes emptyPage = new Bytes(QueryTopics.STATE_PAGE.encode(new StatePage(List.of(), 1)));
+    simulation
+        .getNetwork()
+        .dropMessages(
+            message -> {
+              Optional<QueryTopics.Request> search =
+                  message
+                      .decode(QueryTopics.REQUESTS)
+                      .filter(it -> it.query() instanceof QueryTopics.States)
+                      .filter(_ -> message.destination().equals(faulty.getNodeId()));
+              search.ifPresent(
+                  request ->
+                      faulty
+                          .getLoop()
+                          .execute(
+                              () ->
+                                  faulty
+                                      .getEnvironment()
+                                      .network()
+                                      .send(
+                                          message.source(),
+                                          QueryTopics.RESPONSES,
+                                          new QueryTopics.Response(
+                                              request.requestId(), emptyPage))));
+              return search.isPresent();
+            });
+
+    assertThat(searchPayment(paid.terms(), paid.terms().reference()).orElseThrow().states())
+        .containsExactly(paid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void emptySearchForAPaymentNeedsAnyTwoWatchtowers(int lostIndex) {
+    Transfer terms = states.getFirst().terms();
+    fixture.watchtowers.get(lostIndex).crash();
+    assertThat(searchPayment(terms, "unpaid").orElseThrow().states()).isEmpty();
+
+    fixture.watchtowers.get((lostIndex + 1) % 3).crash();
+    assertThat(searchPayment(terms, "unpaid")).isEmpty();
   }
 
   @Test
@@ -364,6 +414,16 @@ class HistoryTest {
 
   private List<StateRecord> listStates(Address channel) {
     return states.stream().filter(record -> record.terms().sender().equals(channel)).toList();
+  }
+
+  private Optional<StatePage> searchPayment(Transfer parties, String reference) {
+    return fixture.waitForResult(
+        callback ->
+            client.queryStates(
+                new PageQuery(parties.sender(), 1, 1, reference, parties.recipient(), null),
+                new KnownHead(zone.getHeight(), 0),
+                ReadPriority.HISTORY,
+                callback));
   }
 
   private Optional<StatePage> queryStates(
