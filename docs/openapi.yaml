@@ -152,6 +152,7 @@ paths:
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/reference'
         - $ref: '#/components/parameters/recipient'
+        - $ref: '#/components/parameters/match'
         - $ref: '#/components/parameters/refunds_of'
         - $ref: '#/components/parameters/consistency'
       responses:
@@ -595,6 +596,11 @@ components:
       in: query
       description: "Only payments to this address. Needs a non-empty reference"
       schema: { type: string }
+    match:
+      name: match
+      in: query
+      description: "With canonical, also the payments whose reference has this one as its canonical form. That needs recipient"
+      schema: { type: string, enum: [exact, canonical], default: exact }
     refunds_of:
       name: refunds_of
       in: query

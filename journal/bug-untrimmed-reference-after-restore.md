@@ -1,13 +1,16 @@
-# A restored key pays a first-release reference again without its white space
+# A restored key paid a first-release reference again without its white space
 
-**Open. Found by** a model-run tester of the wallet.
+**Found by** a model-run tester of the wallet.
 
-**How it shows.** The first release paid `"order-1 "`. A wallet that lacks that state, after a restore or on another device, pays `"order-1"`. The
-two have one canonical form, so it should be a repeat. The unchanged text is recognized, and so is either text by a Java store that holds the state.
+**Symptom.** The first release paid `"order-1 "`. A wallet that lacked that state, after a restore or on another device, paid `"order-1"` too.
 
-**Cause.** Watchtowers index the signed bytes, and a wallet cannot list every text that trims to its own.
+**Cause.** Watchtowers indexed the signed bytes, and a wallet cannot list every text that trims to its own.
 
-**Options.** Searching for common variants would multiply the reads of every payment, and still miss some. The real fix is an index entry under
-the canonical form, with a query parameter, since released clients reject a match whose bytes differ. Existing indexes would have to be built again.
+**Fix.** Watchtowers also index such a payment under its canonical form, and both SDKs search with `match=canonical`. The entry has the key that a canonical payment would have, so
+the peer query is unchanged, and a watchtower of dceecdca answers it as before. Nodes filter those matches out for clients without the parameter, which would reject them.
 
-**Test.** `UntrimmedReferenceTest.restoredKeyRecognizesTheTrimmedText`, which is expected to fail.
+**Tests.** `UntrimmedReferenceTest`, and the refund key with a leading space in `sdk.test.ts`.
+
+**Cost.** One more index record for each payment whose reference is not canonical. An upgrade from the first release builds the index with them. An index that dceecdca built lacks
+them for its existing blocks, until the operator has it rebuilt. That is an upgrade step and not automatic, since it reads the whole archive again, and only a network that had
+first-release wallets needs it. During a rolling upgrade, an old client of an old leader can get an error for exactly these references.

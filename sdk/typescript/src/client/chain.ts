@@ -10,6 +10,7 @@ import {
 } from '../errors.js';
 import { ChannelView } from '../protocol/api-types.js';
 import { referenceText } from '../protocol/channel-types.js';
+import { canonicalizeReference } from '../wallet/references.js';
 import type { ChannelEndpoint } from './channel-endpoint.js';
 import { verifyWhenConfirmed } from './confirmation.js';
 import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js';
@@ -35,6 +36,8 @@ export interface ListOptions extends CallOptions {
   readonly reference?: string;
   /** With `reference`, only the debits to this recipient. */
   readonly recipient?: Address;
+  /** With `recipient`, `canonical` also matches each reference whose canonical form is `reference`. */
+  readonly match?: 'exact' | 'canonical';
   /** Only the credit of the deposit with this id. */
   readonly depositId?: Hex;
   /** Only the debits that refund the payment with this id. */
@@ -246,7 +249,7 @@ export class Chain<E extends ChainEntry> {
 function formatQuery(
   from: bigint,
   limit: number,
-  { reference, recipient, depositId, refundsOf }: ListOptions,
+  { reference, recipient, match, depositId, refundsOf }: ListOptions,
 ): string {
   if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_SIZE) {
     throw new InputError(`expected 1 to ${MAX_PAGE_SIZE}, got ${limit}`, 'limit');
@@ -257,6 +260,7 @@ function formatQuery(
     query += `&reference=${encodeURIComponent(checkField('reference', referenceText, reference))}`;
   }
   if (recipient !== undefined) query += `&recipient=${checkField('recipient', address, recipient)}`;
+  if (match === 'canonical') query += '&match=canonical';
   if (depositId !== undefined) query += `&deposit=${checkField('depositId', hash, depositId)}`;
   if (refundsOf !== undefined) query += `&refunds_of=${checkField('refundsOf', hash, refundsOf)}`;
   return query;
@@ -264,10 +268,12 @@ function formatQuery(
 
 function matchesFilters(
   entry: ChainEntry & { recipient?: Address },
-  { reference, recipient, depositId, refundsOf }: ListOptions,
+  { reference, recipient, match, depositId, refundsOf }: ListOptions,
 ): boolean {
+  const isCanonicalMatch =
+    match === 'canonical' && canonicalizeReference(entry.reference ?? '') === reference;
   return (
-    (reference === undefined || entry.reference === reference) &&
+    (reference === undefined || entry.reference === reference || isCanonicalMatch) &&
     (recipient === undefined || entry.recipient === parseAddress(recipient).address) &&
     (depositId === undefined || entry.id === depositId) &&
     (refundsOf === undefined || entry.reference?.startsWith(`refund:${refundsOf}:`) === true)

@@ -18,7 +18,14 @@ export async function searchDebit(
   const results = await Promise.all(
     listSpellings(reference).map(async (spelling): Promise<SearchResult> => {
       for (let from = 1n; ;) {
-        const page = await debits.getPage({ ...options, from, limit: 16, recipient, reference: spelling });
+        const page = await debits.getPage({
+          ...options,
+          from,
+          limit: 16,
+          recipient,
+          reference: spelling,
+          match: 'canonical',
+        });
         if (page.entries.length > 0 || page.next === undefined)
           return { debit: page.entries[0], headSequence: page.headSequence };
         from = page.next;

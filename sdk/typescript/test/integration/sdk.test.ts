@@ -104,6 +104,12 @@ describe('payments', () => {
     const restored = await openWallet(cluster, { key });
     assertStatus(await restored.refund({ receipt: payment.receipt, amount: 20n, key: ' cup' }), 'final');
     assert.equal(await payer.getBalance(), 20n);
+
+    // A later state hides the refund from a new store, which must then search for the trimmed key.
+    assertStatus(await restored.pay({ recipient: payer.address, amount: 1n }), 'final');
+    const newStore = await openWallet(cluster, { key });
+    assertStatus(await newStore.refund({ receipt: payment.receipt, amount: 20n, key: 'cup' }), 'final');
+    assert.equal(await payer.getBalance(), 21n);
   });
 
   test('a reference pays a recipient once, also concurrently and from the key alone', async () => {

@@ -1,6 +1,6 @@
 package io.nereid.client;
 
-import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.api.CanonicalReferences;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
@@ -13,11 +13,6 @@ import java.util.stream.Stream;
 
 /** What makes two texts the same payment reference (docs/payments.md). */
 public final class References {
-  private static final Pattern OUTER_WHITE_SPACE =
-      Pattern.compile("^[\\s\\p{Z}\\uFEFF]+|[\\s\\p{Z}\\uFEFF]+\\z");
-
-  private static final Pattern WHITE_SPACE_BEFORE_REFUND_KEY =
-      Pattern.compile("^(" + RefundReference.PREFIX + "[0-9a-f]{64}:)[\\s\\p{Z}\\uFEFF]+");
   private static final Pattern BATCH_ROW = Pattern.compile("(?s)(.+)/[1-9]\\d{0,6}");
 
   private References() {}
@@ -27,18 +22,7 @@ public final class References {
    * key.
    */
   public static String canonicalize(String reference) {
-    boolean isCanonical = true;
-    for (int i = 0; i < reference.length() && isCanonical; i++) {
-      isCanonical = reference.charAt(i) > ' ' && reference.charAt(i) < 0x7f;
-    }
-    if (isCanonical) {
-      return reference;
-    }
-    String trimmed =
-        OUTER_WHITE_SPACE
-            .matcher(Normalizer.normalize(reference, Normalizer.Form.NFC))
-            .replaceAll("");
-    return WHITE_SPACE_BEFORE_REFUND_KEY.matcher(trimmed).replaceFirst("$1");
+    return CanonicalReferences.canonicalize(reference);
   }
 
   /** Returns the canonical {@code NAME} of a reference {@code NAME/NUMBER}. */

@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.client.References;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.BatchFormat;
@@ -152,15 +153,19 @@ public final class ChannelReader {
         timeout);
   }
 
-  /** Returns the first payment with these terms from {@code fromSequence}, if there is one. */
+  /**
+   * Returns the first payment from {@code fromSequence} whose reference, as signed or in its
+   * canonical form, is {@code reference}.
+   */
   public CompletableFuture<Page<StateRecord>> findPayment(
       Address recipient, String reference, long fromSequence, Duration timeout) {
     return findMatches(
         Chain.STATES,
-        Map.of("recipient", recipient.toString(), "reference", reference),
+        Map.of("recipient", recipient.toString(), "reference", reference, "match", "canonical"),
         record ->
             record.terms().recipient().equals(recipient)
-                && record.terms().reference().equals(reference),
+                && References.canonicalize(record.terms().reference())
+                    .equals(References.canonicalize(reference)),
         fromSequence,
         1,
         timeout);

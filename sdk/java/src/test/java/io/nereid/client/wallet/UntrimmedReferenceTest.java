@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.TestWallet;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.http.HttpRequest;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first release signed a reference with its white space. */
 class UntrimmedReferenceTest {
@@ -42,11 +47,35 @@ class UntrimmedReferenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-untrimmed-reference-after-restore.md",
-      withExceptions = AssertionError.class)
   void restoredKeyRecognizesTheTrimmedText() {
     assertThat(payFromRestoredKey("rent ", "rent").duplicate()).isTrue();
+  }
+
+  @Test
+  void searchWithoutTheMatchParameterStaysExact() {
+    payAsFirstRelease("rent ");
+
+    assertThat(searchExactly("rent")).isEmpty();
+    assertThat(searchExactly("rent ")).hasSize(1);
+  }
+
+  private List<StateRecord> searchExactly(String reference) {
+    ReadAuthorization.Request scope =
+        new ReadAuthorization.Request(
+            shop.getNetwork().getNetworkId(),
+            shop.getAddress(),
+            shop.getHost().getLoop().currentTimeMillis() + 60_000);
+    HttpRequest request =
+        new HttpRequest(
+            "GET",
+            "/v1/channels/" + shop.getAddress() + "/states",
+            Map.of(
+                "recipient", alice.getAddress().toString(), "reference", reference, "limit", "1"),
+            Map.of(
+                "authorization",
+                ReadAuthorization.sign(scope, shop.getSigner().key(), null).toHeader()),
+            Bytes.EMPTY);
+    return cluster.fetch(cluster.waitForLeader(1), request).decodeJson(StatePage.class).states();
   }
 
   private PaymentResult payFromRestoredKey(String signedReference, String reference) {

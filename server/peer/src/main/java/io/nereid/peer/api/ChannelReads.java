@@ -66,9 +66,10 @@ public final class ChannelReads {
         (exchange, path) -> {
           PageQuery query =
               PageQuery.parseStates(Address.parse(path.getFirst()), exchange.getRequest());
+          PaymentSearch search = PaymentSearch.parse(query, exchange.getRequest());
           ChannelHistory source = selectHistory(exchange);
           this.<StatePage>serve(
-              exchange, query.channel(), source, reply -> source.readStates(query, reply));
+              exchange, query.channel(), source, reply -> search.readStates(source, reply));
         });
     router.addRoute(
         "GET",

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.store.log;
 
+import io.nereid.protocol.api.CanonicalReferences;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.BlockHeader;
@@ -110,6 +111,15 @@ final class BlockIndexer {
     }
     IndexKey key = keys.getPaymentKey(terms.sender(), terms.recipient(), terms.reference());
     records.add(key, terms.sequence(), height, offset);
+    // The first release signed any spelling, and a wallet cannot search for all of them.
+    String canonical = CanonicalReferences.canonicalize(terms.reference());
+    if (!canonical.equals(terms.reference())) {
+      records.add(
+          keys.getPaymentKey(terms.sender(), terms.recipient(), canonical),
+          terms.sequence(),
+          height,
+          offset);
+    }
     RefundReference.parse(terms.reference())
         .map(refund -> keys.getSourceKey(Kind.REFUNDS, terms.sender(), refund.paymentId()))
         .ifPresent(refundKey -> records.add(refundKey, terms.sequence(), height, offset));

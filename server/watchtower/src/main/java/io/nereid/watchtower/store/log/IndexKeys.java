@@ -40,7 +40,9 @@ public final class IndexKeys {
     EVIDENCE(11),
     /** By link: the last link sequence that a notice of the ledger's deliveries covers. */
     DELIVERIES(20),
-    /** By channel, recipient and reference: sequence, to height and entry. */
+    /**
+     * By channel, recipient and reference, as signed and canonical: sequence, to height and entry.
+     */
     PAYMENTS(30),
     /** By channel and deposit id: credit sequence, to height and entry. */
     DEPOSITS(31),
