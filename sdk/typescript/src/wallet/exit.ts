@@ -9,6 +9,7 @@ import { NereidError } from '../errors.js';
 import { ExitOrder, type ExitView, MAX_CLAIM_PAYMENT_COUNT, type Proof } from '../protocol/claims.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { hashMessage, Tag } from '../protocol/messages.js';
+import { resolveAttemptsForExit } from './attempt-resolution.js';
 import { type CreditSource, fetchMissingCredits } from './credit-fetcher.js';
 import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import type { WalletState } from './wallet-state.js';
@@ -37,7 +38,7 @@ export class ChannelExit {
       const source = await this.#refreshLatestEvidence({ ...options, signal });
       await Promise.all([
         source && fetchMissingCredits(network, state, source, signal),
-        checkUnpaidWithdrawals(network, state, signal),
+        this.#resolveAttempts(source, signal).then(() => checkUnpaidWithdrawals(network, state, signal)),
       ]);
     });
   }
@@ -67,9 +68,20 @@ export class ChannelExit {
     });
   }
 
+  /** Asks every watchtower in place of a silent zone, since each may lag. */
+  async #resolveAttempts(source: CreditSource | undefined, signal: AbortSignal | undefined): Promise<void> {
+    const { channel, state, keyChannels } = this.parts;
+    if (!source) return;
+    const sources =
+      source.channel === channel
+        ? [channel]
+        : keyChannels.listStaleChannels(parseAddress(state.address).zone, state);
+    await Promise.all(sources.map((reader) => resolveAttemptsForExit(state, reader, signal)));
+  }
+
   async fileExit(options: CallOptions): Promise<ExitView> {
     const { network, state, key } = this.parts;
-    await this.#refreshLatestEvidence(options);
+    await this.#resolveAttempts(await this.#refreshLatestEvidence(options), options.signal);
     const order = { networkId: state.networkId, channel: state.address };
     const { evidence } = state;
     const submitExit = () =>

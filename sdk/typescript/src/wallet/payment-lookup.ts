@@ -1,4 +1,3 @@
-import { MAX_PAGE_SIZE } from '../client/chain.js';
 import type { Channel } from '../client/channel.js';
 import { ignoreTimeout, runWithDeadline, sleep } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
@@ -7,6 +6,7 @@ import type { Hex } from '../encoding/primitives.js';
 import { NereidError, requireEvidence, TimeoutError, ZoneSealedError } from '../errors.js';
 import type { ChannelView } from '../protocol/api-types.js';
 import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
+import { resolveAttempts } from './attempt-resolution.js';
 import { LOST_TRANSFER_MESSAGE, UNKNOWN_EXPIRY } from './attempts.js';
 import { DebitIndex, MIN_SCAN_PAYMENT_COUNT } from './debit-index.js';
 import { searchDebit } from './debit-search.js';
@@ -58,7 +58,7 @@ export class PaymentLookup {
       `the zone's state chain ends at sequence ${sequence}, but this wallet holds its signed state ${knownSequence}`,
     );
     this.state.attempts.abandonExpired(view);
-    await this.#resolveAttempts(this.channel, sequence, signal);
+    await resolveAttempts(this.state, this.channel, sequence, signal);
     const debits = searches?.every(({ debit, headSequence }) => debit ?? headSequence >= sequence)
       ? searches.map(({ debit }) => debit)
       : await this.index.findDebits(payments, sequence, signal);
@@ -179,7 +179,7 @@ export class PaymentLookup {
       const lastSequence = getSequence((await watchtowers.getEvidence({ signal })).state);
       for (const attempt of this.state.attempts.list())
         if (attempt.terms.sequence > lastSequence) this.state.attempts.abandon(attempt);
-      await this.#resolveAttempts(watchtowers, lastSequence, signal);
+      await resolveAttempts(this.state, watchtowers, lastSequence, signal);
       return watchtowers;
     });
   }
@@ -199,22 +199,5 @@ export class PaymentLookup {
     const view = await this.channel.getView({ signal });
     if (view.exiting) await this.state.acceptExit();
     return view;
-  }
-
-  /** Reads the states that decide the stored transfers. The observer of `source` applies them. */
-  async #resolveAttempts(source: Channel, headSequence: bigint, signal: AbortSignal): Promise<void> {
-    const { attempts } = this.state;
-    for (;;) {
-      const sequences = attempts
-        .list()
-        .map(({ terms }) => terms.sequence)
-        .filter((sequence) => sequence <= headSequence);
-      if (sequences.length === 0) break;
-      const from = sequences.reduce((lowest, sequence) => (sequence < lowest ? sequence : lowest));
-      const limit = Math.min(sequences.length, MAX_PAGE_SIZE);
-      const { entries } = await source.debits.getPage({ from, limit, signal });
-      requireEvidence(entries.length > 0, `the zone omits state ${from}`);
-    }
-    await this.state.save();
   }
 }

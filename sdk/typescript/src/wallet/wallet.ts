@@ -13,6 +13,7 @@ import type { ExitView } from '../protocol/claims.js';
 import { canSign, type SigningKey, unusedKeys } from '../protocol/ed25519.js';
 import { computeTransferId } from '../protocol/hashes.js';
 import { type Delegation, generateRandomHex, signDelegation } from '../protocol/signing.js';
+import { resolveAttemptsForExit } from './attempt-resolution.js';
 import { fetchMissingCredits } from './credit-fetcher.js';
 import { depositOnce, type DepositParams, type DepositResult } from './deposit.js';
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
@@ -235,7 +236,9 @@ export class Wallet extends Channel {
         const source = { channel: this, nodes: this.network.getZone(this.zone).replicas };
         await Promise.all([
           fetchMissingCredits(this.network, this.#state, source, signal),
-          checkUnpaidWithdrawals(this.network, this.#state, signal),
+          resolveAttemptsForExit(this.#state, this, signal).then(() =>
+            checkUnpaidWithdrawals(this.network, this.#state, signal),
+          ),
           // The zone and the store disagree about the exit, or it is not paid yet.
           this.#state.hasExit &&
             balance > 0n &&

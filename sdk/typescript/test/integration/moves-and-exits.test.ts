@@ -241,6 +241,30 @@ test('a withdrawal is listed until the ledger has paid it', async () => {
   assert.deepEqual(reopened.listUnresolvedPayments(), []);
 });
 
+test('an export has the withdrawals whose calls ended as unknown', async () => {
+  let signedCount = 0;
+  const ledgerFault = createFault(/\/v1\/withdrawals\//);
+  const { payer } = await createPayer(async (url, init) => {
+    const response = await ledgerFault.fetch(url, init);
+    if (!url.includes('/v1/transfers')) return response;
+    await response.arrayBuffer?.();
+    signedCount++;
+    return new Response('', { status: 502 });
+  });
+  const calls = new AbortController();
+  const results = Promise.all(
+    ['first', 'second'].map((reference) =>
+      payer.withdraw({ amount: 300n, reference }, { ...LONG_CALL, signal: calls.signal }),
+    ),
+  );
+  await waitUntil('the debits', () => signedCount > 0);
+  calls.abort();
+  for (const result of await results) assertStatus(result, 'unknown');
+
+  const { debits } = JSON.parse(await payer.exportEvidence()) as { debits?: unknown[] };
+  assert.equal(debits?.length, 2);
+});
+
 test('an exit that is only queued leaves the stored balance', async () => {
   let isQueued = false;
   const { payer } = await createPayer((url, init) => {

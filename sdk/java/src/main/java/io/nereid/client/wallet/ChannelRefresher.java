@@ -2,6 +2,7 @@ package io.nereid.client.wallet;
 
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
@@ -136,7 +137,29 @@ final class ChannelRefresher {
                   storeExitFlag(view);
                 }),
             (unused, view) -> EvidenceSource.ZONE)
-        .exceptionallyCompose(unused -> refreshFromWatchtowers(deadline.clamp(share)));
+        .exceptionallyCompose(unused -> refreshFromWatchtowers(deadline.clamp(share)))
+        .thenCompose(source -> indexOrphans(source, share).thenApply(unused -> source));
+  }
+
+  /**
+   * An exit subtracts every debit up to the latest state, so it must be able to file those whose
+   * calls ended as unknown. A server's failure must not prevent that exit.
+   */
+  private CompletableFuture<Void> indexOrphans(EvidenceSource source, Duration timeout) {
+    List<ChannelReader> readers =
+        switch (source) {
+          case ZONE -> List.of(zoneReader);
+          case WATCHTOWERS -> watchtowerReaders;
+          case WALLET -> List.of();
+        };
+    return Futures.joinAll(
+        readers.stream()
+            .map(
+                reader ->
+                    new HistoryIndexer(loop, reader, store)
+                        .indexOrphans(store.getLatestSequence(), timeout)
+                        .exceptionally(unused -> null))
+            .toList());
   }
 
   /** Completes once the verified {@code evidence} is durable. */

@@ -69,6 +69,37 @@ class LostZoneExitTest {
         .containsExactly(9_129L, 8_871L, 2_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refreshStoresTheWithdrawalsWhoseCallsEndedAsUnknown(boolean isZoneSilent) {
+    shop.pay(supplier, 1_000, "final");
+    runBlocks(8);
+    simulation.getNetwork().partitionOneWay(lostHosts, ledger);
+    cluster.listReplicas(0).forEach(Host::pause);
+    assertThat(
+            shop.joinAll(
+                Stream.of("first", "second")
+                    .map(
+                        reference ->
+                            shop.getCore().withdraw(3_000, reference, Duration.ofMillis(100)))
+                    .toList()))
+        .extracting(PaymentResult::status)
+        .containsOnly(Status.UNKNOWN);
+    cluster.listReplicas(0).forEach(Host::resume);
+    runBlocks(2);
+    if (isZoneSilent) {
+      cluster.listReplicas(0).forEach(Host::crash);
+    }
+
+    shop.join(shop.getCore().refreshEvidence(Duration.ofSeconds(4)));
+    assertThat(shop.getCore().exportEvidence().debits()).hasSize(2);
+    destroyZone();
+    shop.join(shop.getCore().exit(TIMEOUT));
+    runBlocks(4 * WINDOW);
+
+    assertThat(shop.getLedgerBalance()).isEqualTo(9_000);
+  }
+
   @Test
   void exitOfAnEmptyChannelFilesItsDebits() {
     shop.pay(supplier, 1_000, "final");
