@@ -1,8 +1,9 @@
 import { type Chain, MAX_PAGE_SIZE } from '../client/chain.js';
-import { sleep } from '../client/deadline.js';
+import { runWithDeadline, sleep } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
-import { requireEqual, TimeoutError } from '../errors.js';
+import { requireEqual, TimeoutError, ZoneSealedError } from '../errors.js';
 import type { StateRecord, Transfer } from '../protocol/channel-types.js';
+import { WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import type { PaymentCall } from './payment-call.js';
 
 const POLL_INTERVAL_MILLIS = 100;
@@ -18,9 +19,13 @@ export class FinalityWatcher {
   #watches: Watch[] = [];
   #isPolling = false;
 
-  /** `getSignal` returns a signal that aborts once the wallet has no unsettled call. */
+  /**
+   * `watchtowerDebits` answers for a sealed zone. `getSignal` returns a signal that aborts once the wallet
+   * has no unsettled call.
+   */
   constructor(
     private readonly debits: Chain<Debit>,
+    private readonly watchtowerDebits: Chain<Debit>,
     private readonly getSignal: () => AbortSignal,
   ) {}
 
@@ -37,15 +42,20 @@ export class FinalityWatcher {
       const watches = [...this.#watches].sort((first, second) => Number(first.sequence - second.sequence));
       try {
         await sleep(POLL_INTERVAL_MILLIS, signal, 'the payment is pending');
-        await this.#pollOnce(watches, signal);
+        await this.#pollOnce(this.debits, watches, signal);
       } catch (error) {
+        if (error instanceof ZoneSealedError) {
+          await runWithDeadline({ signal }, WATCHTOWER_TIMEOUT_MILLIS, (readSignal) =>
+            this.#pollOnce(this.watchtowerDebits, watches, readSignal),
+          ).catch(() => undefined);
+        }
         if (!(error instanceof TimeoutError)) for (const { call } of watches) call.interrupt(error);
       }
     }
     this.#isPolling = false;
   }
 
-  async #pollOnce(watches: readonly Watch[], signal: AbortSignal): Promise<void> {
+  async #pollOnce(debits: Chain<Debit>, watches: readonly Watch[], signal: AbortSignal): Promise<void> {
     const lastSequence = watches.at(-1)?.sequence ?? 0n;
     let from = 0n;
     let entries: readonly Debit[] = [];
@@ -53,7 +63,7 @@ export class FinalityWatcher {
       if (sequence >= from + BigInt(entries.length)) {
         from = sequence;
         const limit = Math.min(Number(lastSequence - from) + 1, MAX_PAGE_SIZE);
-        ({ entries } = await this.debits.getPage({ from, limit, signal }));
+        ({ entries } = await debits.getPage({ from, limit, signal }));
       }
       const debit = entries[Number(sequence - from)];
       if (!debit) continue;

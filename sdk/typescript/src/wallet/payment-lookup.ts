@@ -121,7 +121,18 @@ export class PaymentLookup {
   async findProof(payment: PaymentKey, signal: AbortSignal): Promise<StateRecord | undefined> {
     const { zone } = parseAddress(this.state.address);
     const debit = await this.keyChannels.findProof(zone, payment, signal, this.state);
-    return debit?.record ?? this.#findStoredRecord(formatPaymentKey(payment));
+    const record = debit?.record ?? (await this.#findStoredRecord(formatPaymentKey(payment)));
+    return record?.status === 'pending' ? this.#refreshAtWatchtowers(record, signal) : record;
+  }
+
+  /** Only their current read asks the recipient's zone and the ledger. Without one, it returns `record`. */
+  async #refreshAtWatchtowers(record: StateRecord, signal: AbortSignal): Promise<StateRecord> {
+    const { debits } = this.keyChannels.createObservedChannel(
+      parseAddress(this.state.address).zone,
+      this.state,
+    );
+    const options = { from: getSequence(record), limit: 1, signal, timeoutMillis: WATCHTOWER_TIMEOUT_MILLIS };
+    return (await ignoreTimeout(debits.getPage(options)))?.entries[0]?.record ?? record;
   }
 
   /** Returns the payment if the store holds its last status. */

@@ -12,6 +12,7 @@ import { signTransfer } from '../protocol/signing.js';
 import { Attempt, LOST_TRANSFER_MESSAGE } from './attempts.js';
 import { BatchPlanner } from './batch-planner.js';
 import { FinalityWatcher } from './finality-watcher.js';
+import type { KeyChannels } from './key-channels.js';
 import { type CallContext, PaymentCall, type PaymentRequest } from './payment-call.js';
 import type { PaymentLookup } from './payment-lookup.js';
 import type { Abandoned, AbandonReason, PaymentResult } from './payment.js';
@@ -41,6 +42,7 @@ export interface QueueParts {
   readonly key: SigningKey;
   readonly state: WalletState;
   readonly lookup: PaymentLookup;
+  readonly keyChannels: KeyChannels;
 }
 
 /**
@@ -61,9 +63,14 @@ export class PaymentQueue {
   #isClosed = false;
 
   constructor(private readonly parts: QueueParts) {
-    const { network, channel, state, lookup } = parts;
-    this.#replicas = network.getZone(parseAddress(state.address).zone).replicas;
-    this.#watcher = new FinalityWatcher(channel.debits, () => this.#activity.signal);
+    const { network, channel, state, lookup, keyChannels } = parts;
+    const { zone } = parseAddress(state.address);
+    this.#replicas = network.getZone(zone).replicas;
+    this.#watcher = new FinalityWatcher(
+      channel.debits,
+      keyChannels.createObservedChannel(zone, state).debits,
+      () => this.#activity.signal,
+    );
     this.#planner = new BatchPlanner(state, lookup, network.genesis.currency);
     this.#callContext = {
       attempts: state.attempts,

@@ -105,9 +105,9 @@ export class Wallet extends Channel {
       this.#keyChannels,
       new OtherChannels(network, state, this.#keyChannels),
     );
-    const parts = { network, channel: this, key, state };
+    const parts = { network, channel: this, key, state, keyChannels: this.#keyChannels };
     this.#queue = new PaymentQueue({ ...parts, lookup: this.#lookup });
-    this.#exit = new ChannelExit({ ...parts, keyChannels: this.#keyChannels });
+    this.#exit = new ChannelExit(parts);
   }
 
   /** Applications call `Nereid.openWallet`. */

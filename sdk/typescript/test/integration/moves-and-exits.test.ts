@@ -340,6 +340,24 @@ async function payPending(payer: Wallet, payee: Wallet, amount: bigint, count: n
   await results;
 }
 
+test('a pending payment gets its status from a current read of the watchtowers', async () => {
+  let isZoneSilent = false;
+  const zoneUrls = cluster.nodes.filter(({ name }) => name.startsWith('zone-0-')).map(({ url }) => url);
+  const { payer, shop } = await createPayer((url, init) =>
+    isZoneSilent && (url.includes('consistency=stale') || zoneUrls.some((zoneUrl) => url.startsWith(zoneUrl)))
+      ? Promise.resolve(new Response('', { status: 502 }))
+      : faultyFetch(url, init),
+  );
+  dropsCountersignatures = true;
+  await payPending(payer, shop, 70n, 1).finally(() => (dropsCountersignatures = false));
+  await waitUntil('the credit', async () => (await shop.getBalance()) === 70n);
+  isZoneSilent = true;
+
+  const [payment] = payer.listUnresolvedPayments();
+  assert.ok(payment);
+  assert.equal((await payer.getPayment(payment, { timeoutMillis: 60_000 })).status, 'final');
+});
+
 // The ledger returns from a copy that predates the payments. It would hold the same after an outage, which
 // would put a time limit on the test's steps.
 test('an exit from the store, and one from an evidence file, pay every party exactly', async () => {

@@ -409,8 +409,11 @@ public final class AsyncWallet implements AutoCloseable {
       @Nullable CompletableFuture<?> precondition,
       Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    // The earlier channel's zone, which a repeat would ask for the receipt, may be sealed.
-    var unused = finder.refreshIfOfOtherChannel(payment.toKey(), timeout);
+    // The payment's zone, which a repeat would ask for the receipt, may be sealed.
+    var unused =
+        CompletableFuture.allOf(
+            finder.refreshIfOfOtherChannel(payment.toKey(), timeout),
+            finder.refreshIfZoneIsSealed(payment.toKey(), timeout));
     return payments
         .add(payment, terms, addZoneCheck(payment.recipient(), precondition, timeout), timeout)
         .thenCompose(

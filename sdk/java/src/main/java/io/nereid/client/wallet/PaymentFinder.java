@@ -60,6 +60,31 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
         : CompletableFuture.completedFuture(null);
   }
 
+  /** Ends the calls for a pending payment if the watchtowers of its sealed zone show it settled. */
+  CompletableFuture<?> refreshIfZoneIsSealed(Payment.Key key, Duration timeout) {
+    StateRecord stored = findRecord(key);
+    if (stored == null
+        || stored.status() != StateRecord.Status.PENDING
+        || isOfOtherChannel(stored)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return wallet
+        .network()
+        .getSeals()
+        .checkSeal(wallet.getZone(), timeout)
+        .thenCompose(
+            isSealed ->
+                isSealed
+                    ? wallet.watchtowerHistory().indexState(stored.terms().sequence(), timeout)
+                    : CompletableFuture.completedFuture(null))
+        .thenRun(
+            () -> {
+              if (!stored.equals(findRecord(key))) {
+                payments.listOpenCalls(key).forEach(payments::endCall);
+              }
+            });
+  }
+
   /**
    * They prove a payment at any time, but its absence only once a sealed zone's chain has ended.
    */

@@ -276,6 +276,21 @@ class TwoZoneKeyTest {
   }
 
   @Test
+  void repeatOfAPendingPaymentInASealedZoneReportsItsDelivery() {
+    alice.pay(shop, 1, "first");
+    cluster.listReplicas(2).forEach(Host::pause);
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.PENDING);
+    cluster.listReplicas(0).forEach(Host::crash);
+    cluster.listReplicas(2).forEach(Host::resume);
+    sealZoneOfAlice();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(shop.getBalance()).isEqualTo(171);
+    alice.getHost().restart();
+
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void unknownPaymentInASealedZoneIsAbandonedOnceTheBooksAreFrozen() {
     alice.pay(shop, 1, "first");
     cluster.listReplicas(0).forEach(Host::pause);
