@@ -420,6 +420,7 @@ paths:
         Read a deposit; not_found until a block includes it.
       parameters:
         - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/queued_by'
       responses:
         '200':
           description: Success
@@ -601,6 +602,11 @@ components:
       in: query
       description: "With canonical, also the payments whose reference has this one as its canonical form. That needs recipient"
       schema: { type: string, enum: [exact, canonical], default: exact }
+    queued_by:
+      name: queued_by
+      in: query
+      description: "The key of the paying account. With it, a single deposit that waits in the queue is returned too, with included_at 0"
+      schema: { type: string }
     refunds_of:
       name: refunds_of
       in: query

@@ -45,6 +45,17 @@ export class Ledger {
     return (await this.#findView(DepositView, path, options)) !== undefined;
   }
 
+  /** Like `hasDeposit`, but waits while the deposit of `account` is queued, and may still execute or be lost. */
+  async waitForDepositDecision(id: Hex, account: Hex, options: CallOptions = {}): Promise<boolean> {
+    const path = `/v1/deposits/${checkField('id', hash, id)}?queued_by=${checkField('account', publicKey, account)}`;
+    const cause = `the deposit ${id} is not in a ledger block yet`;
+    const { isIncluded } = await pollLedger(this.network, options, cause, async (pollOptions) => {
+      const view = await this.#findView(DepositView, path, pollOptions);
+      return view?.includedAt !== 0n && { isIncluded: view !== undefined };
+    });
+    return isIncluded;
+  }
+
   /** Returns whether the ledger has paid the withdrawal whose evidence is `debit`. */
   async isWithdrawalPaid(debit: DebitEvidence, options: CallOptions = {}): Promise<boolean> {
     const { sender, recipient } = debit.transfer.terms;

@@ -47,7 +47,9 @@ export async function depositOnce(
     spellings.map((spelling) => createOrder(candidateZone, spelling)),
   );
   const [inclusions, exit] = await Promise.all([
-    mapConcurrently(candidates, (order) => ledger.hasDeposit(computeDepositId(order), options)),
+    mapConcurrently(candidates, (order) =>
+      ledger.waitForDepositDecision(computeDepositId(order), order.account, options),
+    ),
 
     ledger.findExit(channel.address, options),
   ]);

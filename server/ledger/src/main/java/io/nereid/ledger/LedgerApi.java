@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.api.ExitView;
@@ -68,7 +69,8 @@ final class LedgerApi {
     addRead("/v1/status", (_, _) -> getStatus());
     addRead("/v1/ready", (_, _) -> getStatus());
     addRead("/v1/accounts/{key}", (_, path) -> reader.getAccount(PublicKey.parse(path.getFirst())));
-    addRead("/v1/deposits/{id}", (_, path) -> reader.findDeposit(Hash.parse(path.getFirst())));
+    addRead(
+        "/v1/deposits/{id}", (request, path) -> findDeposit(Hash.parse(path.getFirst()), request));
     addRead(
         "/v1/withdrawals/{zone}/{link_sequence}",
         (_, path) ->
@@ -191,6 +193,19 @@ final class LedgerApi {
   private @Nullable ExitView findExit(Address channel) {
     ExitView exit = reader.findExit(channel);
     return exit != null ? exit : chain.getQueue().findQueuedExit(channel);
+  }
+
+  /**
+   * Only a client that names the account gets a queued deposit, which others would take as made.
+   */
+  private @Nullable DepositView findDeposit(Hash id, HttpRequest request) {
+    String account = request.query().get("queued_by");
+    DepositView included = reader.findDeposit(id);
+    return included == null
+            && account != null
+            && chain.getQueue().hasDeposit(PublicKey.parse(account), id)
+        ? new DepositView(id, 0)
+        : included;
   }
 
   private LedgerStatus getStatus() {

@@ -19,6 +19,7 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
@@ -182,6 +183,18 @@ public final class LedgerHttpClient {
 
   public CompletableFuture<Optional<DepositView>> findDeposit(Hash id, Duration timeout) {
     return find("/v1/deposits/" + id, DepositView.class, timeout);
+  }
+
+  /** Like {@link #findDeposit}, but a deposit in the queue is found too, with a height of 0. */
+  public CompletableFuture<Optional<DepositView>> findDepositOrQueued(
+      DepositOrder order, Duration timeout) {
+    return Futures.emptyOn(
+        ErrorCode.NOT_FOUND,
+        server.getJson(
+            "/v1/deposits/" + order.computeId(),
+            Map.of("queued_by", order.account().toString()),
+            DepositView.class,
+            timeout));
   }
 
   public CompletableFuture<Optional<WithdrawalView>> findWithdrawal(

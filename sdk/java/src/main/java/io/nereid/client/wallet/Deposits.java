@@ -63,14 +63,35 @@ record Deposits(WalletContext wallet) {
         DepositOrder order =
             createOrder(accountKey, (wallet.getZone() + i) % zoneCount, amount, spelling);
         lookups.add(
-            getLedger()
-                .findDeposit(order.computeId(), deadline.getRemaining())
-                .thenApply(found -> found.map(unused -> order)));
+            checkInclusion(order, deadline)
+                .thenApply(isIncluded -> Optional.of(order).filter(unused -> isIncluded)));
       }
     }
     return Futures.joinAll(lookups)
         .thenApply(
             unused -> lookups.stream().flatMap(lookup -> lookup.join().stream()).findFirst());
+  }
+
+  /** Waits while {@code order} is queued, since the ledger may still execute or lose it. */
+  private CompletableFuture<Boolean> checkInclusion(DepositOrder order, Deadline deadline) {
+    return getLedger()
+        .pollUntilFound(
+            timeout ->
+                getLedger()
+                    .findDepositOrQueued(order, timeout)
+                    .thenApply(
+                        view ->
+                            view.isPresent() && view.get().includedAt() == 0
+                                ? Optional.<Boolean>empty()
+                                : Optional.of(view.isPresent())),
+            deadline)
+        .thenApply(
+            isIncluded ->
+                isIncluded.orElseThrow(
+                    () ->
+                        new ApiException(
+                            ErrorCode.UNAVAILABLE,
+                            "the ledger has not decided the deposit " + order.computeId())));
   }
 
   private CompletableFuture<Status> submitOrder(

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sealed zones, exits, and keys that go on in another zone. */
 class MoveTest {
@@ -58,6 +59,32 @@ class MoveTest {
     exitAlice();
     assertThat(moved.pay(shop, 1, "new").duplicate()).isFalse();
     assertThat(shop.getBalance()).isEqualTo(176);
+  }
+
+  @Test
+  void movedKeyRepeatsNoDepositThatWaitsInTheQueue() {
+    TestWallet moved = alice.restoreInZone(1);
+    deposit(moved, "aligns the calls with a block");
+    CompletableFuture<DepositResult> first =
+        alice.getCore().deposit(cluster.getTreasuryKey(), 700, "queued", TIMEOUT);
+    simulation.runFor(Duration.ofMillis(30));
+
+    assertThat(deposit(moved, "queued").recipient()).isEqualTo(alice.getAddress());
+    assertThat(alice.join(first).status()).isEqualTo(Status.FINAL);
+    assertThat(moved.getBalance()).isEqualTo(700);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-queued-deposit-made-again.md",
+      withExceptions = AssertionError.class)
+  void simultaneousDepositsInTwoZonesAreMadeOnce() {
+    TestWallet moved = alice.restoreInZone(1);
+    moved.getBalance();
+    CompletableFuture<DepositResult> first =
+        alice.getCore().deposit(cluster.getTreasuryKey(), 700, "both", TIMEOUT);
+
+    assertThat(deposit(moved, "both").recipient()).isEqualTo(alice.join(first).recipient());
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -184,6 +185,10 @@ public final class ClaimQueue {
   public @Nullable ExitView findQueuedExit(Address channel) {
     Dispute exit = exits.find(channel);
     return exit == null ? null : reader.getQueuedExit(exit);
+  }
+
+  public boolean hasDeposit(PublicKey account, Hash id) {
+    return deposits.find(account, id) != null;
   }
 
   public List<LedgerStatus.Lane> describeLanes() {

@@ -58,8 +58,12 @@ final class FairLane<K, I extends Instruction> implements Lane {
 
   /** Returns the queued instruction that has the key of {@code instruction}. */
   @Nullable I find(I instruction) {
-    Group group = rotation.get(groupKeyOf.apply(instruction));
-    return group == null ? null : group.instructions.get(keyOf.apply(instruction));
+    return find(groupKeyOf.apply(instruction), keyOf.apply(instruction));
+  }
+
+  @Nullable I find(Object groupKey, K key) {
+    Group group = rotation.get(groupKey);
+    return group == null ? null : group.instructions.get(key);
   }
 
   /** Removes the queued instruction that has the key of {@code instruction}, if there is one. */
