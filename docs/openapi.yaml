@@ -231,6 +231,27 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/ChannelEvidence' } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/incoming-debits:
+    get:
+      operationId: findIncomingDebits
+      tags: [watchtower]
+      description: >-
+        Read the signed terms of payments to this channel that the ledger has delivered, from the watchtowers of the payer's zone.
+        The token must be the owner's. An absence proves nothing.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - { name: zone, in: query, required: true, description: The payer's zone., schema: { type: integer, minimum: 0 } }
+        - { name: ids, in: query, required: true, description: 1 to 16 transfer ids with commas between them., schema: { type: string } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: { debits: { type: array, items: { $ref: 'schemas.json#/DebitEvidence' } } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/channels/{address}/title-proof:
     get:
       operationId: getTitleProof

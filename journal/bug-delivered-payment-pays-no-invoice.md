@@ -1,14 +1,23 @@
-# Open: a payment that the ledger delivers pays no invoice
+# A payment that the ledger delivered paid no invoice
 
 **Found by.** A model-run tester of the merchant server.
 
-**Symptom.** A payment is in flight when the payer's or the merchant's zone is lost, and the ledger delivers it. It is final for the payer. The
-merchant has the money and a `deposit` event with the transfer's id, but the invoice is not `paid`.
+**Symptom.** A payment was in flight when the payer's or the merchant's zone was lost, and the ledger delivered it. It was final for the payer. The
+merchant had the money and a `deposit` event with the transfer's id, but the invoice was not `paid`.
 
-**Cause.** The ledger's `PaymentDelivered` and the resulting deposit have an id and an amount, and no reference. Only the payer's zone has the debit,
-and it serves that to the payer and to support keys.
+**Cause.** The ledger's `PaymentDelivered` and the resulting deposit have an id and an amount, and no reference. Only the payer's zone had the debit,
+and it served that to the payer and to support keys.
 
-**Possible fix.** Let a recipient read a debit by its id from the sender zone's watchtowers, or keep the reference in the ledger's event. Both change
-the protocol, and the second publishes references. The merchant server alone cannot fix it: a match by amount could deliver the wrong order.
+**Fix.** Watchtowers serve a debit to its payee (`incoming-debits`). Once any zone is sealed, the merchant server asks the ledger whether a deposit is an
+ordinary one, and otherwise every zone's watchtowers for its terms. It then matches the invoice as for any payment. If nobody answers, it reports a
+`deposit` and repeats the lookup, so a later answer gives a second event.
 
-**Test.** `MerchantLostZoneIT.paymentThatTheLedgerDeliversPaysItsInvoice`, which is expected to fail.
+**Rejected.** A match by amount, which could deliver the wrong order. The reference, or its hash, in the ledger's event, which anyone can read or guess.
+Holding the event back until the lookup succeeds, which may be never.
+
+**Test.** `MerchantLostZoneIT.paymentThatTheLedgerDeliversPaysItsInvoice` and `MerchantLostPayerZoneIT`.
+
+**Cost.** One route and one table. After a seal, a deposit delays the credits behind it by a ledger read, or by about 6 s if servers are silent.
+
+**Open.** If all watchtowers of the payer's zone are lost for good, no server has the terms, and the payment stays a `deposit`. The ledger saw them in the payer's
+claim, so it could store them beside its log and serve them to the payee. `MerchantLostPayerZoneIT.paysTheInvoiceWithoutThePayersWatchtowers` is expected to fail.

@@ -18,6 +18,7 @@ import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Schema;
 import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -152,6 +153,32 @@ final class MerchantFixture implements AutoCloseable {
   void pay(Wallet payer, long amount, String reference) {
     assertThat(payer.pay(signer.address(), amount, reference).status())
         .isEqualTo(PaymentResult.Status.FINAL);
+  }
+
+  /**
+   * Kills the merchant's zone, which also has {@code neighbour}. Returns the id of a payment that
+   * the zone of {@code payer} signs before it learns of that.
+   */
+  String payWhileZoneIsKilled(Wallet payer, Wallet neighbour, long amount, String reference) {
+    payer.setTimeout(Duration.ofSeconds(5));
+    PaymentResult result =
+        waitUntil(
+            () -> {
+              NodeId.listReplicas(0).forEach(cluster::pause);
+              PaymentResult attempt = payer.pay(signer.address(), amount, reference);
+              if (attempt.status() == PaymentResult.Status.ABANDONED) {
+                // On a busy machine, zone 1 noticed the silence first.
+                NodeId.listReplicas(0).forEach(cluster::resume);
+                waitUntil(
+                    () ->
+                        payer.pay(neighbour.getAddress(), 1, "probe " + System.nanoTime()).status(),
+                    PaymentResult.Status.FINAL::equals);
+              }
+              return attempt;
+            },
+            attempt -> attempt.status() == PaymentResult.Status.PENDING);
+    NodeId.listReplicas(0).forEach(cluster::kill);
+    return result.debit().transfer().id().toString();
   }
 
   JsonNode createInvoice(String reference, long amount) {

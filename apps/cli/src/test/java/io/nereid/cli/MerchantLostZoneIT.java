@@ -3,17 +3,24 @@ package io.nereid.cli;
 import static io.nereid.cli.MerchantFixture.waitUntil;
 import static io.nereid.cli.MerchantServerIT.joinFields;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.client.Connection;
 import io.nereid.client.Wallet;
+import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.Payment;
-import io.nereid.client.wallet.PaymentResult;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.merchant.MerchantServer;
 import io.nereid.merchant.store.Database;
-import io.nereid.runtime.net.NodeId;
+import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.DebitEvidence;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +28,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** A merchant server that starts after its zone has been lost and sealed. */
 class MerchantLostZoneIT {
@@ -51,33 +58,10 @@ class MerchantLostZoneIT {
       copy.pay(payer.getAddress(), 1, "paid");
       copy.pay(payer.getAddress(), 1, "other amount");
     }
-    deliveredId = payWhileZoneIsLost(neighbour);
+    deliveredId = shop.payWhileZoneIsKilled(payer, neighbour, 200, "in flight");
     neighbour.setTimeout(Duration.ofSeconds(20));
     neighbour.exit();
     shop.startServer(shop.wallet, shop.database);
-  }
-
-  /** Returns the id of a payment that zone 1 signs before it learns of the loss of zone 0. */
-  private static String payWhileZoneIsLost(Wallet neighbour) {
-    payer.setTimeout(Duration.ofSeconds(5));
-    PaymentResult result =
-        waitUntil(
-            () -> {
-              NodeId.listReplicas(0).forEach(cluster::pause);
-              PaymentResult attempt = payer.pay(shop.signer.address(), 200, "in flight");
-              if (attempt.status() == PaymentResult.Status.ABANDONED) {
-                // On a busy machine, zone 1 noticed the silence first.
-                NodeId.listReplicas(0).forEach(cluster::resume);
-                waitUntil(
-                    () ->
-                        payer.pay(neighbour.getAddress(), 1, "probe " + System.nanoTime()).status(),
-                    PaymentResult.Status.FINAL::equals);
-              }
-              return attempt;
-            },
-            attempt -> attempt.status() == PaymentResult.Status.PENDING);
-    NodeId.listReplicas(0).forEach(cluster::kill);
-    return result.debit().transfer().id().toString();
   }
 
   @AfterAll
@@ -90,32 +74,66 @@ class MerchantLostZoneIT {
   void reportsACreditThatOnlyTheWatchtowersHold() {
     waitUntil(
         () -> joinFields(shop.get("/v1/invoices?reference=unread"), "/status"), "paid"::equals);
-    assertThat(joinFields(shop.waitForWebhooks("invoice_paid", 1).getFirst(), "/payment/sequence"))
-        .isEqualTo("1");
+    assertThat(shop.waitForWebhooks("invoice_paid", 2))
+        .map(event -> joinFields(event, "/invoice/reference", "/payment/sequence"))
+        .containsExactlyInAnyOrder("unread 1", "in flight 0");
     assertThat(joinFields(shop.get("/v1/payments/1"), "/reference")).isEqualTo("unread");
   }
 
   @Test
-  void reportsAPaymentThatTheLedgerDelivers() {
-    assertThat(
-            joinFields(
-                shop.waitForWebhooks("deposit", 1).getFirst(),
-                "/payment/type",
-                "/payment/id",
-                "/payment/amount"))
-        .isEqualTo("ledger_credit " + deliveredId + " 200");
-  }
-
-  @ExpectedToFail(
-      value = "journal/bug-delivered-payment-pays-no-invoice.md",
-      withExceptions = AssertionError.class)
-  @Test
   void paymentThatTheLedgerDeliversPaysItsInvoice() {
-    waitUntil(
-        () -> shop.get("/v1/events").get("events").findValuesAsString("id"),
-        ids -> ids.contains(deliveredId));
+    List<JsonNode> events =
+        waitUntil(
+            () ->
+                shop.get("/v1/events")
+                    .get("events")
+                    .valueStream()
+                    .filter(event -> joinFields(event, "/payment/id").equals(deliveredId))
+                    .toList(),
+            found -> !found.isEmpty());
+    assertThat(events)
+        .map(
+            event ->
+                joinFields(
+                    event,
+                    "/type",
+                    "/invoice/reference",
+                    "/payment/type",
+                    "/payment/amount",
+                    "/payment/counterparty"))
+        .containsExactly("invoice_paid in flight ledger_credit 200 " + payer.getAddress());
     assertThat(joinFields(shop.get("/v1/invoices?reference=in%20flight"), "/status"))
         .isEqualTo("paid");
+  }
+
+  @Test
+  void onlyThePayeesOwnKeyReadsAnIncomingDebit() {
+    SigningKey other = SigningKey.generate(new SecureRandom());
+    Delegation delegation =
+        Delegation.sign(
+            new Delegation.Terms(
+                shop.signer.networkId(),
+                shop.signer.address(),
+                other.getPublicKey(),
+                Long.MAX_VALUE),
+            shop.signer.key());
+
+    assertThat(findDebits(shop.signer.toCredentials())).hasSize(1);
+    assertThat(findDebits(ReadCredentials.ofOwner(0, other))).isEmpty();
+    assertThatThrownBy(() -> findDebits(ReadCredentials.ofDelegate(delegation, other)))
+        .hasMessageContaining("the token has a delegation");
+  }
+
+  private static List<DebitEvidence> findDebits(ReadCredentials credentials) {
+    try (Connection connection = shop.wallet.connect()) {
+      NetworkClient network = connection.getNetwork();
+      return connection.await(
+          () ->
+              network
+                  .createStaleReader(credentials, network.getWatchtowers(1))
+                  .findIncomingDebits(
+                      1, List.of(Hash.parse(deliveredId), Hash.ZERO), Duration.ofMinutes(1)));
+    }
   }
 
   @Test

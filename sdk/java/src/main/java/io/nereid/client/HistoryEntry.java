@@ -96,6 +96,22 @@ public record HistoryEntry(
         isLate ? true : null);
   }
 
+  /** Returns this deposit with the payer and the reference of the transfer that it delivers. */
+  public HistoryEntry withTerms(Transfer terms) {
+    return new HistoryEntry(
+        type,
+        sequence,
+        time,
+        id,
+        terms.sender(),
+        terms.reference(),
+        amount,
+        decimalAmount,
+        status,
+        findRefundedPayment(terms.reference()),
+        late);
+  }
+
   /** Passes the elements of both chains to the consumers, in the order of the zone's signatures. */
   public static void merge(
       Iterator<StateRecord> states,

@@ -97,6 +97,14 @@ final class GatewayApi {
           "/v1/channels/{address}/" + chain.getPathSegment() + "/stream",
           (exchange, path) -> openStream(exchange, Address.parse(path.getFirst()), chain));
     }
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}/incoming-debits",
+        (exchange, _) -> {
+          String text = exchange.getRequest().query().getOrDefault("zone", "");
+          int zone = (int) Ranges.parse("zone", text, 0, Integer.MAX_VALUE);
+          forward(exchange, backends.getZone(zone)::watchtowers);
+        });
     for (String suffix : List.of("{read}", "{read}/{id}")) {
       router.addRoute(
           "GET",

@@ -105,6 +105,7 @@ final class ServerRequests {
           Stream.of(
                   "/v1/channels/" + owner + "/states?from=1&limit=10&reference=order-17",
                   "/v1/channels/" + owner + "/credits?from=2",
+                  "/v1/channels/" + owner + "/incoming-debits?zone=0&ids=" + Hash.ZERO,
                   "/v1/channels/" + owner + "/title-proof",
                   "/v1/channels/" + owner + "/transfers/" + Hash.ZERO + "?sequence=1",
                   "/v1/accounts/" + owner.key(),

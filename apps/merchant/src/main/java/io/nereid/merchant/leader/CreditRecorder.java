@@ -7,16 +7,20 @@ import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.merchant.store.Sql;
+import io.nereid.protocol.evidence.CreditRecord;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Writes each credit's event. The event, an automatic refund and the cursor commit together. */
 record CreditRecorder(
     MerchantConfig config,
     Lease lease,
     InvoiceMatcher matcher,
+    DeliveryRecorder deliveries,
     ZoneMonitor zone,
     Signal eventSignal) {
   void recordCredits() throws InterruptedException {
@@ -35,6 +39,8 @@ record CreditRecorder(
       }
       events.add(Event.ofCredit(match.type(), payment, match.invoice(), refund));
     }
+    Function<Sql, List<Event>> resolveEvents =
+        deliveries.prepareEvents(events, listPossibleDeliveries(matches));
     Instant now = zone.getNetworkTime();
     lease.runFenced(
         sql -> {
@@ -52,12 +58,26 @@ record CreditRecorder(
                         .toList(),
                     now.plus(PaymentExecutor.TIMEOUT));
           }
-          new Events(sql).appendEvents(events, now);
+          new Events(sql).appendEvents(resolveEvents.apply(sql), now);
           new Events(sql)
               .saveCreditCursor(
                   matches.getFirst().payment().sequence() - 1,
                   matches.getLast().payment().sequence());
         });
     eventSignal.notifyWaiter();
+  }
+
+  private List<HistoryEntry> listPossibleDeliveries(List<InvoiceMatcher.Match> matches) {
+    List<InvoiceMatcher.Match> deposits =
+        matches.stream()
+            .filter(match -> match.credit().source() == CreditRecord.Source.DEPOSIT)
+            .toList();
+    return !deposits.isEmpty()
+            && deliveries
+                .finder()
+                .mayHaveDeliveries(
+                    deposits.getLast().credit().credit().inclusion().header().ledgerHeight())
+        ? deposits.stream().map(InvoiceMatcher.Match::payment).toList()
+        : List.of();
   }
 }

@@ -128,8 +128,7 @@ final class InvoiceMatcher {
           ? Event.Type.INVOICE_PAID
           : Event.Type.PAYMENT_DUPLICATE;
     }
-    if (invoice.status() == StoredInvoice.Status.EXPIRED
-        || Chain.CREDITS.getTime(credit) > invoice.parseExpiry().toEpochMilli()) {
+    if (invoice.isExpiredAt(Chain.CREDITS.getTime(credit))) {
       return Event.Type.PAYMENT_LATE;
     }
     // An invoice that the credit could have paid was created after the credit.

@@ -7,6 +7,7 @@ import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Event;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.Sql;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ record LedgerCreditRecorder(
     MerchantConfig config,
     Lease lease,
     Connection connection,
+    DeliveryRecorder deliveries,
     ZoneMonitor zone,
     Signal eventSignal) {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerCreditRecorder.class);
@@ -41,26 +44,32 @@ record LedgerCreditRecorder(
   void recordCredits() throws InterruptedException {
     LedgerHead head = zone.findFrozenHead();
     List<LedgerBlock> blocks = head == null ? List.of() : readNextBlocks(head);
-    if (!blocks.isEmpty()) {
-      List<HistoryEntry> credits =
-          blocks.stream().flatMap(block -> listCredits(block).stream()).toList();
-      Set<Hash> reportedIds = credits.isEmpty() ? Set.of() : listReportedIds();
-      lease.runFenced(
-          sql -> {
-            Events events = new Events(sql);
-            events.appendEvents(
-                credits.stream()
-                    .filter(credit -> !reportedIds.contains(credit.id()))
-                    .map(Event::ofLedgerCredit)
-                    .toList(),
-                zone.getNetworkTime());
-            events.saveLedgerCursor(blocks.getLast().head().getHeight());
-          });
-      eventSignal.notifyWaiter();
+    // One block may hold 2,000 deliveries, and a longer transaction would delay the heartbeat.
+    for (LedgerBlock block : blocks) {
+      List<HistoryEntry> credits = listCredits(block);
+      if (!credits.isEmpty() || block.equals(blocks.getLast())) {
+        recordBlock(block.head().getHeight(), credits);
+      }
     }
     if (blocks.size() < PAGE_SIZE) {
       Thread.sleep(INTERVAL);
     }
+  }
+
+  private void recordBlock(long height, List<HistoryEntry> credits) {
+    Set<Hash> reportedIds = credits.isEmpty() ? Set.of() : listReportedIds();
+    List<HistoryEntry> unreported =
+        credits.stream().filter(credit -> !reportedIds.contains(credit.id())).toList();
+    Function<Sql, List<Event>> resolveEvents =
+        deliveries.prepareEvents(
+            unreported.stream().map(Event::ofLedgerCredit).toList(), unreported);
+    lease.runFenced(
+        sql -> {
+          Events events = new Events(sql);
+          events.appendEvents(resolveEvents.apply(sql), zone.getNetworkTime());
+          events.saveLedgerCursor(height);
+        });
+    eventSignal.notifyWaiter();
   }
 
   private List<LedgerBlock> readNextBlocks(LedgerHead frozenHead) {

@@ -35,14 +35,21 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
     Signal eventSignal = new Signal();
 
     CreditFeed feed = new CreditFeed(config, workers, cursors.creditCursor());
+    DeliveryRecorder deliveries =
+        new DeliveryRecorder(
+            lease,
+            new DeliveryFinder(feed.getConnection(), config.signer().toCredentials()),
+            zone,
+            eventSignal);
+    workers.startWorker("delivery-recorder", deliveries::retryLookups);
     InvoiceMatcher matcher = new InvoiceMatcher(lease, feed);
     workers.startWorker("invoice-matcher", matcher::matchCredits);
     workers.startWorker(
         "credit-recorder",
-        new CreditRecorder(config, lease, matcher, zone, eventSignal)::recordCredits);
+        new CreditRecorder(config, lease, matcher, deliveries, zone, eventSignal)::recordCredits);
     workers.startWorker(
         "ledger-credit-recorder",
-        new LedgerCreditRecorder(config, lease, feed.getConnection(), zone, eventSignal)
+        new LedgerCreditRecorder(config, lease, feed.getConnection(), deliveries, zone, eventSignal)
             ::recordCredits);
     workers.startWorker("expiry", new InvoiceExpiry(lease, zone, eventSignal)::expireInvoices);
     workers.startWorker("pruning", this::pruneEvents);

@@ -20,7 +20,7 @@ public record Event(
     @Nullable HistoryEntry payment,
     @Nullable OutgoingPayment refund,
     @Nullable Payout payout) {
-  /** Each credit has exactly one event, of one of the first six types. */
+  /** Each credit has one event, of one of the first six types, but see {@link #ofDelivery}. */
   public enum Type {
     INVOICE_PAID,
     PAYMENT_LATE,
@@ -45,6 +45,14 @@ public record Event(
   /** {@code payment} is a credit that only the ledger records. */
   public static Event ofLedgerCredit(HistoryEntry payment) {
     return new Event("evt_ledger_" + payment.id(), Type.DEPOSIT, null, payment, null, null);
+  }
+
+  /**
+   * {@code payment} was delivered by the ledger. It may have been reported as a deposit before its
+   * terms were known, so its id differs from that event's.
+   */
+  public static Event ofDelivery(Type type, HistoryEntry payment, @Nullable StoredInvoice invoice) {
+    return new Event("evt_delivery_" + payment.id(), type, invoice, payment, null, null);
   }
 
   public static Event ofExpiry(StoredInvoice invoice) {

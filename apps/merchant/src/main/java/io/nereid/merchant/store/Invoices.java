@@ -91,13 +91,25 @@ public record Invoices(Sql sql) {
     return paid;
   }
 
+  /** Waits for a concurrent {@link #payInvoices}, and keeps others out until the commit. */
+  public void lockInvoices() {
+    sql.update("UPDATE invoice_fence SET epoch = epoch");
+  }
+
+  /** Stores the payments of {@code invoices}, which were read after {@link #lockInvoices}. */
+  public void savePayments(List<StoredInvoice> invoices) {
+    sql.updateRows(
+        "UPDATE invoices SET status = 'PAID', payment_sequence = paid.column2 FROM (VALUES :rows) AS paid WHERE reference = paid.column1",
+        invoices,
+        invoice -> new Object[] {invoice.reference(), invoice.paymentSequence()});
+  }
+
   /**
    * Expires and returns up to {@code limit} open invoices whose expiry is before {@code
    * timeMillis}.
    */
   public List<StoredInvoice> expireInvoices(long timeMillis, int limit) {
-    // Waits for a concurrent payInvoices.
-    sql.update("UPDATE invoice_fence SET epoch = epoch");
+    lockInvoices();
     return sql.query(
         """
         UPDATE invoices SET status = 'EXPIRED' WHERE reference IN (

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * An invoice and its state.
  *
  * @param expiresAt in ISO 8601
- * @param paymentSequence the credit that paid it
+ * @param paymentSequence the credit that paid it, or 0 for a payment that only the ledger holds
  */
 public record StoredInvoice(
     String reference,
@@ -25,6 +25,14 @@ public record StoredInvoice(
 
   public Instant parseExpiry() {
     return Instant.parse(expiresAt);
+  }
+
+  public boolean isExpiredAt(long timeMillis) {
+    return status == Status.EXPIRED || timeMillis > parseExpiry().toEpochMilli();
+  }
+
+  public StoredInvoice withPayment(long sequence) {
+    return new StoredInvoice(reference, amount, description, expiresAt, Status.PAID, sequence);
   }
 
   /** Returns the invoice as it was after the credit {@code sequence}. */

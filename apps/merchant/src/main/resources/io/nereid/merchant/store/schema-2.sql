@@ -16,3 +16,12 @@ ALTER TABLE invoices ADD COLUMN prior_credit_sequence BIGINT NOT NULL DEFAULT 0;
 
 -- If it is set, later attempts only look the payment up.
 ALTER TABLE outgoing_payments ADD COLUMN cancel_reason TEXT;
+
+-- Deposits that may be payments which the ledger has delivered. Each has had its event as a deposit.
+CREATE TABLE unresolved_deposits (
+  id TEXT PRIMARY KEY,
+  entry TEXT NOT NULL,
+  retry_delay BIGINT NOT NULL,
+  retry_at BIGINT NOT NULL
+);
+CREATE INDEX due_deposits ON unresolved_deposits (retry_at);

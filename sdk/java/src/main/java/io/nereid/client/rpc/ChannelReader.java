@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.IncomingDebits;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.RefundReference;
@@ -17,6 +18,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.evidence.TitleProof;
@@ -32,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,6 +196,37 @@ public final class ChannelReader {
             1,
             timeout)
         .thenApply(page -> page.records().stream().findFirst());
+  }
+
+  /**
+   * Returns those of the transfers {@code ids} that {@code senderZone} has signed for this channel.
+   * It needs the owner's key, and a reader on that zone's watchtowers.
+   */
+  public CompletableFuture<List<DebitEvidence>> findIncomingDebits(
+      int senderZone, List<Hash> ids, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    Map<String, String> query =
+        Map.of(
+            "zone", Integer.toString(senderZone),
+            "ids", ids.stream().map(Hash::toString).collect(Collectors.joining(",")));
+    return getJson("/incoming-debits", query, IncomingDebits.class, deadline)
+        .thenCompose(
+            answer ->
+                verifier
+                    .verifyAll(
+                        senderZone,
+                        answer.debits(),
+                        (keys, debit) -> {
+                          VerificationException.require(
+                              ids.contains(debit.transfer().id())
+                                  && debit.terms().recipient().equals(channel),
+                              "transfer %s is not a requested payment to %s",
+                              debit.transfer().id(),
+                              channel);
+                          keys.verifyDebit(debit);
+                        },
+                        deadline)
+                    .thenApply(unused -> answer.debits()));
   }
 
   /** Returns a feed of {@code chain} that starts at {@code fromSequence}. */

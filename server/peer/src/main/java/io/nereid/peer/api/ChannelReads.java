@@ -91,6 +91,30 @@ public final class ChannelReads {
   private <T> void serve(
       HttpExchange exchange, Address channel, ChannelHistory source, Consumer<Reply<T>> read) {
     ReadAuthorization token = parseToken(exchange, channel);
+    serveToken(exchange, token, source, read);
+  }
+
+  /**
+   * Like {@link #serve}, for a channel of any zone. Only that zone knows its revoked delegates, so
+   * the token must be the owner's.
+   */
+  public <T> void serveOwner(HttpExchange exchange, Address channel, Consumer<Reply<T>> read) {
+    ReadAuthorization token =
+        ReadAuthorization.fromHeader(exchange.getRequest().headers().get("authorization"));
+    token.requireScope(
+        networkId, channel, history.findTimeMillis().orElseGet(loop::currentTimeMillis));
+    if (token.delegation() != null) {
+      throw new ApiException(
+          ErrorCode.UNAUTHORIZED, "the token has a delegation, expected one that the owner signed");
+    }
+    serveToken(exchange, token, history, read);
+  }
+
+  private <T> void serveToken(
+      HttpExchange exchange,
+      ReadAuthorization token,
+      ChannelHistory source,
+      Consumer<Reply<T>> read) {
     boolean binary = BatchFormat.CONTENT_TYPE.equals(exchange.getRequest().headers().get("accept"));
     Reply<T> reply =
         new Response<>(

@@ -56,12 +56,15 @@ final class ArchiveHistory implements ChannelHistory {
 
   @Override
   public void requireServing(Address channel) {
-    ArchiveStatus status = getArchive(channel.zone()).getStatus();
+    requireServing(channel.zone());
+  }
+
+  void requireServing(int zone) {
+    ArchiveStatus status = getArchive(zone).getStatus();
     // A sealed zone has no other source, so the client must turn to the peer that has more.
     if (status.awaitingBackfill() || status.outdated()) {
       throw new ApiException(
-          createUnavailableError(
-              "this watchtower is recovering the blocks of zone " + channel.zone()));
+          createUnavailableError("this watchtower is recovering the blocks of zone " + zone));
     }
   }
 
@@ -145,16 +148,7 @@ final class ArchiveHistory implements ChannelHistory {
       Function<ZoneHistory, @Nullable T> query,
       Reply<T> reply) {
     PublicReader reader = getReader(channel.zone());
-    Consumer<@Nullable T> onResult =
-        result -> {
-          if (result != null) {
-            reply.succeed(result);
-          } else {
-            reply.fail(
-                createUnavailableError(
-                    "the archive of zone " + channel.zone() + " is busy or awaits repair"));
-          }
-        };
+    Consumer<@Nullable T> onResult = createCallback(channel.zone(), reply);
     if (allowsStale) {
       reply.addLabel(Reply.Label.STALE);
       reader.readChannel(channel, priority, query, onResult);
@@ -172,6 +166,23 @@ final class ArchiveHistory implements ChannelHistory {
                         + " is current; consistency=stale reads it regardless"));
           }
         });
+  }
+
+  /** Reads whatever this watchtower holds of {@code zone}, in the turn of {@code reader}. */
+  <T> void readStale(
+      int zone, Address reader, Function<ZoneHistory, @Nullable T> query, Reply<T> reply) {
+    getReader(zone).readChannel(reader, ReadPriority.HISTORY, query, createCallback(zone, reply));
+  }
+
+  private static <T> Consumer<@Nullable T> createCallback(int zone, Reply<T> reply) {
+    return result -> {
+      if (result != null) {
+        reply.succeed(result);
+      } else {
+        reply.fail(
+            createUnavailableError("the archive of zone " + zone + " is busy or awaits repair"));
+      }
+    };
   }
 
   static ApiError createUnavailableError(String message) {

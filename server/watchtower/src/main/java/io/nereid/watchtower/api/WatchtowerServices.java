@@ -50,7 +50,12 @@ public final class WatchtowerServices {
             topology.getZoneCount(),
             new FinalityResolver(store.getWatchtowers(), new DeliveryResolver(ledger)::resolvePage),
             false);
-    new ChannelReads(env, genesis.computeNetworkId(), history);
+    ChannelReads reads = new ChannelReads(env, genesis.computeNetworkId(), history);
+    env.router()
+        .addRoute(
+            "GET",
+            "/v1/channels/{address}/incoming-debits",
+            new IncomingDebitsRoute(reads, history));
     env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));
     env.router()
         .addRoute(

@@ -1,0 +1,104 @@
+package io.nereid.cli;
+
+import static io.nereid.cli.MerchantFixture.waitUntil;
+import static io.nereid.cli.MerchantServerIT.joinFields;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.client.Wallet;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.cluster.LocalCluster;
+import io.nereid.merchant.store.Database;
+import io.nereid.runtime.net.NodeId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** A payer's zone is sealed while its watchtowers are down, and the ledger delivers a payment. */
+class MerchantLostPayerZoneIT {
+  private static LocalCluster cluster;
+  private static MerchantFixture shop;
+  private static String deliveredId;
+  private static JsonNode eventWithoutWatchtowers;
+
+  @BeforeAll
+  static void loseZone(@TempDir Path directory) throws IOException {
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            ClusterOptions.ofZones(2)
+                .withWatchtowers(6)
+                .withBlockInterval(Duration.ofMillis(200))
+                .withChallengeWindow(100));
+    shop =
+        new MerchantFixture(cluster, directory, Database.toSqliteUrl(directory.resolve("shop.db")));
+    Wallet payer = shop.createPayer("payer", 1);
+    Wallet neighbour = shop.createPayer("neighbour");
+    shop.startServer(shop.wallet, shop.database);
+    shop.createInvoice("in flight", 200);
+    deliveredId = shop.payWhileZoneIsKilled(payer, neighbour, 200, "in flight");
+    List<NodeId> watchtowers = cluster.getClientConfig().topology().getWatchtowers(1);
+    NodeId.listReplicas(1).forEach(cluster::kill);
+    watchtowers.forEach(cluster::kill);
+    NodeId.listReplicas(0).forEach(cluster::start);
+    neighbour.pay(shop.signer.address(), 1, "zone 0 is back");
+    payer.setTimeout(Duration.ofSeconds(20));
+    payer.exit();
+    eventWithoutWatchtowers = waitUntil(() -> listEvents(), found -> !found.isEmpty()).getFirst();
+    watchtowers.forEach(cluster::start);
+  }
+
+  @AfterAll
+  static void stopServers() {
+    shop.close();
+    cluster.close();
+  }
+
+  @ExpectedToFail(
+      value = "journal/bug-delivered-payment-pays-no-invoice.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void paysTheInvoiceWithoutThePayersWatchtowers() {
+    assertThat(joinFields(eventWithoutWatchtowers, "/type")).isEqualTo("invoice_paid");
+  }
+
+  @Test
+  void paysTheInvoiceOnceAWatchtowerOfThePayerReturns() {
+    shop.waitForWebhooks("invoice_paid", 1);
+
+    assertThat(listEvents())
+        .map(event -> joinFields(event, "/type", "/payment/type", "/payment/reference"))
+        .containsExactly("deposit deposit ", "invoice_paid deposit in flight");
+    assertThat(listEvents()).map(event -> event.get("id")).doesNotHaveDuplicates();
+    assertThat(joinFields(shop.get("/v1/invoices?reference=in%20flight"), "/status"))
+        .isEqualTo("paid");
+  }
+
+  @Test
+  void reportsAnOrdinaryDepositOnceAndRetriesNoLookup() {
+    shop.waitForWebhooks("invoice_paid", 1);
+    try (Wallet owner = Wallet.open(shop.copyWallet("copy"), shop.signer)) {
+      owner.setTimeout(Duration.ofMinutes(1));
+      owner.deposit(cluster.getTreasuryKey(), 7, "ordinary");
+    }
+
+    shop.waitForWebhooks("deposit", 2);
+    long rowCount =
+        shop.database.call(sql -> sql.queryLong("SELECT COUNT(*) FROM unresolved_deposits"));
+    assertThat(rowCount).isZero();
+  }
+
+  private static List<JsonNode> listEvents() {
+    return shop.get("/v1/events")
+        .get("events")
+        .valueStream()
+        .filter(event -> joinFields(event, "/payment/id").equals(deliveredId))
+        .toList();
+  }
+}

@@ -1,0 +1,153 @@
+package io.nereid.merchant.leader;
+
+import io.nereid.client.HistoryEntry;
+import io.nereid.client.References;
+import io.nereid.merchant.store.Event;
+import io.nereid.merchant.store.Events;
+import io.nereid.merchant.store.Invoices;
+import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.Sql;
+import io.nereid.merchant.store.StoredInvoice;
+import io.nereid.merchant.store.UnresolvedDeposits;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.DebitEvidence;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a payment that the ledger has delivered the event of a payment, and pays its invoice. If
+ * its lookup fails, it is reported as a deposit, and gets that event when a later lookup succeeds.
+ */
+record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Signal eventSignal) {
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final int RETRY_BATCH_SIZE = 256;
+
+  /**
+   * @param reference the canonical one, or null if no invoice can have it
+   */
+  private record Delivery(HistoryEntry payment, @Nullable String reference, long timeMillis) {}
+
+  /**
+   * Looks {@code deposits} up, which may take seconds. Returns the work for the transaction that
+   * reports them, which returns the credits' {@code events} with those of deliveries replaced.
+   */
+  Function<Sql, List<Event>> prepareEvents(List<Event> events, List<HistoryEntry> deposits) {
+    DeliveryFinder.Result result = findDeliveries(deposits);
+    List<Delivery> deliveries = listDeliveries(deposits, result);
+    List<HistoryEntry> unresolved =
+        deposits.stream().filter(deposit -> result.unresolvedIds().contains(deposit.id())).toList();
+    return sql -> {
+      new UnresolvedDeposits(sql).insertDeposits(unresolved, zone.getNetworkTime());
+      Map<Hash, Event> replacements = new HashMap<>();
+      matchInvoices(new Invoices(sql), deliveries)
+          .forEach(event -> replacements.put(getPaymentId(event), event));
+      return events.stream()
+          .map(event -> replacements.getOrDefault(getPaymentId(event), event))
+          .toList();
+    };
+  }
+
+  void retryLookups() throws InterruptedException {
+    Instant now = zone.getNetworkTime();
+    List<HistoryEntry> deposits =
+        lease
+            .database()
+            .call(sql -> new UnresolvedDeposits(sql).listDueDeposits(now, RETRY_BATCH_SIZE));
+    if (deposits.isEmpty()) {
+      Thread.sleep(RETRY_INTERVAL);
+      return;
+    }
+    DeliveryFinder.Result result = findDeliveries(deposits);
+    List<Delivery> deliveries = listDeliveries(deposits, result);
+    lease.runFenced(
+        sql -> {
+          UnresolvedDeposits table = new UnresolvedDeposits(sql);
+          table.deferDeposits(result.unresolvedIds(), zone.getNetworkTime());
+          table.deleteDeposits(
+              deposits.stream()
+                  .map(HistoryEntry::id)
+                  .filter(id -> !result.unresolvedIds().contains(id))
+                  .toList());
+          new Events(sql).appendEvents(matchInvoices(new Invoices(sql), deliveries), now);
+        });
+    eventSignal.notifyWaiter();
+  }
+
+  private static Hash getPaymentId(Event event) {
+    return Objects.requireNonNull(event.payment()).id();
+  }
+
+  private DeliveryFinder.Result findDeliveries(List<HistoryEntry> deposits) {
+    return finder.findDeliveries(deposits.stream().map(HistoryEntry::id).toList());
+  }
+
+  private List<Delivery> listDeliveries(List<HistoryEntry> deposits, DeliveryFinder.Result result) {
+    List<Delivery> deliveries = new ArrayList<>();
+    for (HistoryEntry deposit : deposits) {
+      DebitEvidence debit = result.debits().get(deposit.id());
+      if (debit != null) {
+        String reference = References.canonicalize(debit.terms().reference());
+        deliveries.add(
+            new Delivery(
+                deposit.withTerms(debit.terms()),
+                lease.database().canStore(reference) ? reference : null,
+                // The clock of a sealed zone has stopped, so the payer's zone dates the payment.
+                deposit.type() == HistoryEntry.Type.LEDGER_CREDIT
+                    ? debit.inclusion().header().time()
+                    : Instant.parse(deposit.time()).toEpochMilli()));
+      }
+    }
+    return deliveries;
+  }
+
+  private static List<Event> matchInvoices(Invoices invoices, List<Delivery> deliveries) {
+    if (deliveries.isEmpty()) {
+      return List.of();
+    }
+    invoices.lockInvoices();
+    List<String> references =
+        deliveries.stream().map(Delivery::reference).filter(Objects::nonNull).toList();
+    Map<String, StoredInvoice> byReference = invoices.findInvoices(references);
+    Map<String, Long> priorSequences = invoices.findPriorCreditSequences(references);
+    List<StoredInvoice> paid = new ArrayList<>();
+    List<Event> events = new ArrayList<>();
+    for (Delivery delivery : deliveries) {
+      long sequence = delivery.payment.sequence();
+      StoredInvoice invoice = byReference.get(delivery.reference);
+      if (invoice != null
+          && sequence > 0
+          && sequence <= priorSequences.getOrDefault(invoice.reference(), 0L)) {
+        invoice = null;
+      }
+      Event.Type type = classifyDelivery(delivery, invoice);
+      if (invoice != null && type == Event.Type.INVOICE_PAID) {
+        invoice = invoice.withPayment(sequence);
+        byReference.put(invoice.reference(), invoice);
+        paid.add(invoice);
+      }
+      events.add(Event.ofDelivery(type, delivery.payment, invoice));
+    }
+    invoices.savePayments(paid);
+    return events;
+  }
+
+  private static Event.Type classifyDelivery(Delivery delivery, @Nullable StoredInvoice invoice) {
+    if (invoice == null) {
+      return Event.Type.PAYMENT_UNMATCHED;
+    } else if (invoice.status() == StoredInvoice.Status.PAID) {
+      return Event.Type.PAYMENT_DUPLICATE;
+    } else if (invoice.isExpiredAt(delivery.timeMillis)) {
+      return Event.Type.PAYMENT_LATE;
+    }
+    return delivery.payment.amount() == invoice.amount()
+        ? Event.Type.INVOICE_PAID
+        : Event.Type.PAYMENT_WRONG_AMOUNT;
+  }
+}
