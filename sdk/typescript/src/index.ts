@@ -55,7 +55,7 @@ export {
 export type { AbandonReason, PaymentResult, PaymentStatus, UnresolvedPayment } from './wallet/payment.js';
 export type { PaymentKey } from './wallet/references.js';
 export type { RestoreOptions } from './wallet/restore.js';
-export { MemoryStore, type WalletStore } from './wallet/store.js';
+export { MemoryStore, type SegmentStore, type WalletStore } from './wallet/store.js';
 export type {
   InvoiceParams,
   PaymentParams,

@@ -25,6 +25,24 @@ for (const Store of [FileStore, IndexedDbStore]) {
     assert.equal(await second.load(), 'second');
     await second.close();
   });
+
+  test(`${Store.name} keeps segments apart from the document and from other wallets`, async () => {
+    const store = await Store.open(join(directory, 'segments'));
+    const other = await Store.open(join(directory, 'other'));
+    await store.segments.save(0, 'zero');
+    await store.segments.save(1, 'one');
+    await store.segments.delete(1);
+    assert.deepEqual(
+      await Promise.all([
+        store.segments.load(0),
+        store.segments.load(1),
+        store.load(),
+        other.segments.load(0),
+      ]),
+      ['zero', undefined, undefined, undefined],
+    );
+    await Promise.all([store.close(), other.close()]);
+  });
 }
 
 for (const name of ['short', 'long'.repeat(40)]) {

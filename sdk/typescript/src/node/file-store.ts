@@ -1,10 +1,15 @@
-import { mkdir, open, readFile, realpath, rename, writeFile } from 'node:fs/promises';
+import { mkdir, open, readFile, realpath, rename, rm, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
-import { NereidError, type WalletStore } from '../index.js';
+import { NereidError, type SegmentStore, type WalletStore } from '../index.js';
 import { hasCode, lockDirectory } from './directory-lock.js';
 
 /** Keeps a wallet's state in a directory, which one process of one host can have open at a time. */
 export class FileStore implements WalletStore {
+  readonly segments: SegmentStore = {
+    load: (index) => readFileIfPresent(this.#getSegmentFile(index)),
+    save: (index, content) => this.#replaceFile(this.#getSegmentFile(index), content),
+    delete: (index) => rm(this.#getSegmentFile(index), { force: true }),
+  };
   readonly #file: string;
   #isClosed = false;
 
@@ -26,18 +31,26 @@ export class FileStore implements WalletStore {
     return readFileIfPresent(this.#file);
   }
 
-  async save(document: string): Promise<void> {
-    if (this.#isClosed) throw new NereidError(`the store in ${this.directory} is closed`);
-    const temporaryFile = `${this.#file}.tmp`;
-    await writeFile(temporaryFile, document, { mode: 0o600, flush: true });
-    await rename(temporaryFile, this.#file);
-    await syncDirectory(this.directory);
+  save(document: string): Promise<void> {
+    return this.#replaceFile(this.#file, document);
   }
 
   async close(): Promise<void> {
     if (this.#isClosed) return;
     this.#isClosed = true;
     await this.unlock();
+  }
+
+  #getSegmentFile(index: number): string {
+    return join(this.directory, `credits-${index}.json`);
+  }
+
+  async #replaceFile(file: string, content: string): Promise<void> {
+    if (this.#isClosed) throw new NereidError(`the store in ${this.directory} is closed`);
+    const temporaryFile = `${file}.tmp`;
+    await writeFile(temporaryFile, content, { mode: 0o600, flush: true });
+    await rename(temporaryFile, file);
+    await syncDirectory(this.directory);
   }
 }
 

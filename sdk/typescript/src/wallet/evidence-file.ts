@@ -6,6 +6,7 @@ import { hash, u32 } from '../encoding/primitives.js';
 import { InputError, prefixField } from '../errors.js';
 import { ChannelEvidence, CreditRecord, StateRecord } from '../protocol/channel-types.js';
 import type { Verifier } from '../protocol/verifier.js';
+import { SEGMENT_CREDIT_COUNT } from './recent-credits.js';
 import type { WalletState } from './wallet-state.js';
 
 /** Version 1 has no `debits`. */
@@ -20,14 +21,17 @@ const EvidenceFile = struct({
 });
 
 /** Only a file with debits has version 2, so that no earlier release can ignore them. */
-export function formatEvidenceFile(state: WalletState): string {
+export async function formatEvidenceFile(state: WalletState): Promise<string> {
+  const { records } = await state.loadCredits();
   const { networkId, address, evidence } = state;
-  const file = { version: 1, networkId, address, evidence, credits: state.listEarlierCredits() };
+  const credits = records.filter((record) => record !== evidence.credit);
+  const file = { version: 1, networkId, address, evidence, credits };
   const debits = state.listPendingRecords();
   return JSON.stringify(
     EvidenceFile.toJson(debits.length > 0 ? { ...file, version: VERSION, debits } : file),
     null,
-    2,
+    // Indentation would nearly double a file that must fit in one string.
+    credits.length < SEGMENT_CREDIT_COUNT ? 2 : 0,
   );
 }
 

@@ -134,7 +134,7 @@ export class ChannelExit {
   async #fileSupportingClaims(options: CallOptions): Promise<void> {
     const { network, state } = this.parts;
     await this.#ledger.getHead(options);
-    const { covered, later } = state.getCredits().splitAtBooks();
+    const { covered, later } = (await state.loadCredits()).splitAtBooks();
     const receipts = later.flatMap((record) => buildReceipt(record) ?? []);
     const listDebits = (expectedStatus: string) =>
       state

@@ -1,5 +1,5 @@
 import { NereidError, StoreLockedError } from '../errors.js';
-import type { WalletStore } from './store.js';
+import type { SegmentStore, WalletStore } from './store.js';
 
 const OBJECT_STORE = 'documents';
 /** A request that waits behind another tab's blocked one gets no event. */
@@ -9,6 +9,11 @@ const DATABASE_LOCK_TIMEOUT_MILLIS = 5000;
 export class IndexedDbStore implements WalletStore {
   /** Whether the browser has promised not to evict the store. If not, keep `exportEvidence` elsewhere. */
   readonly isPersistent = requestPersistence();
+  readonly segments: SegmentStore = {
+    load: (index) => this.#readValue([this.name, index]),
+    save: (index, content) => this.#commitChange((store) => store.put(content, [this.name, index])),
+    delete: (index) => this.#commitChange((store) => store.delete([this.name, index])),
+  };
 
   private constructor(
     private readonly database: IDBDatabase,
@@ -30,23 +35,31 @@ export class IndexedDbStore implements WalletStore {
   }
 
   load(): Promise<string | undefined> {
-    const request = this.database.transaction(OBJECT_STORE).objectStore(OBJECT_STORE).get(this.name);
-    return waitForRequest(request as IDBRequest<string | undefined>);
+    return this.#readValue(this.name);
   }
 
   save(document: string): Promise<void> {
-    return new Promise((resolve, reject) => {
-      const transaction = this.database.transaction(OBJECT_STORE, 'readwrite', { durability: 'strict' });
-      transaction.objectStore(OBJECT_STORE).put(document, this.name);
-      transaction.oncomplete = () => resolve();
-      transaction.onabort = () =>
-        reject(new NereidError('the IndexedDB write failed', { cause: transaction.error }));
-    });
+    return this.#commitChange((store) => store.put(document, this.name));
   }
 
   close(): Promise<void> {
     this.database.close();
     return this.releaseLock();
+  }
+
+  #readValue(key: IDBValidKey): Promise<string | undefined> {
+    const request = this.database.transaction(OBJECT_STORE).objectStore(OBJECT_STORE).get(key);
+    return waitForRequest(request as IDBRequest<string | undefined>);
+  }
+
+  #commitChange(change: (store: IDBObjectStore) => void): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const transaction = this.database.transaction(OBJECT_STORE, 'readwrite', { durability: 'strict' });
+      change(transaction.objectStore(OBJECT_STORE));
+      transaction.oncomplete = () => resolve();
+      transaction.onabort = () =>
+        reject(new NereidError('the IndexedDB write failed', { cause: transaction.error }));
+    });
   }
 }
 

@@ -1,9 +1,20 @@
+/** Numbered text documents beside the main one, for a wallet that has thousands of recent credits. */
+export interface SegmentStore {
+  /** Returns undefined if there is no such segment. */
+  load(index: number): Promise<string | undefined>;
+  /** Creates or replaces a segment, and resolves once it would survive a power loss. */
+  save(index: number, content: string): Promise<void>;
+  delete(index: number): Promise<void>;
+}
+
 /** Durable storage for one wallet's state: a small text document that holds no private key. */
 export interface WalletStore {
   /** Returns the last saved document, or undefined for a new wallet. */
   load(): Promise<string | undefined>;
   /** Replaces the document atomically, and resolves once it would survive a power loss. Calls never overlap. */
   save(document: string): Promise<void>;
+  /** Without it, the document holds every credit that an exit needs. */
+  readonly segments?: SegmentStore;
   close?(): Promise<void>;
 }
 

@@ -14,6 +14,7 @@ import {
 } from '../protocol/channel-types.js';
 import { LedgerHead } from '../protocol/ledger-types.js';
 import { Attempt, Attempts } from './attempts.js';
+import { CreditSegments, StoredSegment } from './credit-segments.js';
 import type { UnresolvedPayment } from './payment.js';
 import { RecentCredits } from './recent-credits.js';
 import { canonicalizeReference, formatPaymentKey } from './references.js';
@@ -33,6 +34,7 @@ const Content = struct({
   unresolved: list(Submission),
   pending: optional(list(cacheJson(StateRecord))),
   credits: optional(list(cacheJson(CreditRecord))),
+  creditSegments: optional(list(StoredSegment)),
   booksHeight: optional(u64),
   hasExit: optional(bool),
   keysHead: optional(LedgerHead),
@@ -49,6 +51,11 @@ export const getSequence = (record: StateRecord | undefined): bigint =>
 const isUnsettled = ({ status }: StateRecord): boolean => status === 'pending' || status === 'withdrawal';
 const countKeys = (head: LedgerHead | undefined): number =>
   head?.summary.zones.reduce((count, { keys }) => count + keys.length, 0) ?? 0;
+
+function throwWriteError(cause: unknown): never {
+  const reason = cause instanceof Error ? cause.message : String(cause);
+  throw new StoreError(`the wallet's store cannot be written: ${reason}`, { cause });
+}
 
 /** What a wallet keeps in its store. Every verified read passes through it before a caller sees it. */
 export class WalletState implements ChannelObserver {
@@ -67,6 +74,7 @@ export class WalletState implements ChannelObserver {
   /** Whether a search directly preceded the channel's first payment, or followed it. */
   isSearchFinal = false;
   readonly #credits = new RecentCredits();
+  readonly #segments: CreditSegments;
   /** The pending payments and unpaid withdrawals, by sequence. An exit subtracts them, and must file them. */
   readonly #pending = new Map<bigint, StateRecord>();
   /** The expiries of the newest invoices, by reference, oldest first. */
@@ -83,7 +91,9 @@ export class WalletState implements ChannelObserver {
     readonly networkId: Hex,
     readonly address: Address,
     private readonly network: Network,
-  ) {}
+  ) {
+    this.#segments = new CreditSegments(store, this.#credits);
+  }
 
   get sequence(): bigint {
     return getSequence(this.evidence.state);
@@ -143,9 +153,12 @@ export class WalletState implements ChannelObserver {
     return this.#credits;
   }
 
-  /** Returns the stored credits before the newest one. */
-  listEarlierCredits(): CreditRecord[] {
-    return this.#credits.records.slice(0, -1);
+  /** Like `getCredits`, but returns a copy that has the credits of the store's segments in memory. */
+  loadCredits(): Promise<RecentCredits> {
+    this.getCredits();
+    const credits = this.#lastWrite.then(() => this.#segments.loadCredits());
+    this.#lastWrite = credits.catch(() => undefined).then(() => undefined);
+    return credits;
   }
 
   listPendingRecords(): StateRecord[] {
@@ -221,7 +234,10 @@ export class WalletState implements ChannelObserver {
     const head = this.network.getKnownHead();
     if (countKeys(head) > Math.max(this.network.genesis.zones.length, countKeys(this.keysHead)))
       this.keysHead = head;
-    if (!this.#isClosed && this.#credits.records.length > PRUNING_CREDIT_COUNT) this.#pruneCredits();
+    if (!this.#isClosed && this.#credits.countCredits() > PRUNING_CREDIT_COUNT) this.#pruneCredits();
+    if (!this.#isClosed && this.#credits.findFullRun())
+      await this.#segments.saveFullRuns().catch(throwWriteError);
+    const { segments } = this.#credits;
     const document = this.#formatDocument();
     if (document === this.#savedDocument) return;
     if (this.#isClosed) throw new StoreError('the wallet is closed');
@@ -230,15 +246,16 @@ export class WalletState implements ChannelObserver {
     try {
       await this.store.save(document);
     } catch (cause) {
-      const reason = cause instanceof Error ? cause.message : String(cause);
-      throw new StoreError(`the wallet's store cannot be written: ${reason}`, { cause });
+      throwWriteError(cause);
     }
     this.#savedDocument = document;
+    // The next write repeats a failed deletion.
+    await this.#segments.deleteUnlisted(segments).catch(() => undefined);
   }
 
   /** Discards by the known head, and reads a newer one in the background for a later write. */
   #pruneCredits(): void {
-    if (this.getCredits().records.length <= PRUNING_CREDIT_COUNT) return;
+    if (this.getCredits().countCredits() <= PRUNING_CREDIT_COUNT) return;
     if (performance.now() < this.#nextHeadReadAt) return;
     const { network } = this;
     this.#nextHeadReadAt = performance.now() + BOOKS_INTERVAL_BLOCKS * network.genesis.blockIntervalMillis;
@@ -252,9 +269,10 @@ export class WalletState implements ChannelObserver {
       evidence: this.evidence,
       unresolved: this.attempts.list().map(({ submission }) => submission),
       pending: this.listPendingRecords(),
-      credits: this.listEarlierCredits(),
+      credits: this.#credits.records.slice(0, -1),
+      creditSegments: this.#credits.segments,
       // It only marks the first credit as covered, so a later height would cause needless writes.
-      booksHeight: this.#credits.splitAtBooks().covered?.credit.inclusion.block.header.height,
+      booksHeight: this.#credits.findCoveredRange()?.firstHeight,
       hasExit: this.hasExit,
       keysHead: this.keysHead,
       earlierZones: this.earlierZones,
@@ -277,6 +295,8 @@ export class WalletState implements ChannelObserver {
     }
     const content = parseJson(Content, document);
     this.evidence = content.evidence;
+    this.#credits.segments = content.creditSegments ?? [];
+    this.#segments.reserveIndices();
     this.#credits.raiseBooksHeight(content.booksHeight ?? 0n);
     if (content.evidence.credit)
       this.#credits.addRecords([...(content.credits ?? []), content.evidence.credit]);

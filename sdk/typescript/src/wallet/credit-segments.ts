@@ -1,0 +1,72 @@
+import { list, parseJson, struct } from '../encoding/codec.js';
+import { u32, u64 } from '../encoding/primitives.js';
+import { prefixField } from '../errors.js';
+import { CreditRecord } from '../protocol/channel-types.js';
+import { createRange, RecentCredits } from './recent-credits.js';
+import type { WalletStore } from './store.js';
+
+export const StoredSegment = struct({ index: u32, from: u64, to: u64, firstHeight: u64 });
+const SegmentContent = struct({ credits: list(CreditRecord) });
+
+/**
+ * Moves credits to the store's segments, so that neither the document nor the memory grows with their number.
+ * A segment is written before the document that lists it, and deleted after one that does not. Calls must not overlap.
+ */
+export class CreditSegments {
+  /** The indices that the stored document may list. */
+  readonly #usedIndices = new Set<number>();
+
+  constructor(
+    private readonly store: WalletStore,
+    private readonly credits: RecentCredits,
+  ) {}
+
+  /** Call it once the document is loaded. */
+  reserveIndices(): void {
+    for (const { index } of this.credits.segments) this.#usedIndices.add(index);
+  }
+
+  /** It reuses the lowest index, which overwrites a segment that a crash has left unlisted. */
+  async saveFullRuns(): Promise<void> {
+    for (let run; this.store.segments && (run = this.credits.findFullRun());) {
+      let index = 0;
+      while (this.#usedIndices.has(index)) index++;
+      await this.store.segments.save(index, JSON.stringify(SegmentContent.toJson({ credits: run })));
+      this.#usedIndices.add(index);
+      this.credits.addSegment({ index, ...createRange(run[0] as CreditRecord, run.at(-1)) });
+    }
+  }
+
+  /** `listed` are the segments of the document that has just been saved. */
+  async deleteUnlisted(listed: RecentCredits['segments']): Promise<void> {
+    for (const index of this.#usedIndices) {
+      if (listed.some((segment) => segment.index === index)) continue;
+      await this.store.segments?.delete(index);
+      this.#usedIndices.delete(index);
+    }
+  }
+
+  /** Returns a copy of the credits with all of them in memory. A missing segment becomes a gap. */
+  async loadCredits(): Promise<RecentCredits> {
+    const { records, segments, booksHeight } = this.credits;
+    const parts = [records];
+    for (const segment of segments) {
+      const credits = await this.#loadSegment(segment.index);
+      if (credits[0] && createRange(credits[0]).from === segment.from) parts.push(credits);
+      else this.credits.segments = this.credits.segments.filter((other) => other !== segment);
+    }
+    const copy = new RecentCredits();
+    copy.raiseBooksHeight(booksHeight);
+    copy.addRecords(parts.flat());
+    return copy;
+  }
+
+  async #loadSegment(index: number): Promise<readonly CreditRecord[]> {
+    const content = await this.store.segments?.load(index);
+    try {
+      return content === undefined ? [] : parseJson(SegmentContent, content).credits;
+    } catch (error) {
+      throw prefixField(error, `store.segments.${index}`);
+    }
+  }
+}
