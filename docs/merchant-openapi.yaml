@@ -307,7 +307,7 @@ components:
         payment_sequence: { $ref: '#/components/schemas/Integer' }
         attempt_count: { type: integer }
         status: { enum: [queued, pending, final, failed] }
-        reason: { type: string, description: Why it has failed or is still queued. }
+        reason: { type: string, description: 'Why it has failed or is still queued. A pending payment has `finality_unknown`, since its recipient may already have it.' }
         transfer_id: { type: string }
     NewPayoutRow:
       type: object

@@ -13,5 +13,5 @@ lacks it.
 
 **Test.** `MerchantLostZoneIT`.
 
-**Cost.** After the fallback, unpaid rows stay `queued`: a payee may still prove a debit above the books. A delivery [pays no
+**Cost.** After the fallback, unpaid rows stay `queued`: a payee may still prove a debit above the books. A delivery [paid no
 invoice](bug-delivered-payment-pays-no-invoice.md).

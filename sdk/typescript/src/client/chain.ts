@@ -1,6 +1,6 @@
 import { type Address, address, parseAddress } from '../encoding/address.js';
-import { checkField, parseJson } from '../encoding/codec.js';
-import { hash, type Hex, positiveU64 } from '../encoding/primitives.js';
+import { checkField, optional, parseJson, struct } from '../encoding/codec.js';
+import { bool, hash, type Hex, positiveU64 } from '../encoding/primitives.js';
 import {
   InputError,
   requireEqual,
@@ -68,6 +68,12 @@ export interface Page<E> {
 const isSearch = ({ reference, depositId, refundsOf }: ListOptions): boolean =>
   (reference ?? depositId ?? refundsOf) !== undefined;
 
+const StreamMark = struct({ finalityUnknown: optional(bool) });
+
+/** A pending debit that its node has not marked was not final when the request was sent. */
+const applyFinalityMark = <E extends ChainEntry>(entry: E, isMarked: () => boolean): E =>
+  entry.isFinalityUnknown ? { ...entry, isFinalityUnknown: isMarked() } : entry;
+
 /** Checks that entries follow each other by sequence and hash. A search's entries only ascend. */
 class Cursor {
   #stateHash: string | undefined;
@@ -105,11 +111,17 @@ export class Chain<E extends ChainEntry> {
     const { from = 1n, limit = 100 } = options;
     const path = `${this.format.path}?${formatQuery(from, limit, options)}`;
     const { verified, headSequence } = await this.endpoint.runCall(options, async (signal) => {
-      const { records, headSequence } = await this.endpoint.read(this.format.pageCodec, path, signal);
-      return {
-        verified: await verifyWhenConfirmed(() => this.#verifyRecords(records), signal),
-        headSequence,
-      };
+      let isMarked = true;
+      const { records, headSequence } = await this.endpoint.read(
+        this.format.pageCodec,
+        path,
+        signal,
+        (headers) => {
+          isMarked = !headers || headers.get('nereid-finality') === 'unknown';
+        },
+      );
+      const unmarked = await verifyWhenConfirmed(() => this.#verifyRecords(records), signal);
+      return { verified: unmarked.map((entry) => applyFinalityMark(entry, () => isMarked)), headSequence };
     });
     const entries = await this.#storeEntries(verified);
     const cursor = new Cursor(from, isSearch(options));
@@ -227,7 +239,11 @@ export class Chain<E extends ChainEntry> {
       const records = decodeAnswer('a stream', () =>
         lines.map((line) => parseJson(this.format.recordCodec, line)),
       );
-      yield await this.#storeEntries(await waitUnlessAborted(this.#verifyRecords(records), signal));
+      const entries = await waitUnlessAborted(this.#verifyRecords(records), signal);
+      const isMarked = (index: number) => parseJson(StreamMark, lines[index] ?? '').finalityUnknown === true;
+      yield await this.#storeEntries(
+        entries.map((entry, index) => applyFinalityMark(entry, () => isMarked(index))),
+      );
     }
   }
 

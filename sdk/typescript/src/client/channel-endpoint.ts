@@ -6,7 +6,7 @@ import { type Delegation, signReadRequest } from '../protocol/signing.js';
 import { type CallOptions, linkSignals } from './deadline.js';
 import { BINARY_MEDIA_TYPE, hasErrorCode } from './http.js';
 import type { Network, SingleWatchtower } from './network.js';
-import type { NodeGroup } from './node-group.js';
+import type { NodeGroup, NodeRequest } from './node-group.js';
 
 /** Half of the 10 minutes that nodes allow, so that the clock may be off in either direction. */
 const TOKEN_LIFETIME_MILLIS = 300_000;
@@ -55,12 +55,22 @@ export class ChannelEndpoint {
     }
   }
 
-  async read<T>(codec: Codec<T>, subpath: string, signal: AbortSignal | undefined): Promise<T> {
+  async read<T>(
+    codec: Codec<T>,
+    subpath: string,
+    signal: AbortSignal | undefined,
+    onHeaders?: NodeRequest['onHeaders'],
+  ): Promise<T> {
     for (let attemptIndex = 0; ; attemptIndex++) {
       const authorization = await this.#getToken();
       try {
         const headers = { authorization, accept: BINARY_MEDIA_TYPE };
-        return await this.nodes.fetchBinary(codec, { path: this.#getPath(subpath), headers, signal });
+        return await this.nodes.fetchBinary(codec, {
+          path: this.#getPath(subpath),
+          headers,
+          signal,
+          onHeaders,
+        });
       } catch (error) {
         if (!(await this.#renewToken(error, authorization))) throw error;
         if (attemptIndex > 0) await this.nodes.backOff(attemptIndex, error as Error, signal);

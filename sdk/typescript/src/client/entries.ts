@@ -18,6 +18,8 @@ export interface ChainEntry {
   readonly reference?: string;
   /** Present for a final payment. */
   readonly receipt?: Receipt;
+  /** Present for a pending debit: whether it may already be final, since its recipient's zone has not said otherwise. */
+  readonly isFinalityUnknown?: boolean;
   readonly stateHash: Hex;
   readonly priorStateHash: Hex;
 }
@@ -58,6 +60,7 @@ export const DEBIT_CHAIN: ChainFormat<StateRecord, Debit> = {
       sequence,
       id: await verifier.verifyStateRecord(record),
       status: record.status,
+      ...(record.status === 'pending' && { isFinalityUnknown: true }),
       channel: sender,
       recipient,
       amount,

@@ -10,6 +10,7 @@ import {
   decodeAnswer,
   describeFailure,
   type Fetch,
+  type FetchResponse,
   hasErrorCode,
   isTransient,
   readBody,
@@ -32,6 +33,8 @@ export interface NodeRequest {
   readonly idleTimeoutMillis?: number;
   /** Identifies a node's response if its body may stay empty for long. */
   readonly expectedMediaType?: string;
+  /** Receives the headers of each attempt's response. */
+  readonly onHeaders?: (headers: FetchResponse['headers']) => void;
 }
 
 /** The base URLs of a group, which may change. */
@@ -117,6 +120,7 @@ export class NodeGroup {
         redirect: 'error',
       });
       isUnanswered = false;
+      request.onHeaders?.(response.headers);
       this.canStream = response.body !== undefined;
       if (request.expectedMediaType) requireMediaType(url, response, request.expectedMediaType);
       // The empty chunk says that a node has accepted the request.

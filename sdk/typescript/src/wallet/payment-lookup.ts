@@ -12,7 +12,7 @@ import { DebitIndex, MIN_SCAN_PAYMENT_COUNT } from './debit-index.js';
 import { searchDebit } from './debit-search.js';
 import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import type { OtherChannels } from './other-channels.js';
-import { describeRecord, type PaymentStatus } from './payment.js';
+import { describeDebit, describeRecord, type PaymentStatus } from './payment.js';
 import { formatPaymentKey, type PaymentKey } from './references.js';
 import { getSequence, type WalletState } from './wallet-state.js';
 
@@ -152,7 +152,7 @@ export class PaymentLookup {
     for (;;) {
       const attempts = this.state.attempts.listSent(key);
       const [debit] = (await this.readHead([payment], signal)).debits;
-      if (debit) return describeRecord(debit.record, true, debit.id);
+      if (debit) return describeDebit(debit);
       // A concurrent read or payment may have seen a later head than this search did.
       if (this.state.findRecord(key) || attempts.some(({ state }) => state === 'debited')) {
         await sleep(10, signal, 'the search lags behind the state chain');
@@ -201,9 +201,7 @@ export class PaymentLookup {
     const debit =
       (await searchDebit(watchtowers.debits, payment, { signal })).debit ??
       (await this.otherChannels.findDebits([payment], undefined, signal))[0];
-    return debit
-      ? describeRecord(debit.record, true, debit.id)
-      : { ...payment, status: 'abandoned', reason: 'not_found' };
+    return debit ? describeDebit(debit) : { ...payment, status: 'abandoned', reason: 'not_found' };
   }
 
   async #readView(signal: AbortSignal): Promise<ChannelView> {

@@ -1,4 +1,5 @@
 // The statuses of docs/payments.md.
+import type { Debit } from '../client/entries.js';
 import type { Hex } from '../encoding/primitives.js';
 import type {
   DebitEvidence,
@@ -27,7 +28,11 @@ type DebitedOutcome =
   /** Both zones signed. */
   | (Debited & { readonly status: 'final'; readonly receipt: Receipt })
   /** The money left irrevocably, and belongs to the recipient. Its arrival is not confirmed. */
-  | (Debited & { readonly status: 'pending' })
+  | (Debited & {
+      readonly status: 'pending';
+      /** True if it may already be final. False if it was not when the call began. */
+      readonly isFinalityUnknown: boolean;
+    })
   /** The money left for a ledger account, which the ledger will pay. */
   | (Debited & { readonly status: 'withdrawal' })
   /** Paid, with no receipt: the recipient's zone was sealed, so the ledger pays the recipient. */
@@ -85,5 +90,17 @@ export function describeRecord(
   const { recipient, amount, reference } = debit.transfer.terms;
   const payment = { recipient, amount, reference, id, debit, duplicate };
   if (credit) return { ...payment, status: 'final', receipt: { debit, credit } };
-  return { ...payment, status: status === 'final' ? 'pending' : status };
+  if (status === 'final' || status === 'pending')
+    return { ...payment, status: 'pending', isFinalityUnknown: true };
+  return { ...payment, status };
+}
+
+/** Describes an earlier payment that a node has just returned. */
+export function describeDebit({
+  record,
+  id,
+  isFinalityUnknown = true,
+}: Debit): PaymentTerms & DebitedOutcome {
+  const payment = describeRecord(record, true, id);
+  return payment.status === 'pending' ? { ...payment, isFinalityUnknown } : payment;
 }

@@ -164,6 +164,7 @@ export interface SupportReport {
     readonly amount: string;
     readonly reference: string;
     readonly status: string;
+    readonly finality_unknown?: boolean;
   }[];
   readonly has_more: boolean;
   readonly refusal?: { readonly time: string; readonly zone: number; readonly reason: string };

@@ -68,10 +68,14 @@ function Report({
           />
         </Card>
       ))}
-      {payments.map(({ id, time, sender, recipient, amount, reference, status }) => (
+      {payments.map(({ id, time, sender, recipient, amount, reference, status, finality_unknown }) => (
         <Card
           title={sender === undefined ? 'Deposit' : 'Payment'}
-          aside={<Badge tone={status === 'pending' ? 'warning' : 'good'}>{status}</Badge>}
+          aside={
+            <Badge tone={status === 'pending' ? 'warning' : 'good'}>
+              {finality_unknown ? 'pending, or already final' : status}
+            </Badge>
+          }
         >
           <Details
             entries={{

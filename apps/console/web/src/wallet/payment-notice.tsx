@@ -27,7 +27,9 @@ function describeOutcome(
       return [
         'warning',
         `${amount} is on its way.`,
-        'It has left for good, and the recipient will get it. Do not pay again.',
+        'isFinalityUnknown' in outcome && !outcome.isFinalityUnknown
+          ? 'It has left for good, and the recipient will get it. Do not pay again.'
+          : 'It has left for good, and the recipient may already have it. Do not pay again.',
       ];
     case 'unknown':
       return [

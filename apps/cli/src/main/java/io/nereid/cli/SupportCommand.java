@@ -91,7 +91,8 @@ final class SupportCommand implements Callable<Integer> {
     return "%s  %s  %s  %s\n  id   %s\n  from %s\n  to   %s"
         .formatted(
             payment.time(),
-            Terminal.toLowerCase(payment.status()),
+            Terminal.toLowerCase(payment.status())
+                + (payment.finalityUnknown() == null ? "" : ", or already final"),
             amounts.format(payment.amount()),
             Terminal.sanitize(payment.reference()),
             payment.id(),

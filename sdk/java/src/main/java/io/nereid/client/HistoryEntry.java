@@ -1,5 +1,6 @@
 package io.nereid.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.nereid.client.rpc.Chain;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.CreditState;
@@ -94,6 +95,15 @@ public record HistoryEntry(
         StateRecord.Status.FINAL,
         refunded,
         isLate ? true : null);
+  }
+
+  /**
+   * Returns true for a pending debit, and otherwise null. A record does not show whether its server
+   * could ask the recipient's zone, so it may already be final.
+   */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public @Nullable Boolean finalityUnknown() {
+    return status == StateRecord.Status.PENDING ? true : null;
   }
 
   /** Returns this deposit with the payer and the reference of the transfer that it delivers. */

@@ -11,7 +11,6 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
-import io.nereid.protocol.evidence.StateRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -105,10 +104,11 @@ final class HistoryCommand implements Callable<Integer> {
 
   static String formatEntry(HistoryEntry entry, Amounts amounts) {
     String status =
-        entry.status() == StateRecord.Status.PENDING
-                || entry.status() == StateRecord.Status.RECLAIMED
-            ? " (" + Terminal.toLowerCase(entry.status()) + ")"
-            : "";
+        switch (entry.status()) {
+          case PENDING -> " (pending, or already final)";
+          case RECLAIMED -> " (reclaimed)";
+          case FINAL, WITHDRAWAL, DELIVERED -> "";
+        };
     return "%-24s %-16s %6d %16s  %s  %s%s"
         .formatted(
             entry.time(),

@@ -16,6 +16,7 @@ record PaymentReport(
     PaymentResult.Status status,
     @Nullable AbandonReason reason,
     @Nullable String message,
+    @Nullable Boolean finalityUnknown,
     boolean duplicate,
     Address recipient,
     long amount,
@@ -35,6 +36,7 @@ record PaymentReport(
         result.status(),
         result.reason(),
         result.message(),
+        result.isFinalityUnknown() ? true : null,
         result.duplicate(),
         payment.recipient(),
         payment.amount(),
@@ -77,8 +79,8 @@ record PaymentReport(
     return switch (status) {
       case FINAL -> (duplicate ? "Final (paid earlier, not again): " : "Final: ") + summary;
       case PENDING ->
-          "Pending: %s\nThe money has left irrevocably. %s confirms its arrival."
-              .formatted(summary, check);
+          "Pending: %s\nThe money has left irrevocably%s. %s confirms its arrival."
+              .formatted(summary, message == null ? "" : " (" + message + ")", check);
       case ABANDONED -> "Abandoned: %s\nNothing was paid: %s.".formatted(summary, message);
       case UNKNOWN ->
           "Unknown: %s\nIt may have been paid (%s). %s finds out, without paying."

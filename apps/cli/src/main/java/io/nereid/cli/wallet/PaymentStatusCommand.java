@@ -116,7 +116,7 @@ final class PaymentStatusCommand implements Callable<Integer> {
                   payment,
                   false,
                   null,
-                  null,
+                  lookup.message(),
                   debit,
                   receipt == null ? null : receipt.credit()),
               options.readAmounts())

@@ -135,7 +135,11 @@ final class PaymentExecutor {
     return switch (status) {
       case FINAL -> payment.withOutcome(OutgoingPayment.Status.FINAL, null, transferId);
       case RECLAIMED -> payment.withOutcome(OutgoingPayment.Status.FAILED, "reclaimed", transferId);
-      default -> payment.withOutcome(OutgoingPayment.Status.PENDING, null, transferId);
+      default ->
+          payment.withOutcome(
+              OutgoingPayment.Status.PENDING,
+              debit.terms().isWithdrawal() ? null : "finality_unknown",
+              transferId);
     };
   }
 

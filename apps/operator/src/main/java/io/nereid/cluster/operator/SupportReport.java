@@ -34,7 +34,8 @@ public record SupportReport(
       Address recipient,
       long amount,
       String reference,
-      StateRecord.Status status) {
+      StateRecord.Status status,
+      @Nullable Boolean finalityUnknown) {
     static Payment fromEntry(Address channel, HistoryEntry entry) {
       boolean isOutgoing = entry.amount() < 0;
       return new Payment(
@@ -44,11 +45,13 @@ public record SupportReport(
           isOutgoing ? Objects.requireNonNull(entry.counterparty()) : channel,
           Math.abs(entry.amount()),
           entry.reference(),
-          entry.status());
+          entry.status(),
+          entry.finalityUnknown());
     }
 
     Payment withStatus(StateRecord.Status newStatus) {
-      return new Payment(id, time, sender, recipient, amount, reference, newStatus);
+      return new Payment(
+          id, time, sender, recipient, amount, reference, newStatus, finalityUnknown);
     }
   }
 

@@ -39,7 +39,8 @@ public final class PayoutRun {
           "message");
 
   /**
-   * The outcome of one row. {@code message} is empty unless it is abandoned, unknown or not sent.
+   * The outcome of one row. {@code message} is empty unless it is abandoned, unknown, not sent or
+   * possibly final.
    */
   public record RowResult(
       PayoutRow row, Status status, boolean duplicate, @Nullable Hash transferId, String message) {}

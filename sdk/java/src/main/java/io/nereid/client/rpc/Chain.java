@@ -23,8 +23,13 @@ public abstract sealed class Chain<R> {
   /** Incoming payments, deposits and reclaims. */
   public static final Chain<CreditRecord> CREDITS = new Credits();
 
-  /** Elements of a chain, whose head was {@code headSequence} at the read. */
-  public record Page<R>(List<R> records, long headSequence) {}
+  /**
+   * Elements of a chain, whose head was {@code headSequence} at the read.
+   *
+   * @param isFinalityUnknown true if the server could not learn whether the pending debits are
+   *     final. Otherwise they were not final when the request was sent
+   */
+  public record Page<R>(List<R> records, long headSequence, boolean isFinalityUnknown) {}
 
   /** An element's position in its chain. */
   public record Link(Address channel, long sequence, Hash priorHash, Hash hash) {
@@ -75,7 +80,7 @@ public abstract sealed class Chain<R> {
 
   abstract void verifySignatures(EvidenceVerifier verifier, R record);
 
-  abstract Page<R> decodePage(byte[] body, boolean binary);
+  abstract Page<R> decodePage(byte[] body, boolean binary, boolean isFinalityUnknown);
 
   final R decodeRecord(byte[] json) {
     return Json.decode(json, recordType);
@@ -129,9 +134,9 @@ public abstract sealed class Chain<R> {
     }
 
     @Override
-    Page<StateRecord> decodePage(byte[] body, boolean binary) {
+    Page<StateRecord> decodePage(byte[] body, boolean binary, boolean isFinalityUnknown) {
       StatePage page = Chain.decode(body, binary, StatePage.class);
-      return new Page<>(page.states(), page.headSequence());
+      return new Page<>(page.states(), page.headSequence(), isFinalityUnknown);
     }
   }
 
@@ -176,9 +181,9 @@ public abstract sealed class Chain<R> {
     }
 
     @Override
-    Page<CreditRecord> decodePage(byte[] body, boolean binary) {
+    Page<CreditRecord> decodePage(byte[] body, boolean binary, boolean isFinalityUnknown) {
       CreditPage page = Chain.decode(body, binary, CreditPage.class);
-      return new Page<>(page.credits(), page.headSequence());
+      return new Page<>(page.credits(), page.headSequence(), isFinalityUnknown);
     }
   }
 }

@@ -309,7 +309,9 @@ public final class ChannelReader {
             BodyReader.buffer(
                 body ->
                     chain.decodePage(
-                        body, BatchFormat.CONTENT_TYPE.equals(headers.get("content-type"))));
+                        body,
+                        BatchFormat.CONTENT_TYPE.equals(headers.get("content-type")),
+                        "unknown".equals(headers.get("nereid-finality"))));
     return sendAuthorized(
             () -> {
               HttpRequest request = createRequest("/" + chain, query, BatchFormat.CONTENT_TYPE);

@@ -92,6 +92,12 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
     return indexRange(sequence, sequence, timeout);
   }
 
+  /** Like {@link #indexState}, and returns true if the server knew whether the state is final. */
+  CompletableFuture<Boolean> confirmState(long sequence, Duration timeout) {
+    return storePage(reader.readPage(Chain.STATES, sequence, 1, timeout))
+        .thenApply(page -> !page.records().isEmpty() && !page.isFinalityUnknown());
+  }
+
   private CompletableFuture<Void> indexRange(long from, long to, Duration timeout) {
     if (from > to) {
       return CompletableFuture.completedFuture(null);

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds out what became of payments. It only reads: it never signs or sends a transfer. */
 record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperations ledger) {
   private static final Duration MAX_WATCHTOWER_WAIT = Duration.ofSeconds(5);
+
+  private record ZoneAnswer(boolean isConfirmed, @Nullable Throwable failure) {}
 
   CompletableFuture<PaymentLookup> getPayment(
       Address recipient, String reference, Deadline deadline) {
@@ -42,12 +43,15 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
         .refreshAllChannels(zoneDeadline)
         .thenCompose(
             unused -> search(wallet.zoneHistory(), key, reference, zoneDeadline.getRemaining()))
-        .handle((unused, failure) -> Optional.ofNullable(failure).map(Futures::unwrap))
+        .handle((isConfirmed, failure) -> new ZoneAnswer(failure == null && isConfirmed, failure))
         .thenCompose(
-            failure ->
-                failure.isEmpty()
+            answer ->
+                answer.failure == null
                     ? describePayment(key, null, deadline)
-                    : searchWatchtowers(key, reference, failure.get(), reserve, deadline));
+                        .thenApply(
+                            lookup -> answer.isConfirmed ? lookup.withKnownFinality() : lookup)
+                    : searchWatchtowers(
+                        key, reference, Futures.unwrap(answer.failure), reserve, deadline));
   }
 
   /** Updates the payment {@code key} if it is pending in another channel of the wallet's key. */
@@ -138,15 +142,16 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     return List.copyOf(results.values());
   }
 
-  private CompletableFuture<Void> search(
+  /** Returns true if the server has confirmed the status of a pending payment. */
+  private CompletableFuture<Boolean> search(
       HistoryIndexer history, Payment.Key key, String reference, Duration timeout) {
     StateRecord stored = findRecord(key);
     if (stored == null) {
-      return history.searchPayment(key.recipient(), reference, timeout).thenApply(unused -> null);
+      return history.searchPayment(key.recipient(), reference, timeout).thenApply(unused -> false);
     }
     return stored.status() == StateRecord.Status.PENDING && !isOfOtherChannel(stored)
-        ? history.indexState(stored.terms().sequence(), timeout)
-        : CompletableFuture.completedFuture(null);
+        ? history.confirmState(stored.terms().sequence(), timeout)
+        : CompletableFuture.completedFuture(false);
   }
 
   private CompletableFuture<PaymentLookup> describePayment(

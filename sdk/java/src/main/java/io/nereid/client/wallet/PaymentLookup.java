@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status never {@code NOT_SENT}
  * @param reason present exactly if the status is {@code ABANDONED}
- * @param message the cause, if the status is {@code ABANDONED} or {@code UNKNOWN}
+ * @param message the cause, if the status is {@code ABANDONED} or {@code UNKNOWN}, or if {@link
+ *     #isFinalityUnknown}
  * @param debit present once the sender's zone has signed; it has the amount
  * @param receipt present once the recipient's zone has signed
  */
@@ -21,7 +22,20 @@ public record PaymentLookup(
     @Nullable Receipt receipt) {
   static PaymentLookup fromResult(PaymentResult result) {
     return new PaymentLookup(
-        result.status(), null, null, result.debit(), result.toReceipt().orElse(null));
+        result.status(), null, result.message(), result.debit(), result.toReceipt().orElse(null));
+  }
+
+  /**
+   * Returns true if the status is {@code PENDING}, but the recipient may already have the money.
+   * Otherwise a pending payment was not final when the lookup began.
+   */
+  public boolean isFinalityUnknown() {
+    return status == PaymentResult.Status.PENDING && message != null;
+  }
+
+  /** Returns this lookup, given that a server has confirmed its status. */
+  PaymentLookup withKnownFinality() {
+    return isFinalityUnknown() ? new PaymentLookup(status, reason, null, debit, receipt) : this;
   }
 
   static PaymentLookup ofNotFound() {

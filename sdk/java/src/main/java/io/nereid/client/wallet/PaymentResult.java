@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param duplicate true if the transfer was signed for an earlier request with the same reference
  * @param reason present exactly if the status is {@code ABANDONED}
- * @param message the cause, if the status is {@code ABANDONED}, {@code UNKNOWN} or {@code NOT_SENT}
+ * @param message the cause, if the status is {@code ABANDONED}, {@code UNKNOWN} or {@code
+ *     NOT_SENT}, or if {@link #isFinalityUnknown}
  * @param debit present once the sender's zone has signed
  * @param credit present once the recipient's zone has signed
  */
@@ -24,6 +25,9 @@ public record PaymentResult(
     @Nullable String message,
     @Nullable DebitEvidence debit,
     @Nullable Countersignature credit) {
+  private static final String FINALITY_MESSAGE =
+      "the recipient's zone has not confirmed its status, so it may already be final";
+
   /** The outcomes that a caller must tell apart. */
   public enum Status {
     /** The recipient has the money, or the ledger pays it because its zone is sealed. */
@@ -48,8 +52,10 @@ public record PaymentResult(
           case PENDING, WITHDRAWAL -> Status.PENDING;
           case RECLAIMED -> Status.RECLAIMED;
         };
+    // Neither a submission's answer nor the store proves that the recipient's zone lacks it.
+    String message = record.status() == StateRecord.Status.PENDING ? FINALITY_MESSAGE : null;
     return new PaymentResult(
-        status, payment, duplicate, null, null, record.state().debit(), record.credit());
+        status, payment, duplicate, null, message, record.state().debit(), record.credit());
   }
 
   static PaymentResult ofAbandonment(
@@ -68,6 +74,13 @@ public record PaymentResult(
 
   PaymentResult withStatus(Status newStatus) {
     return new PaymentResult(newStatus, payment, duplicate, reason, message, debit, credit);
+  }
+
+  /**
+   * Returns true if the status is {@code PENDING}, but the recipient may already have the money.
+   */
+  public boolean isFinalityUnknown() {
+    return status == Status.PENDING && message != null;
   }
 
   /** Returns the receipt of a final payment. One that the ledger paid has none. */

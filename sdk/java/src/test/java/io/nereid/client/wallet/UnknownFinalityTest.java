@@ -10,9 +10,8 @@ import io.nereid.simulator.Simulation;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The recipient's zone has credited a transfer, and the sender's zone cannot learn of it. */
+/** The sender's zone gets no confirmation of a transfer from the recipient's. */
 class UnknownFinalityTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
@@ -23,20 +22,32 @@ class UnknownFinalityTest {
   private final TestWallet shop = new TestWallet(cluster, 1).fund(100);
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-final-transfer-reads-as-pending.md",
-      withExceptions = AssertionError.class)
   void lookupSaysThatAPendingPaymentMayBeFinal() {
     alice.pay(shop, 1, "first");
     simulation.getNetwork().partitionOneWay(listHosts(1), listHosts(0));
-    alice.pay(shop, 5, "order");
+    PaymentResult result = alice.pay(shop, 5, "order");
     if (shop.getBalance() != 106) {
       throw new IllegalStateException("the recipient's zone has not credited the payment");
     }
 
     PaymentLookup lookup = alice.getPayment(shop, "order");
 
-    assertThat(lookup.status() == Status.FINAL || lookup.message() != null).isTrue();
+    assertThat(result.isFinalityUnknown()).isTrue();
+    assertThat(lookup.isFinalityUnknown()).isTrue();
+    assertThat(lookup.message()).contains("may already be final");
+  }
+
+  @Test
+  void lookupSaysThatAPaymentWhichTheRecipientsWatchtowersLackIsNotFinal() {
+    alice.pay(shop, 1, "first");
+    simulation.getNetwork().partitionOneWay(cluster.listReplicas(0), cluster.listReplicas(1));
+    simulation.getNetwork().partitionOneWay(cluster.listWatchtowers(0), cluster.listReplicas(1));
+    alice.pay(shop, 5, "order");
+
+    PaymentLookup lookup = alice.getPayment(shop, "order");
+
+    assertThat(lookup.status()).isEqualTo(Status.PENDING);
+    assertThat(lookup.isFinalityUnknown()).isFalse();
   }
 
   private List<Host> listHosts(int zone) {
