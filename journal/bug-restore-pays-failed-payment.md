@@ -17,9 +17,14 @@ release now requires the last committed heartbeat (`endOfATermDoesNotHideARestor
 the wallet's saved cursor are now cancelled (`restoreRefundsNothingByItself`). The wait before `failed` came from the local clock; the next term now
 sets it from the network's, which no test checks.
 
-**Test.** `MerchantFaultsIT.restoreGivesNoSequenceAndNoIdASecondMeaning` and `restoreNeitherPaysAFailedPaymentNorRevivesARevokedKey`.
+**Second fix.** If all wallets were restored with the database, which is the usual backup of the default SQLite file, no trace of a failure or of a revoked key remained. The zone
+now keeps one, as the revocation of a delegate that nothing else uses (`ZoneMarkers`). The database has a random token. Before a failure is reported, one transaction cancels the payment and
+replaces the token, and the zone marks the old one. A leader that finds its token marked was restored. Marking first was rejected on paper: a crash before the commit would look like a restore,
+and cancel a whole payout. A file's change time was rejected too, since a snapshot restores it.
+
+**Test.** `MerchantFaultsIT`: `restoreGivesNoSequenceAndNoIdASecondMeaning`, `restoreNeitherPaysAFailedPaymentNorRevivesARevokedKey`, `restoreOfTheDatabaseAndTheWallet…` and
+`restartAfterAnInterruptedFailureCancelsNoOtherPayment`.
 
 **Cost.** A payment that was only waiting fails too, and needs a retry; so do the queued payments after a failover to a PostgreSQL replica that
-lagged. Each server syncs a small file twice a second. If all wallets are restored with the database, no trace of the failure exists anywhere: a
-queued payment is then paid, and reported under a new id. That case is **open**: `MerchantFaultsIT.restoreOfTheDatabaseAndTheWalletPaysNoFailedPayment`
-is expected to fail.
+lagged. Each server syncs a small file twice a second. Each batch of failures takes one more transaction and an entry in a block. A new leader reads the zone once for
+each API key before it pays, and a server's start waits up to 2 s for a silent zone.

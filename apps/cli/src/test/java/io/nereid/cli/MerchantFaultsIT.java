@@ -213,14 +213,12 @@ class MerchantFaultsIT {
     assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(100);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-restore-pays-failed-payment.md",
-      withExceptions = AssertionError.class)
-  void restoreOfTheDatabaseAndTheWalletPaysNoFailedPayment() throws IOException {
-    createShop(false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreOfTheDatabaseAndTheWalletPaysNoFailedPayment(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
     queuePayout();
-    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
     Path walletBackup = directory.resolve("wallet-backup");
     Directories.copyTree(shop.wallet.path(), walletBackup);
     MerchantServer server = shop.startServer(shop.wallet, shop.database);
@@ -236,12 +234,100 @@ class MerchantFaultsIT {
     assertThat(joinFields(shop.get("/v1/payouts/p/rows"), "/rows/0/status")).isEqualTo("failed");
   }
 
+  @Test
+  void restoreOfTheDatabaseAndTheWalletRevivesNoRevokedKey() throws IOException {
+    createShop(false);
+    String key = shop.createKey("leaked", null, ApiKey.Scope.READ);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    shop.database.call(
+        sql -> sql.update("UPDATE api_keys SET revoked = TRUE WHERE name = 'leaked'"));
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    waitUntil(shop::getHealthStatus, status -> status == 200);
+    waitUntil(() -> Lease.readState(shop.database).heartbeat(), heartbeat -> heartbeat > 40);
+    server.close();
+
+    backup.restore();
+    shop.startServer(shop.copyWallet("new"), shop.database);
+
+    // The first check may time out on a busy machine.
+    waitUntil(
+        () -> joinFields(shop.call(key, "GET", "/v1/status", null, null), "/code"),
+        "unauthorized"::equals);
+  }
+
+  @Test
+  void restartAfterAnInterruptedFailureCancelsNoOtherPayment() throws IOException {
+    createShop(false);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.database.call(
+        sql ->
+            sql.update(
+                "CREATE TRIGGER fault BEFORE INSERT ON events BEGIN SELECT RAISE(ABORT, 'fault'); END"));
+    shop.post("/v1/payouts", "unfunded", createPayout("unfunded"));
+    // The term ends after the zone has recorded the failure, and before the database has.
+    waitUntil(() -> Lease.readState(shop.database).epoch(), current -> current > 1);
+    server.close();
+    shop.database.call(sql -> sql.update("DROP TRIGGER fault"));
+    shop.pay(alice, 100, "funds");
+    queuePayout();
+
+    shop.startServer(shop.wallet, shop.database);
+
+    waitUntil(() -> shop.get("/v1/payouts/p"), payout -> payout.get("completed").asBoolean());
+    assertThat(joinFields(shop.get("/v1/payouts/p/rows"), "/rows/0/status")).isEqualTo("final");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatOfAPaidRequestAfterARestoreCountsOnce(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
+    shop.pay(alice, 100, "funds");
+    String key = shop.createKey("limited", 3L, ApiKey.Scope.PAYOUT, ApiKey.Scope.REFUND);
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    Supplier<List<JsonNode>> sendRequests =
+        () ->
+            List.of(
+                shop.call(key, "POST", "/v1/payouts", "p", createPayout("first")),
+                shop.call(
+                    key, "POST", "/v1/refunds", "r", Map.of("payment_sequence", 1, "amount", 1)));
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    sendRequests.get();
+    shop.waitForWebhooks("payout_completed", 1);
+    shop.waitForWebhooks("refund_final", 1);
+    server.close();
+
+    backup.restore();
+    shop.startServer(shop.wallet, shop.database);
+
+    assertThat(sendRequests.get())
+        .map(answer -> joinFields(answer, "/id"))
+        .containsExactly("p", "r");
+    assertThat(
+            joinFields(
+                shop.call(key, "POST", "/v1/payouts", "third", createPayout("third")), "/id"))
+        .isEqualTo("third");
+    assertError(
+        shop.call(key, "POST", "/v1/payouts", "fourth", createPayout("fourth")),
+        "daily_limit_exceeded",
+        "amount 1");
+  }
+
+  @Test
+  void restoreDoesNotResetADailyLimit() throws IOException {
+    createShop(false);
+    assertLimitSurvivesRestore(shop.wallet);
+  }
+
   @ExpectedToFail(
       value = "journal/bug-restore-resets-daily-limit.md",
       withExceptions = AssertionError.class)
   @Test
-  void restoreDoesNotResetADailyLimit() throws IOException {
+  void restoreOfTheDatabaseAndTheWalletDoesNotResetADailyLimit() throws IOException {
     createShop(false);
+    assertLimitSurvivesRestore(shop.copyWallet("new"));
+  }
+
+  private void assertLimitSurvivesRestore(WalletDirectory laterWallet) throws IOException {
     String key = shop.createKey("limited", 1L, ApiKey.Scope.PAYOUT);
     MerchantBackup backup = MerchantBackup.create(shop.database, false);
     MerchantServer server = shop.startServer(shop.wallet, shop.database);
@@ -249,7 +335,7 @@ class MerchantFaultsIT {
     server.close();
 
     backup.restore();
-    shop.startServer(shop.wallet, shop.database);
+    shop.startServer(laterWallet, shop.database);
 
     assertError(
         shop.call(key, "POST", "/v1/payouts", "second", createPayout("second")),
@@ -485,9 +571,6 @@ class MerchantFaultsIT {
         .isAfter(networkTime.plusSeconds(899));
   }
 
-  @ExpectedToFail(
-      value = "journal/bug-ledger-outage-stops-invoice-expiry.md",
-      withExceptions = AssertionError.class)
   @Test
   void invoiceExpiresWhileTheLedgerIsDown() throws IOException, InterruptedException {
     createShop(false);

@@ -9,6 +9,7 @@ import io.nereid.merchant.api.ApiRouter;
 import io.nereid.merchant.api.ChannelRoutes;
 import io.nereid.merchant.api.EventRoutes;
 import io.nereid.merchant.api.InvoiceRoutes;
+import io.nereid.merchant.api.LimitCharges;
 import io.nereid.merchant.api.PayoutRoutes;
 import io.nereid.merchant.api.RefundRoutes;
 import io.nereid.merchant.leader.LeaderElection;
@@ -70,8 +71,9 @@ public final class MerchantServer implements AutoCloseable {
       Router router = new Router();
       ApiRouter api = new ApiRouter(loop, router, database, monitors.getHealth());
       new InvoiceRoutes(database, signer, zone).addRoutes(api);
-      new RefundRoutes(database, viewer, zone).addRoutes(api);
-      new PayoutRoutes(database, signer.address(), connection, zone).addRoutes(api);
+      LimitCharges charges = new LimitCharges(database, connection, signer.toCredentials());
+      new RefundRoutes(database, viewer, zone, charges).addRoutes(api);
+      new PayoutRoutes(database, signer.address(), connection, zone, charges).addRoutes(api);
       new EventRoutes(database).addRoutes(api);
       new ChannelRoutes(database, viewer, election::isLeader).addRoutes(api);
       int port =

@@ -19,7 +19,6 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.Ranges;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,7 +29,11 @@ import java.util.stream.IntStream;
 
 /** Queues and reads bulk payouts. A request queues all of its rows or none. */
 public record PayoutRoutes(
-    Database database, Address address, Connection connection, ZoneMonitor zone) {
+    Database database,
+    Address address,
+    Connection connection,
+    ZoneMonitor zone,
+    LimitCharges charges) {
   public static final int MAX_ROW_COUNT = 2_000;
 
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
@@ -66,13 +69,9 @@ public record PayoutRoutes(
         IntStream.range(0, body.rows.size())
             .mapToObj(index -> validateRow(id, index, body.rows.get(index)))
             .toList();
-    long total =
-        rows.stream()
-            .map(row -> Int128.of(row.amount()))
-            .reduce(Int128.ZERO, Int128::add)
-            .toLongSaturated();
     Hash requestHash = Domain.hashEncoded(Json.encode(body));
     Instant now = zone.getNetworkTime();
+    long total = charges.computeCharge(request.key(), rows, now);
     return database.callInTransaction(
         sql -> {
           if (new Payouts(sql).insertPayout(id, requestHash, rows.size())) {

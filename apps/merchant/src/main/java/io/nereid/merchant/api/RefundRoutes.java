@@ -18,7 +18,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Queues and reads refunds. A request waits a short time for its refund to finish. */
-public record RefundRoutes(Database database, ChannelViewer viewer, ZoneMonitor zone) {
+public record RefundRoutes(
+    Database database, ChannelViewer viewer, ZoneMonitor zone, LimitCharges charges) {
   private static final long DEFAULT_WAIT_MILLIS = 5_000;
   private static final long MAX_WAIT_MILLIS = 30_000;
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(5);
@@ -52,11 +53,12 @@ public record RefundRoutes(Database database, ChannelViewer viewer, ZoneMonitor 
     long amount = Ranges.require("amount", body.amount, 1, paidAmount);
     OutgoingPayment refund = OutgoingPayment.ofRefund(id, credit, amount);
     Instant now = zone.getNetworkTime();
+    long charge = charges.computeCharge(request.key(), List.of(refund), now);
     return database.callInTransaction(
         sql -> {
           if (new OutgoingPayments(sql).insertPayments(List.of(refund), request.key().name(), now)
               == 1) {
-            new ApiKeys(sql).chargeKey(request.key(), amount, now);
+            new ApiKeys(sql).chargeKey(request.key(), charge, now);
             return refund;
           }
           OutgoingPayment earlier = getRefund(sql, id);
@@ -72,13 +74,15 @@ public record RefundRoutes(Database database, ChannelViewer viewer, ZoneMonitor 
 
   private OutgoingPayment requeueRefund(ApiRequest request) {
     Instant now = zone.getNetworkTime();
+    OutgoingPayment stored = database.call(sql -> getRefund(sql, request.getPathId()));
+    long charge = charges.computeCharge(request.key(), List.of(stored), now);
     return database.callInTransaction(
         sql -> {
           boolean isRequeued =
               new OutgoingPayments(sql).requeueRefund(request.getPathId(), request.key().name());
           OutgoingPayment refund = getRefund(sql, request.getPathId());
           if (isRequeued) {
-            new ApiKeys(sql).chargeKey(request.key(), refund.amount(), now);
+            new ApiKeys(sql).chargeKey(request.key(), charge, now);
           }
           return refund;
         });

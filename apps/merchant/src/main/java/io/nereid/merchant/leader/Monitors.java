@@ -27,6 +27,7 @@ public final class Monitors implements AutoCloseable {
   private final ChannelViewer viewer;
   private final ZoneMonitor zone;
   private final HealthMonitor health;
+  private final RestoreGuard guard;
   private boolean hasSavedEarlierCredits;
 
   public Monitors(MerchantConfig config, Database database, RestoreGuard guard) {
@@ -43,6 +44,19 @@ public final class Monitors implements AutoCloseable {
     startMonitor("transaction-monitor", database::abortStalledTransactions);
     startMonitor("restore-monitor", guard::checkDatabase);
     startMonitor("evidence-monitor", this::saveEarlierCredits);
+    KeyRevocations revocations =
+        new KeyRevocations(database, new ZoneMarkers(connection, config.signer()));
+    // The first attempt precedes the API's first request.
+    Runnable mergeRevocations =
+        () -> {
+          if (!zone.isSealed()) {
+            revocations.importRevocations();
+            revocations.exportRevocations();
+          }
+        };
+    runStep("revocation-monitor", mergeRevocations, new AtomicBoolean());
+    startMonitor("revocation-monitor", mergeRevocations);
+    this.guard = guard;
   }
 
   public ZoneMonitor getZone() {
@@ -58,16 +72,20 @@ public final class Monitors implements AutoCloseable {
     workers.startWorker(
         name,
         () -> {
-          try {
-            step.run();
-            isFailing.set(false);
-          } catch (RuntimeException e) {
-            if (!isFailing.getAndSet(true) && !Thread.currentThread().isInterrupted()) {
-              LOG.warn("{} fails, and is retried: {}", name, e.toString());
-            }
-          }
+          runStep(name, step, isFailing);
           Thread.sleep(INTERVAL);
         });
+  }
+
+  private static void runStep(String name, Runnable step, AtomicBoolean isFailing) {
+    try {
+      step.run();
+      isFailing.set(false);
+    } catch (RuntimeException e) {
+      if (!isFailing.getAndSet(true) && !Thread.currentThread().isInterrupted()) {
+        LOG.warn("{} fails, and is retried: {}", name, e.toString());
+      }
+    }
   }
 
   /** A feed starts at the database's cursor, so this wallet may lack the credits before it. */
@@ -86,5 +104,7 @@ public final class Monitors implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+    // Saves the requests since the last sample.
+    runStep("restore-monitor", guard::mergeSpending, new AtomicBoolean());
   }
 }

@@ -38,6 +38,7 @@ final class PaymentScheduler {
   private final OutgoingPayment.Kind kind;
   private final Lease lease;
   private final PaymentExecutor executor;
+  private final FailureGuard failures;
   private final ZoneMonitor zone;
   private final Signal eventSignal;
   private final Signal outcomeSignal = new Signal();
@@ -50,11 +51,13 @@ final class PaymentScheduler {
       OutgoingPayment.Kind kind,
       Lease lease,
       PaymentExecutor executor,
+      FailureGuard failures,
       ZoneMonitor zone,
       Signal eventSignal) {
     this.kind = kind;
     this.lease = lease;
     this.executor = executor;
+    this.failures = failures;
     this.zone = zone;
     this.eventSignal = eventSignal;
   }
@@ -65,10 +68,11 @@ final class PaymentScheduler {
     }
     List<CompletableFuture<OutgoingPayment>> completed = new ArrayList<>();
     outcomes.drainTo(completed, MAX_ROWS_PER_COMMIT);
-    List<OutgoingPayment> attempted = completed.stream().map(CompletableFuture::join).toList();
+    List<OutgoingPayment> attempted =
+        failures.protectFailures(completed.stream().map(CompletableFuture::join).toList());
     inFlightCount -= attempted.size();
-    long now = zone.getNetworkTime().toEpochMilli();
     int capacity = getCapacity();
+    long now = zone.getNetworkTime().toEpochMilli();
     if (attempted.isEmpty()
         && (capacity == 0
             || !lease.database().call(sql -> new OutgoingPayments(sql).hasDuePayment(kind, now)))) {
@@ -97,7 +101,9 @@ final class PaymentScheduler {
   }
 
   private int getCapacity() {
-    return !zone.isStarted() || (kind == OutgoingPayment.Kind.PAYOUT && executor.isIndexing())
+    return !zone.isStarted()
+            || !failures.checkDatabase()
+            || (kind == OutgoingPayment.Kind.PAYOUT && executor.isIndexing())
         ? 0
         : Math.min(MAX_ROWS_PER_COMMIT, WINDOW - inFlightCount);
   }

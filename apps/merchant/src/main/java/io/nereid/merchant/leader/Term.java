@@ -85,10 +85,12 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
         new PaymentExecutor(wallet, signer.toCredentials(), connection, zone);
     Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
     lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts(maxLostExpiry));
+    ZoneMarkers markers = new ZoneMarkers(connection, signer);
+    FailureGuard failures = new FailureGuard(lease, markers, zone);
     for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
       workers.startWorker(
           kind.name().toLowerCase(Locale.ROOT) + "-scheduler",
-          new PaymentScheduler(kind, lease, executor, zone, eventSignal)::runRound);
+          new PaymentScheduler(kind, lease, executor, failures, zone, eventSignal)::runRound);
     }
   }
 

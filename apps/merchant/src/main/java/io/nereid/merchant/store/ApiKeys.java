@@ -21,6 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The table of API keys. A secret has 256 random bits, so its SHA-256 is safe to store. */
 public record ApiKeys(Sql sql) {
+  /**
+   * What a key has requested on its latest UTC day. It only rises, unless the database is restored.
+   */
+  record Spending(String secretHash, long day, long amount) {
+    boolean includes(Spending other) {
+      return secretHash.equals(other.secretHash)
+          && (day > other.day || (day == other.day && amount >= other.amount));
+    }
+  }
+
   /** Returns the new key's secret, which is not stored. */
   public String createKey(String name, Collection<ApiKey.Scope> scopes, @Nullable Long dailyLimit) {
     if (!name.matches("[\\w.-]{1,64}")) {
@@ -51,9 +61,47 @@ public record ApiKeys(Sql sql) {
   }
 
   /** Revokes the keys with {@code secretHashes}, and returns the hashes of all revoked keys. */
-  List<String> mergeRevocations(List<String> secretHashes) {
+  public List<String> mergeRevocations(List<String> secretHashes) {
     findValidKeys(secretHashes).values().forEach(key -> revokeKey(key.name()));
-    return sql.query("SELECT secret_hash FROM api_keys WHERE revoked", row -> row.getString(1));
+    return listSecretHashes(true);
+  }
+
+  public List<String> listSecretHashes(boolean isRevoked) {
+    return sql.query(
+        "SELECT secret_hash FROM api_keys WHERE revoked = ?", row -> row.getString(1), isRevoked);
+  }
+
+  /** Raises each key's spending to that in {@code saved}, and returns the spending of all keys. */
+  List<Spending> mergeSpending(List<Spending> saved) {
+    List<Spending> current = listSpending();
+    for (Spending spending : saved) {
+      if (current.stream().noneMatch(other -> other.includes(spending))) {
+        sql.update(
+            "UPDATE api_keys SET spent_day = ?, spent_amount = ?, restored_day = ? WHERE secret_hash = ? AND (spent_day, spent_amount) < (?, ?)",
+            spending.day,
+            spending.amount,
+            spending.day,
+            spending.secretHash,
+            spending.day,
+            spending.amount);
+        current = listSpending();
+      }
+    }
+    return current;
+  }
+
+  private List<Spending> listSpending() {
+    return sql.query(
+        "SELECT secret_hash, spent_day, spent_amount FROM api_keys WHERE spent_amount > 0 ORDER BY secret_hash",
+        row -> new Spending(row.getString(1), row.getLong(2), row.getLong(3)));
+  }
+
+  /**
+   * Returns true if a restore has lost requests that {@code key} made on the day of {@code now}.
+   */
+  public boolean hasLostRequests(ApiKey key, Instant now) {
+    return sql.queryLong("SELECT restored_day FROM api_keys WHERE name = ?", key.name())
+        >= toEpochDay(now);
   }
 
   public List<ApiKey> listKeys() {
@@ -75,7 +123,7 @@ public record ApiKeys(Sql sql) {
    * Counts {@code amount} against the limit of {@code key}, or throws. The day never moves back.
    */
   public void chargeKey(ApiKey key, long amount, Instant now) {
-    long day = LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay();
+    long day = toEpochDay(now);
     if (key.dailyLimit() == null) {
       return;
     }
@@ -99,6 +147,10 @@ public record ApiKeys(Sql sql) {
 
   public static String hashSecret(String secret) {
     return Domain.hashEncoded(secret.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  private static long toEpochDay(Instant time) {
+    return LocalDate.ofInstant(time, ZoneOffset.UTC).toEpochDay();
   }
 
   private static ApiKey readKey(ResultSet row) throws SQLException {

@@ -135,6 +135,20 @@ public record OutgoingPayments(Sql sql) {
     }
   }
 
+  /** Has each of {@code failures} fail with its reason at any later attempt. */
+  public void cancelPayments(List<OutgoingPayment> failures) {
+    sql.updateRows(
+        """
+        UPDATE outgoing_payments SET cancel_reason = failure.column1 FROM (VALUES :rows) AS failure
+        WHERE request_id = failure.column2 AND kind = failure.column3 AND row_index = failure.column4
+        """,
+        failures,
+        payment ->
+            new Object[] {
+              payment.reason(), payment.id(), payment.kind().name(), payment.rowIndex()
+            });
+  }
+
   public boolean hasDuePayment(OutgoingPayment.Kind kind, long timeMillis) {
     return sql.queryFirst(
             "SELECT 1 FROM outgoing_payments WHERE kind = ? AND due_at <= ? ORDER BY due_at DESC LIMIT 1",

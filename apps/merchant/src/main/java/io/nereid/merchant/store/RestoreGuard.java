@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps in the wallet's directory what a restore of the database must not undo: how far the leaders
- * have come, and which API keys are revoked. Thread-safe.
+ * have come, which API keys are revoked, and what each has spent. Thread-safe.
  */
 public final class RestoreGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreGuard.class);
@@ -25,14 +25,18 @@ public final class RestoreGuard {
 
   record Revocations(List<String> secretHashes) {}
 
+  record SpendingList(List<ApiKeys.Spending> keys) {}
+
   private final Database database;
   private final Path progressFile;
   private final Path revocationsFile;
+  private final Path spendingFile;
 
   public RestoreGuard(Database database, Path walletPath) {
     this.database = database;
     this.progressFile = walletPath.resolve("merchant-progress.json");
     this.revocationsFile = walletPath.resolve("merchant-revocations.json");
+    this.spendingFile = walletPath.resolve("merchant-spending.json");
   }
 
   /**
@@ -41,6 +45,7 @@ public final class RestoreGuard {
    */
   public synchronized void checkDatabase() {
     mergeRevocations();
+    mergeSpending();
     Progress saved =
         Files.exists(progressFile)
             ? JsonFiles.read(progressFile, Progress.class)
@@ -70,10 +75,22 @@ public final class RestoreGuard {
     }
   }
 
+  /** Raises what each key has spent to the higher of the database's and the wallet's, in both. */
+  public synchronized void mergeSpending() {
+    List<ApiKeys.Spending> saved =
+        Files.exists(spendingFile)
+            ? JsonFiles.read(spendingFile, SpendingList.class).keys
+            : List.of();
+    List<ApiKeys.Spending> merged = database.call(sql -> new ApiKeys(sql).mergeSpending(saved));
+    if (!merged.equals(saved)) {
+      JsonFiles.writeSecret(spendingFile, new SpendingList(merged));
+    }
+  }
+
   /** Returns false if another server has done it. */
   private static boolean repairDatabase(Sql sql, Progress saved) {
     if (sql.update(
-            "UPDATE leader SET epoch = ?, heartbeat = 0, restored_credit_sequence = ? WHERE (epoch, heartbeat) < (?, ?)",
+            "UPDATE leader SET epoch = ?, heartbeat = 0, restored_credit_sequence = ?, is_restore_repaired = TRUE WHERE (epoch, heartbeat) < (?, ?)",
             saved.epoch + 1,
             saved.creditCursor,
             saved.epoch,

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** Creates or upgrades the tables, and ties the database to one channel. */
@@ -41,6 +42,10 @@ public final class Schema {
           Ranges.require("the database's schema version", stored.version, 0, VERSION);
           for (long version = stored.version + 1; version <= VERSION; version++) {
             Pattern.compile(";\n").splitAsStream(readScript(version)).forEach(sql::update);
+          }
+          if (stored.version == 0) {
+            // Another database of this channel may have retired the default token.
+            sql.update("UPDATE leader SET restore_token = ?", UUID.randomUUID().toString());
           }
           return sql.update("UPDATE merchant_schema SET version = ?", VERSION);
         });

@@ -25,3 +25,12 @@ CREATE TABLE unresolved_deposits (
   retry_at BIGINT NOT NULL
 );
 CREATE INDEX due_deposits ON unresolved_deposits (retry_at);
+
+-- See RestoreTokens. A backup of schema 1 gets the same token each time that it is migrated.
+ALTER TABLE leader ADD COLUMN restore_token TEXT NOT NULL DEFAULT 'migrated';
+ALTER TABLE leader ADD COLUMN retired_token TEXT NOT NULL DEFAULT 'none';
+-- A wallet has shown a restore since the last check of restore_token.
+ALTER TABLE leader ADD COLUMN is_restore_repaired BOOLEAN NOT NULL DEFAULT FALSE;
+
+-- On this day, spent_amount counts requests that a restore has lost.
+ALTER TABLE api_keys ADD COLUMN restored_day BIGINT NOT NULL DEFAULT 0;
