@@ -1,12 +1,16 @@
-# Open: without the ledger, invoices in an idle zone do not expire
+# Without the ledger, invoices in an idle zone did not expire
 
 **Found by.** A model-run tester of the merchant server.
 
-**Symptom.** While the ledger is down and the zone has no traffic, an invoice stays `open` after its expiry. A later payment is still `payment_late`.
+**Symptom.** While the ledger was down and the zone had no traffic, an invoice stayed `open` after its expiry.
 
-**Cause.** An idle zone signs blocks only for the ledger's. A view's time is at most 10 s after the last block, and expiry waits for it.
+**Cause.** An idle zone signs blocks only for the ledger's. A view's time is at most 10 s after the last block, and expiry waits for it. So does a payment's failure after a takeover.
 
-**Possible fix.** Have an idle zone sign an empty block every few seconds. Extrapolating the time in the merchant server was rejected on paper: a zone
-whose log stalls shows the same views, and its timely payments would become late.
+**Fix.** When the zone's height has not changed for 4 s, the leader sends it a revocation of an unused delegate, for which it signs a block. That works with the servers of dceecdca too, and
+costs a zone without a merchant server nothing.
 
-**Test.** `MerchantFaultsIT.invoiceExpiresWhileTheLedgerIsDown`, which is expected to fail.
+**Rejected on paper.** Extrapolating the time in the merchant server: a zone whose log stalls shows the same views, and its timely payments would become late.
+
+**Test.** `MerchantFaultsIT.invoiceExpiresWhileTheLedgerIsDown`.
+
+**Cost.** One block of one entry every 8 s, while the zone is idle and gets no ledger block.

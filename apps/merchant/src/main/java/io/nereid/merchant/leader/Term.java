@@ -87,6 +87,7 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
     lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts(maxLostExpiry));
     ZoneMarkers markers = new ZoneMarkers(connection, signer);
     FailureGuard failures = new FailureGuard(lease, markers, zone);
+    workers.startWorker("block-requester", new BlockRequester(markers, zone)::requestBlockIfIdle);
     for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
       workers.startWorker(
           kind.name().toLowerCase(Locale.ROOT) + "-scheduler",
