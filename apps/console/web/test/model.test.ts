@@ -60,6 +60,13 @@ for (const [description, missing, blockIntervalMillis, now, expected] of [
   ['is current after many short blocks', [], 100, 5000, []],
   ['is current after a few long blocks', [], 600_000, 1_200_000, []],
   ['is behind once its ledger has stopped', [], 2000, 110_000, ['its cut is 110 s old']],
+  [
+    'is not current if it is dated in the future',
+    [],
+    2000,
+    -110_000,
+    ["its cut is 110 s ahead of the console's clock"],
+  ],
   ['is behind if its watchtower says so', ['zone 1 is silent'], 2000, 0, ['zone 1 is silent']],
 ] as const) {
   test(`an audit ${description}`, () => {

@@ -16,6 +16,9 @@ export function listAuditDelays(
   now: number,
 ): string[] {
   const ageMillis = now - cut.time.getTime();
-  const isOld = ageMillis > Math.max(MAX_AGE_MILLIS, MAX_AGE_BLOCKS * blockIntervalMillis);
-  return [...(isOld ? [`its cut is ${formatDuration(ageMillis / 1000)} old`] : []), ...missing];
+  if (Math.abs(ageMillis) <= Math.max(MAX_AGE_MILLIS, MAX_AGE_BLOCKS * blockIntervalMillis))
+    return [...missing];
+  const duration = formatDuration(Math.abs(ageMillis) / 1000);
+  // A cut that the ledger dated with a wrong clock would otherwise stay current.
+  return [`its cut is ${duration} ${ageMillis > 0 ? 'old' : "ahead of the console's clock"}`, ...missing];
 }
