@@ -18,6 +18,9 @@ public record WebhookEndpoint(URI url, WebhookSecret secret, int concurrency, in
   private static final int MAX_BATCH_SIZE = 1_000;
   private static final int MAX_CONCURRENCY = 256;
 
+  /** About 200 MB of events and their receipts. */
+  private static final int MAX_IN_FLIGHT_COUNT = 32_000;
+
   public WebhookEndpoint(URI url, WebhookSecret secret, int concurrency) {
     this(url, secret, concurrency, 1);
   }
@@ -31,6 +34,11 @@ public record WebhookEndpoint(URI url, WebhookSecret secret, int concurrency, in
       throw new IllegalArgumentException(
           "the webhook URL is '" + url + "', expected http[s]://HOST[:PORT][/PATH]");
     }
+  }
+
+  /** Returns how many events a sender may hold in memory until the endpoint accepts them. */
+  int computeMaxInFlightCount() {
+    return Math.min(concurrency * batchSize, MAX_IN_FLIGHT_COUNT);
   }
 
   String getBaseUrl() {

@@ -80,7 +80,7 @@ public final class WebhookForwarder {
     this.reader = network.createReader(credentials);
     this.amounts = new Amounts(network.getGenesis().currency());
     this.listener = listener;
-    this.maxInFlightCount = endpoint.concurrency() * endpoint.batchSize();
+    this.maxInFlightCount = endpoint.computeMaxInFlightCount();
   }
 
   /** Marks the events of the credits that {@code isLate} accepts. It runs on the event loop. */
