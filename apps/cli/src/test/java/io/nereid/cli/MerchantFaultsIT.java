@@ -4,6 +4,7 @@ import static io.nereid.cli.MerchantFixture.waitUntil;
 import static io.nereid.cli.MerchantServerIT.assertError;
 import static io.nereid.cli.MerchantServerIT.joinFields;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
@@ -473,6 +474,31 @@ class MerchantFaultsIT {
                       return true;
                     }))
         .isInstanceOf(StoreException.class);
+  }
+
+  @Test
+  void standbyThatLosesATakeoverEndsNoTransactionOfTheWinner() throws IOException {
+    createShop(true);
+    Lease.tryAcquire(shop.database, Lease.readState(shop.database)).orElseThrow();
+    Lease.State observed = Lease.readState(shop.database);
+    Lease winner =
+        Lease.tryAcquire(shop.closeLater(new Database(databaseUrl)), observed).orElseThrow();
+    Database loser = shop.closeLater(new Database(databaseUrl));
+
+    assertThatCode(
+            () -> winner.runFenced(_ -> assertThat(Lease.tryAcquire(loser, observed)).isEmpty()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void eventIdHasNoDot() throws IOException {
+    createShop(false);
+    shop.startServer(shop.wallet, shop.database);
+
+    shop.post("/v1/payouts", "p.1", createPayout("bonus"));
+
+    assertThat(joinFields(shop.waitForWebhooks("payout_completed", 1).getFirst(), "/id"))
+        .doesNotContain(".");
   }
 
   @Test

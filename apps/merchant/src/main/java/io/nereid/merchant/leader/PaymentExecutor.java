@@ -6,6 +6,7 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
@@ -16,13 +17,16 @@ import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /**
  * Makes one attempt at a queued payment. The state chain pays each recipient and reference once, so
@@ -79,7 +83,14 @@ final class PaymentExecutor {
           }
           return sendPayment(payment, maxExpiry)
               .whenComplete((result, _) -> links.finishPayment(key, result))
-              .thenApply(result -> applyResult(attempt, result, isCertain))
+              .thenCompose(
+                  result ->
+                      exceedsCap(result)
+                          .thenApply(
+                              isAboveCap ->
+                                  isAboveCap
+                                      ? failPayment(payment, "net_debit_cap", isCertain)
+                                      : applyResult(attempt, result, isCertain)))
               .exceptionally(failure -> applyFailure(payment, Futures.unwrap(failure), isCertain));
         });
   }
@@ -103,6 +114,21 @@ final class PaymentExecutor {
                     payment.id(),
                     maxExpiry,
                     TIMEOUT));
+  }
+
+  /** Returns true if the zone refused an amount that no netting can make room for. */
+  private CompletableFuture<Boolean> exceedsCap(PaymentResult result) {
+    int ownZone = wallet.getAddress().zone();
+    Predicate<LedgerHead> isAboveBond =
+        head ->
+            head.hasZone(ownZone)
+                && Int128.of(result.payment().amount()).compareTo(head.getZone(ownZone).bond()) > 0;
+    NetworkClient network = wallet.getNetwork();
+    // A bond only rises, so an old head can show that the amount fits.
+    return result.reason() == AbandonReason.NET_DEBIT_CAP
+            && network.getVerifier().findHead().map(isAboveBond::test).orElse(true)
+        ? network.fetchHeadFromZone(ownZone, TIMEOUT).thenApply(isAboveBond::test)
+        : CompletableFuture.completedFuture(false);
   }
 
   private static OutgoingPayment applyResult(

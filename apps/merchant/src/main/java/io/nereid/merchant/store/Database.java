@@ -182,9 +182,9 @@ public final class Database implements AutoCloseable {
 
   /**
    * Ends the transactions of a paused or disconnected leader, whose row lock would block a
-   * takeover.
+   * takeover. It does nothing once another standby has ended {@code epoch}.
    */
-  void abortLeaderTransactions() {
+  void abortLeaderTransactions(long epoch) {
     if (isPostgres) {
       call(
           sql ->
@@ -193,8 +193,10 @@ public final class Database implements AutoCloseable {
           SELECT pg_terminate_backend(pid) FROM pg_locks
           WHERE relation IN ('leader'::regclass, 'invoice_fence'::regclass) AND mode = 'RowExclusiveLock'
             AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+            AND (SELECT epoch FROM leader) = ?
           """,
-                  _ -> true));
+                  _ -> true,
+                  epoch));
     }
   }
 

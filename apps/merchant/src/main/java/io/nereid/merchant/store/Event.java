@@ -71,7 +71,7 @@ public record Event(
     // A refund is final once, but each retry may fail.
     String suffix = type == Type.REFUND_FINAL ? "" : "_" + refund.attemptCount();
     return new Event(
-        "evt_refund_" + refund.id() + "_" + hashOutcomes(List.of(refund)) + suffix,
+        "evt_refund_" + escapeId(refund.id()) + "_" + hashOutcomes(List.of(refund)) + suffix,
         type,
         null,
         null,
@@ -81,12 +81,17 @@ public record Event(
 
   public static Event ofPayout(Payout payout, List<OutgoingPayment> rows) {
     return new Event(
-        "evt_payout_" + payout.id() + "_" + hashOutcomes(rows),
+        "evt_payout_" + escapeId(payout.id()) + "_" + hashOutcomes(rows),
         Type.PAYOUT_COMPLETED,
         null,
         null,
         null,
         payout);
+  }
+
+  /** Standard Webhooks separates the signed fields with '.', and no idempotency key has a '~'. */
+  private static String escapeId(String requestId) {
+    return requestId.replace('.', '~');
   }
 
   private static Hash hashOutcomes(List<OutgoingPayment> payments) {

@@ -66,7 +66,7 @@ public final class Lease {
   /** Starts the next epoch, unless the state has changed from {@code observed}. */
   public static Optional<Lease> tryAcquire(Database database, State observed) {
     if (!observed.isFree()) {
-      database.abortLeaderTransactions();
+      database.abortLeaderTransactions(observed.epoch);
     }
     return database.callInTransaction(
         sql -> {
