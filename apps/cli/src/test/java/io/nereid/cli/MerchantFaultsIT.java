@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -364,6 +365,80 @@ class MerchantFaultsIT {
             sql ->
                 sql.query("SELECT cancel_reason FROM outgoing_payments", row -> row.getString(1)));
     assertThat(reasons).containsExactly("database_restored");
+  }
+
+  @Test
+  void invoiceThatIsCreatedAgainWithoutTheZoneIsNotPaidByAnOldCredit() throws IOException {
+    createShop(false);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.createInvoice("order", 100);
+    shop.pay(alice, 100, "order");
+    shop.waitForWebhooks("invoice_paid", 1);
+    server.close();
+
+    backup.restore();
+    new RestoreGuard(shop.database, shop.wallet.path()).checkDatabase();
+    server = shop.startServer(createIsolatedWallet(), shop.database);
+    shop.createInvoice("order", 100);
+    server.close();
+    shop.startServer(shop.wallet, shop.database);
+
+    assertThat(waitForCredit(1))
+        .map(event -> joinFields(event, "/type"))
+        .containsExactly("payment_unmatched");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refundThatWasRetriedAfterTheBackupBecomesFinal(boolean isPostgres) throws IOException {
+    createShop(isPostgres);
+    shop.pay(alice, 10, "order");
+    try (Wallet owner = Wallet.open(shop.wallet, shop.signer)) {
+      owner.pay(alice.getAddress(), 10, "rent");
+    }
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    for (String id : List.of("retried", "left")) {
+      shop.post("/v1/refunds", id, Map.of("payment_sequence", 1, "amount", 5));
+    }
+    shop.waitForWebhooks("refund_failed", 2);
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    shop.pay(alice, 100, "funds");
+    shop.post("/v1/refunds/retried/retry", null, Map.of());
+    shop.waitForWebhooks("refund_final", 1);
+    server.close();
+
+    backup.restore();
+    shop.startServer(shop.wallet, shop.database);
+
+    waitUntil(() -> joinFields(shop.get("/v1/refunds/retried"), "/status"), "final"::equals);
+    assertThat(joinFields(shop.get("/v1/refunds/left"), "/status", "/reason"))
+        .isEqualTo("failed insufficient_funds");
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(95);
+  }
+
+  @Test
+  void serverThatStoppedLaterDoesNotRepairARestoreAgain() throws IOException {
+    createShop(false);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    List<RestoreGuard> guards =
+        Stream.of("first", "second", "third")
+            .map(name -> new RestoreGuard(shop.database, shop.copyWallet(name).path()))
+            .toList();
+    for (RestoreGuard guard : guards) {
+      Lease.tryAcquire(shop.database, Lease.readState(shop.database)).orElseThrow().release();
+      guard.checkDatabase();
+    }
+
+    backup.restore();
+    guards.getFirst().checkDatabase();
+    queuePayout();
+    guards.getLast().checkDatabase();
+
+    long cancelledCount =
+        shop.database.call(
+            sql -> sql.queryLong("SELECT COUNT(cancel_reason) FROM outgoing_payments"));
+    assertThat(cancelledCount).isZero();
   }
 
   @Test

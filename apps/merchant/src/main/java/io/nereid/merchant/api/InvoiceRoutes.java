@@ -7,6 +7,7 @@ import io.nereid.merchant.RequestException;
 import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Invoices;
 import io.nereid.merchant.store.StoredInvoice;
 import io.nereid.protocol.api.Invoice;
@@ -43,11 +44,13 @@ public final class InvoiceRoutes {
     this.insertions =
         new Batcher<>(
             batch -> {
-              long priorCreditSequence = zone.getCreditSequence();
+              long zoneSequence = zone.getCreditSequence();
               return database.callInTransaction(
                   sql -> {
                     Invoices invoices = new Invoices(sql);
-                    invoices.insertInvoices(batch, priorCreditSequence);
+                    // The zone may not have answered since this server's start.
+                    invoices.insertInvoices(
+                        batch, Math.max(zoneSequence, new Events(sql).readLastKnownCredit()));
                     return invoices.findInvoices(
                         batch.stream().map(Invoice.Terms::reference).toList());
                   });

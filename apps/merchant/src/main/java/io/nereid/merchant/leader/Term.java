@@ -88,6 +88,10 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
     ZoneMarkers markers = new ZoneMarkers(connection, signer);
     FailureGuard failures = new FailureGuard(lease, markers, zone);
     workers.startWorker("block-requester", new BlockRequester(markers, zone)::requestBlockIfIdle);
+    workers.startWorker(
+        "refund-recheck",
+        new RefundRecheck(lease, connection, signer.toCredentials(), zone, maxLostExpiry)
+            ::recheckRefunds);
     for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
       workers.startWorker(
           kind.name().toLowerCase(Locale.ROOT) + "-scheduler",

@@ -91,6 +91,12 @@ public record Events(Sql sql) {
     return sql.queryLong("SELECT restored_credit_sequence FROM leader");
   }
 
+  /** Returns the last credit that has had an event, before a restore or since. */
+  public long readLastKnownCredit() {
+    return sql.queryLong(
+        "SELECT CASE WHEN credit_cursor > restored_credit_sequence THEN credit_cursor ELSE restored_credit_sequence END FROM leader");
+  }
+
   public long readLedgerCursor() {
     return sql.queryLong("SELECT ledger_cursor FROM leader");
   }

@@ -118,8 +118,13 @@ public record OutgoingPayments(Sql sql) {
         limit);
   }
 
-  /** Has each unfinished payment fail unless the chain has it, and returns their number. */
+  /**
+   * Has each unfinished payment fail unless the chain has it, and returns their number. It also has
+   * the failed refunds looked up.
+   */
   int cancelAfterRestore() {
+    sql.update(
+        "UPDATE outgoing_payments SET needs_recheck = TRUE WHERE kind = 'REFUND' AND status = 'FAILED' AND transfer_id IS NULL");
     return sql.update(
         "UPDATE outgoing_payments SET cancel_reason = ? WHERE due_at IS NOT NULL", RESTORE_REASON);
   }
@@ -147,6 +152,35 @@ public record OutgoingPayments(Sql sql) {
             new Object[] {
               payment.reason(), payment.id(), payment.kind().name(), payment.rowIndex()
             });
+  }
+
+  /** Returns the first refunds after the id {@code afterId} that need a lookup since a restore. */
+  public List<OutgoingPayment> listRechecks(String afterId, int limit) {
+    return sql.query(
+        "SELECT * FROM outgoing_payments WHERE needs_recheck AND request_id > ? ORDER BY request_id LIMIT ?",
+        OutgoingPayments::readPayment,
+        afterId,
+        limit);
+  }
+
+  public void finishRechecks(List<OutgoingPayment> refunds) {
+    updateRefunds("needs_recheck = FALSE", "needs_recheck", refunds);
+  }
+
+  /** Queues those of {@code refunds} that are still failed, for an attempt that signs nothing. */
+  public void requeuePaidRefunds(List<OutgoingPayment> refunds) {
+    updateRefunds(
+        "status = 'QUEUED', cancel_reason = reason, reason = NULL, due_at = 0, needs_recheck = FALSE",
+        "status = 'FAILED'",
+        refunds);
+  }
+
+  private void updateRefunds(String assignments, String condition, List<OutgoingPayment> refunds) {
+    sql.updateRows(
+        "UPDATE outgoing_payments SET %s WHERE kind = 'REFUND' AND %s AND request_id IN (VALUES :rows)"
+            .formatted(assignments, condition),
+        refunds,
+        refund -> new Object[] {refund.id()});
   }
 
   public boolean hasDuePayment(OutgoingPayment.Kind kind, long timeMillis) {

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 public final class RestoreGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreGuard.class);
 
+  /** Passes the epochs in the wallets of servers that stopped later, so none repairs it again. */
+  private static final long EPOCHS_PER_RESTORE = 1_000_000_000;
+
   /** It only rises, unless the database is restored. */
   record Progress(long epoch, long heartbeat, long creditCursor) {
     boolean isBefore(Progress other) {
@@ -91,7 +94,7 @@ public final class RestoreGuard {
   private static boolean repairDatabase(Sql sql, Progress saved) {
     if (sql.update(
             "UPDATE leader SET epoch = ?, heartbeat = 0, restored_credit_sequence = ?, is_restore_repaired = TRUE WHERE (epoch, heartbeat) < (?, ?)",
-            saved.epoch + 1,
+            saved.epoch + EPOCHS_PER_RESTORE,
             saved.creditCursor,
             saved.epoch,
             saved.heartbeat)

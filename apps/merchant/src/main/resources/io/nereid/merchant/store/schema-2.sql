@@ -34,3 +34,7 @@ ALTER TABLE leader ADD COLUMN is_restore_repaired BOOLEAN NOT NULL DEFAULT FALSE
 
 -- On this day, spent_amount counts requests that a restore has lost.
 ALTER TABLE api_keys ADD COLUMN restored_day BIGINT NOT NULL DEFAULT 0;
+
+-- The refund has failed in a restored backup, and a lost retry may have paid it.
+ALTER TABLE outgoing_payments ADD COLUMN needs_recheck BOOLEAN NOT NULL DEFAULT FALSE;
+CREATE INDEX rechecked_refunds ON outgoing_payments (request_id) WHERE needs_recheck;

@@ -1,0 +1,13 @@
+# A paid refund read `failed` after a restore
+
+**Found by.** A model-run tester of the operator's procedures.
+
+**Symptom.** A refund had failed in the backup, and a retry paid it later. After the restore it was `failed` again.
+
+**Cause.** Only the queued payments were looked up after a restore.
+
+**Fix.** The leader also looks up each failed refund, until any lost transfer has expired. One that the chain has becomes `final`, with the id of its earlier event. Queuing all of them was rejected, since each would report its failure again.
+
+**Test.** `MerchantFaultsIT.refundThatWasRetriedAfterTheBackupBecomesFinal`.
+
+**Cost.** About ten reads for each failed refund after a restore. Until the first, it reads `failed`. If the wallets are restored too and no payment has failed since the backup, nothing shows the restore, and only another retry corrects the status.
