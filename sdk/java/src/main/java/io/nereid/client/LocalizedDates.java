@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Translates a date that a spreadsheet has written in any locale. */
 final class LocalizedDates {
@@ -27,6 +28,12 @@ final class LocalizedDates {
   /** A table, since the JDK takes seconds to load its locales, and they vary with its version. */
   private static final Map<String, Set<Month>> MONTHS_BY_NAME = loadMonthNames();
 
+  private static final Map<String, List<String>> DISTINCT_NAMES =
+      ResourceTables.readLines("distinct-month-names.txt").stream()
+          .map(line -> List.of(line.split(" ", -1)))
+          .collect(
+              Collectors.toMap(names -> names.get(0), names -> names.subList(1, names.size())));
+
   private LocalizedDates() {}
 
   /**
@@ -38,10 +45,7 @@ final class LocalizedDates {
     Set<Month> months = Set.of();
     for (MatchResult part :
         PART.matcher(YEAR_SUFFIX.matcher(text).replaceAll("")).results().toList()) {
-      String word = removePunctuation(part.group());
-      if (!MONTHS_BY_NAME.containsKey(word) || !months.isEmpty()) {
-        word = removePunctuation(CONNECTIVE.matcher(part.group()).replaceAll(""));
-      }
+      String word = readWord(part.group(), months.isEmpty());
       if (months.isEmpty() && MONTHS_BY_NAME.containsKey(word)) {
         months = MONTHS_BY_NAME.get(word);
         parts.add("%s");
@@ -58,6 +62,31 @@ final class LocalizedDates {
     return months.stream()
         .map(month -> template.replace("%s", month.name().toLowerCase(Locale.ROOT)))
         .toList();
+  }
+
+  /** Returns whether one language uses the month names of the two texts for different months. */
+  static boolean haveDistinctMonths(String first, String second) {
+    String firstName = findMonthName(first);
+    String secondName = findMonthName(second);
+    return DISTINCT_NAMES.getOrDefault(firstName, List.of()).contains(secondName)
+        || DISTINCT_NAMES.getOrDefault(secondName, List.of()).contains(firstName);
+  }
+
+  private static String findMonthName(String text) {
+    return PART.matcher(text)
+        .results()
+        .map(part -> readWord(part.group(), true))
+        .filter(MONTHS_BY_NAME::containsKey)
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Removes connectives, unless they belong to the name of a month. */
+  private static String readWord(String part, boolean mayBeMonth) {
+    String word = removePunctuation(part);
+    return mayBeMonth && MONTHS_BY_NAME.containsKey(word)
+        ? word
+        : removePunctuation(CONNECTIVE.matcher(part).replaceAll(""));
   }
 
   private static String removePunctuation(String text) {

@@ -67,7 +67,10 @@ public final class NearDuplicates {
 
   /** Returns whether one of two different references may be a rewritten form of the other. */
   public static boolean isNearDuplicate(String first, String second) {
-    boolean allLocales = !areLabelledNumbers(first, second);
+    boolean allLocales =
+        !areLabelledNumbers(first, second)
+            && !LocalizedDates.haveDistinctMonths(
+                foldText(repairEncoding(first)), foldText(repairEncoding(second)));
     Forms a = Forms.parse(first, allLocales);
     Forms b = Forms.parse(second, allLocales);
     if (!Collections.disjoint(a.exact, b.exact) || a.isLossyFormOf(b) || b.isLossyFormOf(a)) {

@@ -7,9 +7,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,9 @@ class NearDuplicatesTest {
         "1/10/2027            | 10/1/2027            | false",
         "2027-01-05           | 2028-01-05           | false",
         "2027-01-05 10:30:15  | 2027-01-05 10:30:16  | false",
+        "1 Mar 2027           | 1 May 2027           | false",
+        "15-Jan               | 15-Jun               | false",
+        "5 sty 2027           | 5 Jan 2027           | true",
         "Jan 2027             | Feb 2027             | false",
         "12                   | -12                  | false",
         "112                  | 1-12                 | false",
@@ -126,6 +132,36 @@ class NearDuplicatesTest {
         }
       }
     }
+  }
+
+  @Test
+  void distinguishesTheMonthsOfEveryLocale() {
+    Set<List<String>> calendars = new HashSet<>();
+    for (Locale locale : Locale.getAvailableLocales()) {
+      for (String pattern : List.of("d MMMM yyyy", "dd-MMM-yy")) {
+        DateTimeFormatter formatter = DateTimeFormatter.ofPattern(pattern, locale);
+        calendars.add(
+            Stream.of(Month.values())
+                .map(month -> formatter.format(LocalDate.of(2032, month, 25)))
+                .toList());
+      }
+    }
+    List<String> refusedPairs = new ArrayList<>();
+    for (List<String> dates : calendars) {
+      for (int index = 0; index < dates.size(); index++) {
+        for (String earlier : dates.subList(0, index)) {
+          if (!earlier.equalsIgnoreCase(dates.get(index))
+              && NearDuplicates.isNearDuplicate(earlier, dates.get(index))) {
+            refusedPairs.add(earlier + " and " + dates.get(index));
+          }
+        }
+      }
+    }
+
+    // Each of these is also one month in two of the seven common languages, so it stays refused.
+    assertThat(refusedPairs)
+        .isSubsetOf(
+            "25 out 2032 and 25 oktob 2032", "25-out-32 and 25-okt-32", "25-Mar-32 and 25-Maa-32");
   }
 
   /** Excel reads a file without a byte order mark as Windows-1252. */
