@@ -8,7 +8,7 @@
 
 **Fix.** It answers 503 once its zones' blocks have an epoch more than 2 s and two blocks beyond that, so gateways and clients move on. A watchtower that no peer answers does the same instead
 of serving unproved zones. A model-run tester of this fix then cut a watchtower off from everything but the gateway, where neither sign appears. So it
-also refuses once no ledger block has arrived for the age limit.
+also refuses once no ledger block has arrived for the age limit. The same tester noticed that `after=now` lacked the check for missing peers, which it now shares.
 
 **Cost.** While the ledger is down, the newest cut is refused after 20 s, and only `?epoch=N` serves it. Verifiers rejected it after 30 s anyway.
 

@@ -1,14 +1,14 @@
-# An overpayment can show only as an incomplete audit (open)
+# An overpayment showed only as an incomplete audit
 
-**Found by** a model-run review, and reproduced on the simulator, not on real processes.
+**Found by** a model-run review, and reproduced on the simulator.
 
-**How it shows.** False closing totals overpay an exit by 6.00, and the zone goes down. One watchtower is lost. Another holds a block that is neither released nor cut, and cannot reach the third.
-A watchtower of a healthy zone then answers `the cut is incomplete: the exit payouts of zone 0 are not compared with its titles yet`. The audit does not name the overpayment, and proves no other zone.
+**How it showed.** False closing totals overpaid an exit by 6.00, and the zone went down. One watchtower was lost. Another held a block that was neither released nor cut, and could not reach the third.
+Until the seal, every audit was refused with `the exit payouts of zone 0 are not compared with its titles yet`, and no other zone was proved.
 
-That lasted for the 200 ledger blocks until another exit had the zone sealed. The seal released the block, and the audit then named the overpayment. It did so at once if the two watchtowers reached each other, or if no block was unreleased. A rebuild was not tried.
+**Cause.** `PayoutComparison` withholds an overpayment while a synced block is unreleased, and `ZoneReports` needs two reports of one, so `CutCollector` completed no cut.
 
-**Cause.** `PayoutComparison` withholds an overpayment while a synced block is unreleased, and `ZoneReports` needs two reports of one, so `CutCollector` completes no cut.
+**Fix.** Once no cut has been complete for the age limit, a zone that is down and not sealed is left unproved. The audit then fails, checks the other zones, and names the amount that one watchtower has found.
 
-**Proposal, not tried.** Complete the cut with that zone failing. A comparison with unreleased blocks would hide overpayments.
+**Test.** `OverpaymentAuditTest.completesACutThatFailsTheZoneIfAWatchtowerHoldsAnUnreleasedBlock`.
 
-**Test.** `OverpaymentAuditTest.completesACutThatFailsTheZoneIfAWatchtowerHoldsAnUnreleasedBlock` is expected to fail. `namesTheOverpaymentIfEveryBlockIsReleased` is its control.
+**Rejected.** Comparing with unreleased blocks, which hides overpayments. Doing the same for a sealed zone, whose audit would pass as unverified.

@@ -164,6 +164,7 @@ class AuditTest {
 
     assertThat(ledger.requestAudit(0, Map.of()).status()).isEqualTo(503);
     assertThat(ledger.verifyProof(ledger.fetchProof(1, Map.of())).ageBlocks()).isBetween(1L, 2L);
+    assertThat(ledger.requestAudit(0, Map.of("after", "now")).status()).isEqualTo(503);
   }
 
   @Test

@@ -1,12 +1,15 @@
 package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.audit.AuditVerifier;
+import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
@@ -21,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The audit of an overpaid exit, while the zone is down and one of its watchtowers is lost. */
 class OverpaymentAuditTest extends ZoneFixture {
@@ -58,9 +60,6 @@ class OverpaymentAuditTest extends ZoneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-overpayment-shows-as-incomplete-audit.md",
-      withExceptions = AssertionError.class)
   void completesACutThatFailsTheZoneIfAWatchtowerHoldsAnUnreleasedBlock() {
     Submission payment = bob.sign(carol, 1);
     NodeId leader = cluster.waitForLeader(0);
@@ -71,6 +70,12 @@ class OverpaymentAuditTest extends ZoneFixture {
 
     assertThat(readAuditFailure())
         .containsAnyOf("exits of zone 0 were overpaid by 600", "zones [0] are unproved");
+    AuditProof proof =
+        ledger.fetchProof(cluster.listWatchtowers(1).getFirst().getNodeId().index(), Map.of());
+    assertThat(proof.missing()).anyMatch(reason -> reason.contains("zone 0 overpaid by 600"));
+    assertThat(proof.zones().get(1).position()).isInstanceOf(ZonePosition.Checkpoint.class);
+    assertThatNoException()
+        .isThrownBy(() -> new AuditVerifier(cluster.getGenesis()).verifyPartial(proof));
   }
 
   private void stopZoneAndWaitForPayout() {

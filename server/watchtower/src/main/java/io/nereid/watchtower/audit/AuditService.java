@@ -70,6 +70,10 @@ public final class AuditService {
   private @Nullable Complete newestProved;
 
   private long provedAtNanos;
+
+  /** When a cut last had every comparison of payouts that it needs. */
+  private long completedAtNanos;
+
   private long ledgerAdvancedAtNanos;
   private @Nullable String failure;
   private List<String> missing = List.of("the ledger has not closed an epoch yet");
@@ -84,6 +88,7 @@ public final class AuditService {
     this.ledger = ledger;
     this.verifier = new AuditVerifier(genesis);
     this.provedAtNanos = loop.nanoTime();
+    this.completedAtNanos = provedAtNanos;
     this.ledgerAdvancedAtNanos = provedAtNanos;
     this.source = source;
     this.exchange = new ReportExchange(env, topology, source);
@@ -150,7 +155,7 @@ public final class AuditService {
           boolean hasExpired = loop.nanoTime() - deadline >= 0;
           Complete cut = hasExpired || !awaitsProvedCut() ? newest : newestProved;
           if (cut != null && getEpoch(cut) >= epoch) {
-            reply.succeed(createProof(cut, missing));
+            sendCut(cut, reply);
           } else if (!hasExpired) {
             loop.schedule(POLL_PERIOD, () -> awaitEpoch(epoch, deadline, reply));
           } else {
@@ -213,7 +218,14 @@ public final class AuditService {
       reply.fail(
           createUnavailable(
               List.of("this watchtower is " + missedBlockCount + " blocks behind the ledger")));
-    } else if (cut == null || (!cut.isProved() && exchange.isIsolated())) {
+    } else {
+      sendCut(cut, reply);
+    }
+  }
+
+  /** A watchtower that reaches no peer must let a gateway try one that does. */
+  private void sendCut(@Nullable Complete cut, Reply<AuditProof> reply) {
+    if (cut == null || (!cut.isProved() && exchange.isIsolated())) {
       reply.fail(createUnavailable(missing));
     } else {
       reply.succeed(createProof(cut, missing));
@@ -255,6 +267,7 @@ public final class AuditService {
     switch (result) {
       case Complete cut -> {
         newest = cut;
+        completedAtNanos = cut.awaitsComparison() ? completedAtNanos : loop.nanoTime();
         missing = Stream.concat(missing.stream(), cut.missing().stream()).distinct().toList();
         if (cut.isProved()) {
           newestProved = cut;
@@ -272,8 +285,13 @@ public final class AuditService {
   }
 
   private void collectCut(long epoch, long grace, Consumer<Result> callback) {
+    boolean isOverdue =
+        TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - completedAtNanos)
+            > verifier.getMaxAgeMillis();
     Consumer<LedgerHead> collect =
-        head -> new CutCollector(loop, exchange, head, grace, callback).start(getLatestHead());
+        head ->
+            new CutCollector(loop, exchange, head, grace, isOverdue, callback)
+                .start(getLatestHead());
     LedgerHead cached = recentHeads.get(epoch);
     if (cached != null) {
       collect.accept(cached);

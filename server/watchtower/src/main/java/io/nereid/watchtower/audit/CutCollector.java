@@ -28,7 +28,8 @@ final class CutCollector {
    * A cut that later blocks cannot correct. If it fails verification, the money is wrong. {@code
    * missing} says why zones are unavailable in it.
    */
-  record Complete(LedgerHead ledger, List<ZoneStatement> zones, List<String> missing)
+  record Complete(
+      LedgerHead ledger, List<ZoneStatement> zones, List<String> missing, boolean awaitsComparison)
       implements Result {
     /** Returns whether every zone that is not sealed has a checkpoint. */
     boolean isProved() {
@@ -47,25 +48,32 @@ final class CutCollector {
   private final ReportExchange exchange;
   private final LedgerHead ledger;
   private final long graceBlocks;
+  private final boolean isOverdue;
   private final Consumer<Result> callback;
   private final List<ZoneReports> zones = new ArrayList<>();
   private Cancellable round = () -> {};
   private int roundCount;
+  private boolean awaitsComparison;
 
   /**
    * A zone that is fewer than {@code graceBlocks} behind the epoch is about to close it, so the
    * collector suggests an earlier epoch instead of letting that zone's latest block stand in.
+   *
+   * @param isOverdue true if no recent cut is complete. A zone that is down and whose payouts are
+   *     not compared is then left unproved, so that the other zones' audit goes on
    */
   CutCollector(
       EventLoop loop,
       ReportExchange exchange,
       LedgerHead ledger,
       long graceBlocks,
+      boolean isOverdue,
       Consumer<Result> callback) {
     this.loop = loop;
     this.exchange = exchange;
     this.ledger = ledger;
     this.graceBlocks = graceBlocks;
+    this.isOverdue = isOverdue;
     this.callback = callback;
   }
 
@@ -104,7 +112,8 @@ final class CutCollector {
     round.cancel();
     List<ZoneStatement> statements = new ArrayList<>();
     List<String> missing = new ArrayList<>();
-    boolean awaitsComparison = false;
+    boolean isIncomplete = false;
+    awaitsComparison = false;
     for (int zone = 0; zone < zones.size(); zone++) {
       ZonePosition position = zones.get(zone).getPosition();
       ExitAttestation exits = zones.get(zone).findAttestation();
@@ -115,8 +124,11 @@ final class CutCollector {
                 new ZonePosition.Unavailable(),
                 Objects.requireNonNullElse(exits, ExitAttestation.NO_PAYOUTS)));
       } else if (exits == null) {
-        missing.add("the exit payouts of zone " + zone + " are not compared with its titles yet");
+        missing.add(zones.get(zone).describeMissingComparison());
         awaitsComparison = true;
+        isIncomplete |= !isOverdue || ledger.isSealed(zone) || zones.get(zone).hasCheckpoint();
+        statements.add(
+            new ZoneStatement(new ZonePosition.Unavailable(), ExitAttestation.NO_PAYOUTS));
       } else if (ledger.getDisputes(zone).isFrozen()
           && position.getHeight() > ledger.getZone(zone).booksHeight()) {
         // Those books count credits that the ledger has delivered too.
@@ -127,7 +139,7 @@ final class CutCollector {
         statements.add(new ZoneStatement(position, exits, heads, null));
       }
     }
-    if (awaitsComparison) {
+    if (isIncomplete) {
       callback.accept(new Incomplete(missing, 0));
     } else {
       checkConsistency(statements, missing);
@@ -155,7 +167,7 @@ final class CutCollector {
     if (graceEpoch != Long.MAX_VALUE) {
       callback.accept(new Incomplete(List.of(), graceEpoch));
     } else if (deficits.isEmpty()) {
-      callback.accept(new Complete(ledger, statements, missing));
+      callback.accept(new Complete(ledger, statements, missing, awaitsComparison));
     } else if (roundCount < MAX_ROUNDS) {
       startRound(List.copyOf(deficits.keySet()));
     } else {
@@ -169,7 +181,7 @@ final class CutCollector {
                       new ZoneStatement(
                           new ZonePosition.Unavailable(), statements.get(zone).exits())));
       missing.addAll(deficits.values());
-      callback.accept(new Complete(ledger, statements, missing));
+      callback.accept(new Complete(ledger, statements, missing, awaitsComparison));
     }
   }
 }

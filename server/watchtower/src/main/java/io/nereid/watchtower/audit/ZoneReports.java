@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The best of the reports that a zone's three watchtowers have given for one cut. */
 final class ZoneReports {
-
+  private final int zone;
   private final Int128 paidExits;
   private final ZoneAccount latestAccount;
   private final Predicate<ExitAttestation> isSigned;
@@ -37,6 +37,7 @@ final class ZoneReports {
 
   /** {@code ledger} is the block of the cut. */
   ZoneReports(int zone, LedgerHead ledger, LedgerHead latestLedger) {
+    this.zone = zone;
     this.paidExits = ledger.getZone(zone).exitPayoutsPaid();
     this.latestAccount = latestLedger.getZone(zone);
     this.isSigned = exits -> exits.isSigned(zone, ledger, latestLedger);
@@ -111,6 +112,17 @@ final class ZoneReports {
                 best.overpaidTotal().signum() == 0
                     || attestations.size() >= Topology.WATCHTOWER_QUORUM)
         .orElse(null);
+  }
+
+  /** Returns why {@link #findAttestation} has no result. */
+  String describeMissingComparison() {
+    return attestations.values().stream()
+        .findFirst()
+        .map(
+            lone ->
+                "one watchtower finds the exits of zone %d overpaid by %s, and no other has compared them yet"
+                    .formatted(zone, lone.overpaidTotal()))
+        .orElse("the exit payouts of zone " + zone + " are not compared with its titles yet");
   }
 
   private boolean hasKnownKey(ZonePosition reported) {
