@@ -1,11 +1,13 @@
-# A restarted watchtower skips equivocation checks (open)
+# A restarted watchtower skipped equivocation checks
 
 **Found by** a model-run review of the known limits.
 
-**How it shows.** After a restart, a stolen zone key signs a second successor of a state behind more than 1,024 first debits of other channels. No watchtower that restarted files the proof.
+**How it showed.** After a restart, a stolen zone key signed a second successor of a state behind more than 1,024 first debits of other channels. No watchtower that restarted filed the proof.
 
-**Cause.** `ConflictDetector` starts with an empty `SequenceTable`, looks up 100 first debits a second, and drops those beyond its queue of 1,024.
+**Cause.** `ConflictDetector` started with an empty `SequenceTable`, looked up 100 first debits a second, and dropped those beyond its queue of 1,024.
 
-**Proposal, not tried.** Fill the table from the sequences in `TotalsTable`. That file can lag by ten minutes of blocks, so the debits until it is complete must be checked later from their blocks.
+**Fix.** `TotalsTable` collects each channel's sequence from its file and from the blocks that the file lacks. First debits wait until that is complete, and only those that it contradicts need a lookup.
 
-**Test.** `StateEquivocationTest.retiresAKeyThatHidesASecondSuccessorAmongManyDebitsAfterARestart`, expected to fail.
+**Test.** `StateEquivocationTest.retiresAKeyThatHidesASecondSuccessorAmongManyDebitsAfterARestart`.
+
+**Cost.** The table holds every channel of a zone: 4 MiB for 250,000, and at most 16 MiB. Up to 262,144 first debits wait, in about 30 MB.

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An attacker with zone 0's key signs a second successor of a state. Both zones share watchtowers.
@@ -64,11 +63,11 @@ class StateEquivocationTest {
     assertRetiredBy(Claim.StateEquivocation.class);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-conflict-checks-skipped.md",
-      withExceptions = AssertionError.class)
-  void retiresAKeyThatHidesASecondSuccessorAmongManyDebitsAfterARestart() {
+  /** With slow reads, the debits arrive before the earlier blocks are read. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "300, false", "0, true"})
+  void retiresAKeyThatHidesASecondSuccessorAmongManyDebitsAfterARestart(
+      int readMillis, boolean hasTotalsFile) {
     List<Submission> debits = new ArrayList<>();
     for (int i = 0; i < 1_100; i++) {
       debits.add(new Account(cluster, 0, 0).sign(carol, 1));
@@ -76,10 +75,15 @@ class StateEquivocationTest {
     debits.add(alice.sign(carol, 9_000));
     pay();
     stopZone();
-    cluster.listWatchtowers(0).forEach(Host::restart);
+    simulation.runFor(Duration.ofMinutes(hasTotalsFile ? 11 : 0));
+    for (Host watchtower : cluster.listWatchtowers(0)) {
+      watchtower.getDrive().setReadLatency(Duration.ofMillis(readMillis));
+      watchtower.restart();
+    }
     ledger.runForBlocks(4);
 
     storeBlock(debits);
+    cluster.listWatchtowers(0).forEach(it -> it.getDrive().setReadLatency(Duration.ZERO));
     simulation.runFor(Duration.ofSeconds(20));
 
     assertRetiredBy(Claim.StateEquivocation.class);

@@ -26,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  * costs one table lookup for each debit. Owned by the event loop. See journal/stolen-keys.md.
  */
 final class ConflictDetector {
-  /** 8 MiB, for 786,432 channels. */
-  private static final int MAX_TABLE_SLOTS = 1 << 20;
+  /** 16 MiB, for 1,572,864 channels. */
+  private static final int MAX_TABLE_SLOTS = 1 << 21;
 
   private static final int MAX_QUEUE_LENGTH = 1_024;
+
+  /** While the table is incomplete, one debit of each channel waits: at most about 30 MB. */
+  private static final int MAX_FIRST_DEBITS = 1 << 18;
+
   private static final int MAX_ARRIVALS = 64;
   private static final int LOOKUPS_PER_TICK = 20;
   private static final Duration TICK_PERIOD = Duration.ofMillis(200);
@@ -46,8 +50,10 @@ final class ConflictDetector {
   private final ZoneArchive archive;
   private final DutyContext context;
   private final EquivocationDuty duty;
-  private final SequenceTable sequences;
-  private final boolean startedEmpty;
+  private SequenceTable sequences;
+
+  /** False until {@code sequences} includes the blocks from before this process's start. */
+  private boolean isTableComplete;
 
   /** Debits that are out of order, or that are missing from the chain. */
   private final Deque<Lookup> suspects = new ArrayDeque<>();
@@ -65,7 +71,7 @@ final class ConflictDetector {
     this.context = context;
     this.duty = duty;
     this.sequences = new SequenceTable(context.env().loop().getRandom(), MAX_TABLE_SLOTS);
-    this.startedEmpty = archive.getHead() == null;
+    this.isTableComplete = archive.getHead() == null;
     context.env().loop().scheduleRepeating(TICK_PERIOD, this::tick);
     context
         .env()
@@ -83,9 +89,29 @@ final class ConflictDetector {
     SequenceTable.Result result = sequences.addSequence(terms.sender().key(), terms.sequence());
     if (result == SequenceTable.Result.NOT_HIGHER) {
       enqueue(suspects, new Lookup(terms.sender(), terms.sequence(), null), MAX_QUEUE_LENGTH);
-    } else if (result == SequenceTable.Result.ABSENT && (!startedEmpty || sequences.hasEvicted())) {
-      enqueue(unchecked, new Lookup(terms.sender(), terms.sequence(), null), MAX_QUEUE_LENGTH);
+    } else if (result == SequenceTable.Result.ABSENT
+        && (!isTableComplete || sequences.hasEvicted())) {
+      enqueue(
+          unchecked,
+          new Lookup(terms.sender(), terms.sequence(), null),
+          isTableComplete ? MAX_QUEUE_LENGTH : MAX_FIRST_DEBITS);
     }
+  }
+
+  SequenceTable createTable() {
+    return sequences.createEmpty();
+  }
+
+  /** Takes a table of {@link #createTable} with the sequences from before this process's start. */
+  void completeTable(SequenceTable earlier) {
+    unchecked.removeIf(
+        lookup ->
+            earlier.addSequence(lookup.channel.key(), lookup.sequence)
+                    != SequenceTable.Result.NOT_HIGHER
+                && !earlier.hasEvicted());
+    earlier.addAll(sequences);
+    sequences = earlier;
+    isTableComplete = true;
   }
 
   /** Takes the {@link Entry.Arrival} from this zone at {@code index} of another zone's block. */

@@ -33,8 +33,17 @@ final class SequenceTable {
 
   /** The table is emptied when it outgrows three quarters of {@code maxSlots}, a power of two. */
   SequenceTable(RandomGenerator random, int maxSlots) {
+    this(random.longs(4).map(value -> value | 1).toArray(), maxSlots);
+  }
+
+  private SequenceTable(long[] multipliers, int maxSlots) {
     this.maxSlots = maxSlots;
-    this.multipliers = random.longs(4).map(value -> value | 1).toArray();
+    this.multipliers = multipliers;
+  }
+
+  /** Returns an empty table that {@link #addAll} can merge with this one. */
+  SequenceTable createEmpty() {
+    return new SequenceTable(multipliers, maxSlots);
   }
 
   boolean hasEvicted() {
@@ -42,10 +51,22 @@ final class SequenceTable {
   }
 
   Result addSequence(PublicKey owner, long sequence) {
+    return addEntry(computeFingerprint(owner.value()) | (sequence & SEQUENCE_MASK));
+  }
+
+  void addAll(SequenceTable other) {
+    hasEvicted |= other.hasEvicted;
+    // In slot order, the entries of a larger table would form one long probe sequence.
+    while (slots.length < other.slots.length) {
+      makeRoom();
+    }
+    Arrays.stream(other.slots).filter(entry -> entry != 0).forEach(this::addEntry);
+  }
+
+  private Result addEntry(long entry) {
     if (size >= slots.length / 4 * 3) {
       makeRoom();
     }
-    long entry = computeFingerprint(owner.value()) | (sequence & SEQUENCE_MASK);
     int index = findSlot(entry);
     long prior = slots[index];
     // The shift makes the difference of the two sequences a signed number, modulo 2^24.

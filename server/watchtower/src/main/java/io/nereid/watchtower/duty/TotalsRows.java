@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Operations on concatenated, encoded {@link ExitTotals}. A merge creates no object for a row,
@@ -60,11 +61,14 @@ final class TotalsRows {
     Map<PublicKey, ExitTotals> selected = new LinkedHashMap<>();
     owners.forEach(
         owner -> selected.put(owner, new ExitTotals(owner, 0, Int128.ZERO, Int128.ZERO)));
-    for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
-      ExitTotals row = CODEC.read(in);
-      selected.replace(row.owner(), row);
-    }
+    visitRows(rows, row -> selected.replace(row.owner(), row));
     return owners.stream().map(selected::get).toList();
+  }
+
+  static void visitRows(byte[] rows, Consumer<ExitTotals> visitor) {
+    for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
+      visitor.accept(CODEC.read(in));
+    }
   }
 
   /** The fields are big-endian and never negative, so their bytes compare as their values do. */

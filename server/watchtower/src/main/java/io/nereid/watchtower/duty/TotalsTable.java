@@ -52,6 +52,13 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   private final ZoneArchive archive;
   private final AtomicFile file;
 
+  private final ConflictDetector conflicts;
+
+  /**
+   * Collects the sequences of the blocks from before this process's start, for {@code conflicts}.
+   */
+  private @Nullable SequenceTable earlierSequences;
+
   private Encoder newRows = new Encoder();
   private long fileHeight;
   private int fileBytes;
@@ -69,7 +76,8 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   private boolean busy = true;
   private final Deque<Runnable> waitingReads = new ArrayDeque<>();
 
-  TotalsTable(DutyContext context) {
+  TotalsTable(DutyContext context, ConflictDetector conflicts) {
+    this.conflicts = conflicts;
     this.loop = context.env().loop();
     this.archive = context.archive();
     this.file =
@@ -82,9 +90,16 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
     archive.addBlockListener(this::followBlock);
     this.flushedNanos = loop.nanoTime();
     List<Content> stored = new ArrayList<>();
+    SequenceTable sequences = conflicts.createTable();
     loop.runBlocking(
-        () -> stored.add(readFile()),
         () -> {
+          stored.add(readFile());
+          TotalsRows.visitRows(
+              stored.getFirst().rows.array(),
+              row -> sequences.addSequence(row.owner(), row.sequence()));
+        },
+        () -> {
+          earlierSequences = sequences;
           fileHeight = stored.getFirst().height;
           fileBytes = stored.getFirst().rows.array().length;
           coverBlocks(fileHeight);
@@ -105,7 +120,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
         history -> history.readBlocks(fromHeight, toHeight),
         blocks -> {
           if (blocks != null) {
-            blocks.forEach(this::addRows);
+            blocks.forEach(block -> visitRows(block, this::addEarlierRow));
             coverBlocks(fromHeight + blocks.size() - 1);
           }
           finishOperation();
@@ -153,6 +168,10 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   }
 
   private void finishOperation() {
+    if (earlierSequences != null && isComplete()) {
+      conflicts.completeTable(earlierSequences);
+      earlierSequences = null;
+    }
     busy = false;
     while (!busy && !waitingReads.isEmpty()) {
       waitingReads.removeFirst().run();
@@ -160,7 +179,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   }
 
   private void followBlock(ProvenBlock block) {
-    addRows(block);
+    visitRows(block, this::addRow);
     lastFollowedHeight = block.getHeader().height();
     coverBlocks(coveredHeight);
   }
@@ -170,24 +189,34 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
         height + 1 >= firstFollowedHeight ? Math.max(height, lastFollowedHeight) : height;
   }
 
-  private void addRows(ProvenBlock block) {
+  private static void visitRows(ProvenBlock block, Consumer<ExitTotals> visitor) {
     for (Entry entry : block.getBlock().entries()) {
       if (entry instanceof Entry.Debit debit) {
         Transfer terms = debit.transfer().terms();
-        addRow(terms.sender(), terms.sequence(), debit.opening().totals());
+        visitor.accept(createRow(terms.sender(), terms.sequence(), debit.opening().totals()));
       } else if (entry instanceof Entry.Credit credit) {
-        addRow(
-            credit.transfer().terms().recipient(),
-            credit.opening().stateSequence(),
-            credit.opening().totals());
+        visitor.accept(
+            createRow(
+                credit.transfer().terms().recipient(),
+                credit.opening().stateSequence(),
+                credit.opening().totals()));
       }
     }
   }
 
-  private void addRow(Address channel, long sequence, Totals totals) {
-    TotalsRows.CODEC.write(
-        newRows,
-        new ExitTotals(channel.key(), sequence, totals.debitTotal(), totals.creditTotal()));
+  private static ExitTotals createRow(Address channel, long sequence, Totals totals) {
+    return new ExitTotals(channel.key(), sequence, totals.debitTotal(), totals.creditTotal());
+  }
+
+  private void addRow(ExitTotals row) {
+    TotalsRows.CODEC.write(newRows, row);
+  }
+
+  private void addEarlierRow(ExitTotals row) {
+    addRow(row);
+    if (earlierSequences != null) {
+      earlierSequences.addSequence(row.owner(), row.sequence());
+    }
   }
 
   boolean isFlushDue() {

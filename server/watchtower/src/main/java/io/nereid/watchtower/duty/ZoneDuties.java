@@ -39,7 +39,9 @@ final class ZoneDuties {
     this.context = context;
     this.key = credentials.toSigningKey();
     this.exits = new ExitDuty(context);
-    this.totals = new TotalsTable(context);
+    EquivocationDuty equivocations = new EquivocationDuty(context);
+    this.conflicts = new ConflictDetector(context, equivocations);
+    this.totals = new TotalsTable(context, conflicts);
     this.payouts =
         new PayoutComparison(
             context.env().loop(),
@@ -53,8 +55,6 @@ final class ZoneDuties {
     this.lateBlocks = new LateBlockDuty(context, exits);
     this.attestations = new AttestationDuty(context, credentials, totals, exits);
     this.closeRequests = new CloseDuty(context);
-    EquivocationDuty equivocations = new EquivocationDuty(context);
-    this.conflicts = new ConflictDetector(context, equivocations);
     context.archive().addBlockListener(this::handleZoneBlock);
     context.archive().addEquivocationListener(equivocations::addConflict);
   }
