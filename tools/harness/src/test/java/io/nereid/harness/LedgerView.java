@@ -1,8 +1,11 @@
 package io.nereid.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nereid.protocol.api.AccountView;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.AuditResult;
@@ -18,6 +21,7 @@ import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -47,6 +51,15 @@ record LedgerView(SimulatedCluster cluster) {
   long waitForPayout(Account owner, long priorBalance) {
     waitUntil("a payout to " + owner.address, () -> readBalance(owner) > priorBalance);
     return readBalance(owner);
+  }
+
+  /** Submits the claims without waiting for a block. */
+  void queueClaims(List<Claim> claims) {
+    for (Claim claim : claims) {
+      HttpResponse response =
+          cluster.fetch(NodeId.LEDGER, SimulatedCluster.createPost("/v1/claims", claim));
+      assertThat(response.decodeJson(ClaimResult.class)).isEqualTo(ClaimResult.QUEUED);
+    }
   }
 
   void runForBlocks(long blockCount) {

@@ -3,7 +3,6 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.ledger.LedgerTopics;
-import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.core.Address;
@@ -17,7 +16,6 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.protocol.ledger.ExitOrder;
 import io.nereid.protocol.ledger.OperatorOrder;
-import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedNetwork;
@@ -31,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exits and netting when watchtowers are slow, cut off or lost. Each zone has three of its own. */
@@ -56,7 +55,7 @@ class SettlementTest {
       exits.add(ledger.signExit(next));
     }
     network.partition(cluster.listWatchtowers(0), listLedgerHosts());
-    queueClaims(exits);
+    ledger.queueClaims(exits);
     ledger.runForBlocks(WINDOW + 10);
     network.heal();
     ledger.runForBlocks(10);
@@ -79,8 +78,8 @@ class SettlementTest {
     cluster.listReplicas(0).forEach(ZoneFixture::wipeDisk);
     ledger.runForBlocks(2);
     cluster.listWatchtowers(0).forEach(Host::pause);
-    queueClaims(exits);
-    queueClaims(List.of(staleExit, merchantExit));
+    ledger.queueClaims(exits);
+    ledger.queueClaims(List.of(staleExit, merchantExit));
 
     ledger.runForBlocks(2L * WINDOW + 10);
     assertThat(ledger.readZone(0).exitPayoutsPaid()).isEqualTo(Int128.ZERO);
@@ -112,7 +111,7 @@ class SettlementTest {
     exits.addAll(List.of(staleExit, ledger.signExit(merchant)));
     cluster.listReplicas(0).forEach(ZoneFixture::wipeDisk);
     cluster.listWatchtowers(0).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(120)));
-    queueClaims(exits);
+    ledger.queueClaims(exits);
     ledger.runForBlocks(10);
     outsider.submit(LedgerView.signWithdrawal(outsider, 5_000));
 
@@ -186,20 +185,22 @@ class SettlementTest {
     assertThat(ledger.readBalance(payer)).isEqualTo(9_994);
   }
 
-  @Test
-  void settlesTwoZonesThatAreDestroyedTogether() {
-    startCluster(2, 1_000_000);
+  /** The small bond limits what can be in flight, and the large one lets every payment start. */
+  @ParameterizedTest
+  @CsvSource({"1000, 70", "1000, 700", "1000000, 700"})
+  void settlesTwoZonesThatAreDestroyedTogether(long bond, long amount) {
+    startCluster(2, bond);
     Account first = new Account(cluster, 0, 10_000);
     Account second = new Account(cluster, 1, 5_000);
     List<Claim> exits = List.of(ledger.signExit(first), ledger.signExit(second));
-    Submission forward = first.sign(second, 700);
+    Submission forward = first.sign(second, amount);
     Submission backward = second.sign(first, 30);
     NodeId firstLeader = cluster.waitForLeader(0);
     NodeId secondLeader = cluster.waitForLeader(1);
     for (int index = 0; index < 10; index++) {
       var _ = first.send(firstLeader, forward);
       var _ = second.send(secondLeader, backward);
-      forward = first.signAfter(forward, second, 700);
+      forward = first.signAfter(forward, second, amount);
       backward = second.signAfter(backward, first, 30);
       simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(3_000_000)));
     }
@@ -300,17 +301,9 @@ class SettlementTest {
               .sign(treasury));
       exits.add(new ExitOrder(networkId, channel).sign(key, null, null));
     }
-    queueClaims(deposits);
+    ledger.queueClaims(deposits);
     ledger.runForBlocks(10);
     return exits;
-  }
-
-  private void queueClaims(List<Claim> claims) {
-    for (Claim claim : claims) {
-      HttpResponse response =
-          cluster.fetch(NodeId.LEDGER, SimulatedCluster.createPost("/v1/claims", claim));
-      assertThat(response.decodeJson(ClaimResult.class)).isEqualTo(ClaimResult.QUEUED);
-    }
   }
 
   private List<Host> listLedgerHosts() {
