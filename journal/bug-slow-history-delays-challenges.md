@@ -1,9 +1,13 @@
-# With slow history reads, challenges almost stop (open)
+# With slow history reads, the fallback overpaid stale exits
 
-**Found by** a model-run review of the known limits.
+**Found by** a model-run review of the known limits, and reproduced on the simulator.
 
-**How it may show.** In `./nereid chaos --scenario exit-slow-history`, each read takes 120 ms. Attestations then correct the stale exits, since they need no history. With one watchtower there are none, and its challenges may not all land before the fallback. Deliveries have no bound either.
+**How it showed.** A zone in the fallback had one watchtower left, with reads of 120 ms. A stale exit behind 100 others was paid before the watchtower had read its latest state. The same happened if another zone's scan for debits took longer than `W`.
 
-**Not reproduced.** Run that scenario at 2 s blocks with two watchtowers destroyed. An overpaid exit or a late delivery confirms it. By computation, 250,000 challenges of two reads each take 17 hours on one thread, against a default fallback window of 7 days.
+**Cause.** The fallback paid at the end of the window, whether or not a watchtower was still checking.
 
-**Test.** None.
+**Fix.** `HoldDuty` sends the ledger the indices of the exits whose check has waited for `W/8` blocks, and the ledger holds those that are about to be paid.
+
+**Test.** `SlowFallbackTest`, and `FallbackHoldTest` for the bound.
+
+**Cost.** A message of peer version 3. Slow storage now delays a payout, by at most `F + W` blocks. That includes an honest exit that is filed during the fallback, while other zones scan long links.

@@ -88,14 +88,17 @@ final class ClaimIntake {
   }
 
   /** Passes the results to {@code callback}, once the state that they reflect is durable. */
-  void submit(List<Claim> claims, Consumer<List<ClaimResult>> callback) {
+  void submit(List<Claim> claims, boolean fromWatchtower, Consumer<List<ClaimResult>> callback) {
     claimsInFlight += claims.stream().mapToInt(ClaimIntake::getWeight).sum();
-    submitSlice(claims, new ArrayList<>(), callback);
+    submitSlice(claims, fromWatchtower, new ArrayList<>(), callback);
   }
 
   /** Verifies and offers the next of the claims that lack a result. */
   private void submitSlice(
-      List<Claim> claims, List<ClaimResult> results, Consumer<List<ClaimResult>> callback) {
+      List<Claim> claims,
+      boolean fromWatchtower,
+      List<ClaimResult> results,
+      Consumer<List<ClaimResult>> callback) {
     if (results.size() == claims.size()) {
       chain.runWhenDurable(() -> callback.accept(results));
       return;
@@ -107,14 +110,14 @@ final class ClaimIntake {
     List<Claim> slice = claims.subList(results.size(), end);
     ClaimVerifier currentVerifier = verifier;
     loop.compute(
-        () -> slice.stream().map(claim -> verify(currentVerifier, claim)).toList(),
+        () -> slice.stream().map(claim -> verify(currentVerifier, claim, fromWatchtower)).toList(),
         offers -> {
           claimsInFlight -= slice.stream().mapToInt(ClaimIntake::getWeight).sum();
           for (Function<Chain, ClaimResult> offer : offers) {
             results.add(offer.apply(chain));
             resultCounts.merge(results.getLast().status(), 1L, Long::sum);
           }
-          submitSlice(claims, results, callback);
+          submitSlice(claims, fromWatchtower, results, callback);
         });
   }
 
@@ -134,7 +137,8 @@ final class ClaimIntake {
   }
 
   /** Runs on a worker, and returns the step that remains for the event loop. */
-  private Function<Chain, ClaimResult> verify(ClaimVerifier verifier, Claim claim) {
+  private Function<Chain, ClaimResult> verify(
+      ClaimVerifier verifier, Claim claim, boolean fromWatchtower) {
     try {
       Instruction instruction = verifier.verify(claim);
       VerificationException.require(
@@ -146,7 +150,7 @@ final class ClaimIntake {
         return admitOrder(
             expiring, queue -> queue.offer(instruction), queue -> queue.lookUp(instruction));
       }
-      return chain -> chain.getQueue().offer(instruction);
+      return chain -> chain.getQueue().offer(instruction, fromWatchtower);
     } catch (VerificationException | MalformedException e) {
       ClaimResult rejection = ClaimResult.ofRejection(e);
       if (claim instanceof Claim.Expiring expiring && verifier.hasValidSignature(expiring)) {

@@ -68,15 +68,17 @@ final class ContractSnapshotFile {
       Contract.Snapshot contract,
       List<TableShape> rowTables,
       List<Integer> blobCounts) {
-    /** Format 3 has this layout, but lacks the first two tables of each type. They start empty. */
+    /**
+     * Format 3 has this layout, but lacks the first three tables of each type. They start empty.
+     */
     Header addIncomeTables() {
       TableShape empty = new TableShape(0, 0);
       return new Header(
           head,
           index,
           contract,
-          Stream.concat(Stream.of(empty, empty), rowTables.stream()).toList(),
-          Stream.concat(Stream.of(0, 0), blobCounts.stream()).toList());
+          Stream.concat(Stream.of(empty, empty, empty), rowTables.stream()).toList(),
+          Stream.concat(Stream.of(0, 0, 0), blobCounts.stream()).toList());
     }
   }
 

@@ -109,7 +109,8 @@ final class LedgerApi {
           "the body has " + body.length + " bytes, expected at most " + MAX_CLAIM_BYTES);
     }
     Claim claim = Json.decode(body, Claim.class);
-    intake.submit(List.of(claim), results -> sendResult(exchange, claim, results.getFirst()));
+    intake.submit(
+        List.of(claim), false, results -> sendResult(exchange, claim, results.getFirst()));
   }
 
   private void sendResult(HttpExchange exchange, Claim claim, ClaimResult result) {
@@ -132,7 +133,7 @@ final class LedgerApi {
   private void submitBatch(HttpExchange exchange) {
     List<Claim> claims = ClaimBatchFormat.CLAIMS.decode(admitBody(exchange));
     Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
-    intake.submit(claims, results -> sendResults(exchange, claims, results));
+    intake.submit(claims, false, results -> sendResults(exchange, claims, results));
   }
 
   private void sendResults(HttpExchange exchange, List<Claim> claims, List<ClaimResult> results) {

@@ -8,6 +8,7 @@ import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
@@ -21,6 +22,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -130,6 +132,11 @@ final class PeerService {
               () -> send(sender, new LedgerTopics.Deliveries(requestId, delivered)));
         }
       }
+      case LedgerTopics.HoldExits(int zone, Bytes bitmap) -> {
+        if (sender.role() == NodeId.Role.WATCHTOWER && hasZone(zone)) {
+          chain.getQueue().requestHolds(zone, BitSet.valueOf(bitmap.array()));
+        }
+      }
       case LedgerTopics.FetchCursors fetch -> {
         if (hasZone(fetch.zone())) {
           CursorView cursors = reader.getCursors(fetch.zone());
@@ -211,7 +218,7 @@ final class PeerService {
     Consumer<List<ClaimResult>> respond =
         results -> send(sender, new LedgerTopics.ClaimResults(submit.requestId(), results));
     if (intake.tryAdmit()) {
-      intake.submit(submit.claims(), respond);
+      intake.submit(submit.claims(), sender.role() == NodeId.Role.WATCHTOWER, respond);
     } else {
       ClaimResult full =
           new ClaimResult(ClaimResult.Status.QUEUE_FULL, "too many claims await verification");

@@ -129,8 +129,12 @@ final class LedgerFixture {
   }
 
   ClaimResult submit(Claim claim) {
+    return submit(claim, false);
+  }
+
+  ClaimResult submit(Claim claim, boolean fromWatchtower) {
     try {
-      return queue.offer(verifier.verify(claim));
+      return queue.offer(verifier.verify(claim), fromWatchtower);
     } catch (VerificationException | MalformedException e) {
       return ClaimResult.ofRejection(e);
     }

@@ -1,24 +1,17 @@
 package io.nereid.ledger;
 
 import static io.nereid.ledger.ClaimQueueTest.createAddress;
-import static io.nereid.ledger.ClaimQueueTest.createDispute;
-import static io.nereid.ledger.LedgerFixture.ALICE;
-import static io.nereid.ledger.LedgerFixture.BOB;
-import static io.nereid.ledger.LedgerFixture.MALLORY;
 import static io.nereid.ledger.LedgerFixture.TREASURY;
 import static io.nereid.ledger.LedgerFixture.WINDOW;
 import static io.nereid.ledger.LedgerFixture.createGenesis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.ledger.contract.Contract;
-import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DepositBatch;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -50,54 +43,6 @@ class OpenLimitsTest {
     long initialWords = countHeapWords();
     makeDeposits(10, _ -> 0);
     assertThat(countHeapWords()).isLessThan(2 * initialWords);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-challenge-flood-pauses-fallback.md",
-      withExceptions = AssertionError.class)
-  void challengesOfOtherExitsDelayNoPayoutInTheFallback() {
-    queue.offer(new Instruction.RetireKey(0, 0));
-    runBlocks(2 * WINDOW + 1);
-    queue.offer(createDispute(0, 0, true, 0, 500));
-    IntStream.rangeClosed(1, 199).forEach(it -> queue.offer(createDispute(0, it, true, 0, 999)));
-    runBlocks(1);
-    queue.offer(createDispute(0, 200, true, 0, 999));
-    runBlocks(1);
-    for (int block = 1; block <= 2 * WINDOW; block++) {
-      for (int owner = 1; owner <= 200; owner++) {
-        queue.offer(createDispute(0, owner, false, block, 999));
-      }
-      runBlocks(1);
-    }
-    assertThat(new ContractReader(contract).findExit(createAddress(0, 0)))
-        .extracting(exit -> exit.blocksUntilDue())
-        .isEqualTo(0L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-retired-key-redirects-transfer.md",
-      withExceptions = AssertionError.class)
-  void retiredKeyRedirectsNoTransferInFlight() {
-    LedgerFixture ledger = new LedgerFixture();
-    ModelZone sender = ledger.zones.get(0);
-    ModelZone recipient = ledger.zones.get(1);
-    ledger.fund(sender, ALICE, 100);
-    ModelZone forger = sender.stealKey(ledger.genesis);
-    DebitEvidence honest = sender.signDebit(ALICE, recipient.getAddress(BOB), 25).debit();
-    ledger.include(sender.signBooks());
-    ledger.retireKey(sender);
-    ledger.runUntilSealed(sender);
-
-    for (DebitEvidence debit :
-        List.of(forger.signDebit(MALLORY, recipient.getAddress(MALLORY), 25).debit(), honest)) {
-      ledger.submit(new Claim.Payments(List.of(debit), List.of()));
-      ledger.acknowledge(recipient);
-    }
-    ledger.acknowledge(recipient);
-    assertThat(recipient.getChannel(recipient.getAddress(BOB)).totals.computeBalance())
-        .isEqualTo(Int128.of(25));
   }
 
   private void makeDeposits(int blockCount, IntUnaryOperator ownerOfDeposit) {

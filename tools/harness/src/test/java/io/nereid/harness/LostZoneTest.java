@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.ledger.Claim;
@@ -13,13 +14,14 @@ import io.nereid.protocol.ledger.ExitOrder;
 import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.simulator.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the surviving watchtowers do for the owners of a destroyed zone and for their payees. */
 class LostZoneTest extends ZoneFixture {
@@ -66,22 +68,33 @@ class LostZoneTest extends ZoneFixture {
     assertThat(ledger.readBalance(alice)).isEqualTo(10_030);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-unread-credit-unpaid.md",
-      withExceptions = AssertionError.class)
-  void exitFromAnOldBackupIsNotOverpaidByItsLaterPaymentsWithinTheZone() {
+  /**
+   * Without its receipt, a payment within the lost zone changes neither the books nor a claim, so
+   * no rule can pay the first two histories differently.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false, 10700", "true, false, 10700", "true, true, 10010"})
+  void paymentWithinTheZoneLowersAnOldBackupsExitOnlyIfItIsFiled(
+      boolean paysWithinZone, boolean isFiled, long expectedPayout) {
     Claim exit = ledger.signExit(alice);
     pay(new Account(cluster, 1, 1_000), alice, 700);
-    pay(alice, bob, 690);
+    Hash booksHash = getNewestBooksHash();
+    List<Claim> claims = new ArrayList<>(List.of(exit));
+    if (paysWithinZone) {
+      Outcome.Final payment = (Outcome.Final) alice.submit(alice.sign(bob, 690));
+      if (isFiled) {
+        claims.add(new Claim.Received(payment.receipt()));
+      }
+    }
     ledger.runForBlocks(10);
+    assertThat(getNewestBooksHash()).isEqualTo(booksHash);
     replicas.forEach(Host::crash);
     watchtowers.forEach(Host::crash);
 
-    cluster.submitClaim(exit);
+    claims.forEach(cluster::submitClaim);
     waitForFallback();
     ledger.runForBlocks(WINDOW);
-    assertThat(ledger.readBalance(alice)).isEqualTo(10_010);
+    assertThat(ledger.readBalance(alice)).isEqualTo(expectedPayout);
   }
 
   @Test
@@ -166,6 +179,10 @@ class LostZoneTest extends ZoneFixture {
             .sign(cluster.getOperatorKey()));
     waitForFallback();
     assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_300);
+  }
+
+  private Hash getNewestBooksHash() {
+    return sentBlocks.lastEntry().getValue().header().booksHash();
   }
 
   private void waitForFallback() {

@@ -56,6 +56,7 @@ public final class Contract {
   private final TableSet tables;
   private final Rules rules;
   private final Incomes incomes;
+  private final CreditRanges creditRanges;
   final Deliveries deliveries;
   private final List<LedgerEvent> events = new ArrayList<>();
 
@@ -79,13 +80,16 @@ public final class Contract {
     this.rules = new Rules(snapshot.rules);
     this.tables = new TableSet(storedTables);
     this.incomes = new Incomes(tables);
+    this.creditRanges = new CreditRanges(tables);
     this.accounts = new Accounts(tables);
     this.pool = new Pool(snapshot.pool);
     this.zones =
         IntStream.range(0, snapshot.zones.size())
             .mapToObj(zone -> createZone(zone, snapshot.zones.get(zone)))
             .collect(Collectors.toCollection(ArrayList::new));
-    this.deliveries = new Deliveries(rules, zones, pool, events, snapshot.deliveries);
+    this.deliveries =
+        new Deliveries(
+            rules, zones, pool, creditRanges, events, this::getHeight, snapshot.deliveries);
     this.rulesV1 = snapshot.rules.version() == 1 ? new RulesV1(zones, pool, events) : null;
   }
 
@@ -128,6 +132,20 @@ public final class Contract {
     return pausedBlockCount;
   }
 
+  int getChallengeWindow() {
+    return genesis.challengeWindow();
+  }
+
+  /** Returns whether the fallback can pay the exit of {@code channel} within half a window. */
+  boolean needsHold(Address channel) {
+    ZoneState zone = zones.get(channel.zone());
+    int margin = getChallengeWindow() / 2 + 1;
+    long since = zone.approvals.getUnattestedSince();
+    return (zone.authority.isInFallback()
+            || (since > 0 && openHeight - since + margin >= getFallbackWindow()))
+        && zone.exits.isDueWithin(channel.key(), margin);
+  }
+
   public long getFallbackWindow() {
     return rules.activation.fallbackWindow();
   }
@@ -155,12 +173,16 @@ public final class Contract {
       case Instruction.SetSlot change -> zones.get(zone).approvals.checkSlotChange(change);
       case Instruction.Payments(List<Instruction.Payment> payments) ->
           deliveries.checkPayments(payments);
+      case Instruction.Witnessed(Instruction.Payments claim) ->
+          claim.payments().stream().anyMatch(deliveries::awaitsWitness);
       case Dispute dispute -> checkDispute(zones.get(zone), dispute);
       case Instruction.RetireKey retire ->
           zones.get(zone).authority.checkRetirement(retire.generation());
       case Instruction.RegisterKey register ->
           zones.get(zone).authority.checkRegistration(register.order());
       case Instruction.AddZone addition -> checkAddition(addition);
+      case Instruction.HoldExits(List<Address> channels) ->
+          channels.stream().anyMatch(this::needsHold);
       case Instruction.TopUpBond topUp ->
           accounts.checkOrder(topUp.id(), genesis.operatorKey(), topUp.amount());
     };
@@ -202,6 +224,8 @@ public final class Contract {
       case Instruction.SetSlot change -> zones.get(change.zone()).approvals.applySlotChange(change);
       case Instruction.Payments(List<Instruction.Payment> payments) ->
           payments.forEach(payment -> deliveries.addPayment(payment, openHeight));
+      case Instruction.Witnessed(Instruction.Payments claim) ->
+          claim.payments().forEach(deliveries::addWitnessed);
       case Dispute dispute -> applyDispute(retainUsable(dispute));
       case Instruction.RetireKey retire -> {
         zones.get(retire.zone()).authority.retireKey(openHeight);
@@ -212,6 +236,10 @@ public final class Contract {
         revokeApprovals(zones.get(register.zone()));
       }
       case Instruction.AddZone addition -> addZone(addition);
+      case Instruction.HoldExits(List<Address> channels) ->
+          channels.stream()
+              .filter(this::needsHold)
+              .forEach(it -> zones.get(it.zone()).exits.hold(it.key(), getChallengeWindow()));
       case Instruction.TopUpBond topUp -> {
         accounts.executeOrder(topUp.id(), genesis.operatorKey(), topUp.amount(), openHeight);
         pool.addBond(topUp.zone(), topUp.amount());
@@ -417,7 +445,16 @@ public final class Contract {
     ZoneState zone = zones.get(header.zone());
     for (int peer = 0; peer < zones.size(); peer++) {
       pool.addDebt(zone.zone, peer, zone.links.get(peer).raiseSent(books.getPeer(peer)));
-      zones.get(peer).links.get(zone.zone).raiseReceived(books.getPeer(peer));
+      Link incoming = zones.get(peer).links.get(zone.zone);
+      if (!rules.isBeforeV3()) {
+        creditRanges.addRange(
+            peer,
+            zone.zone,
+            zone.authority.getBooks().height(),
+            incoming.getTotals(),
+            books.getPeer(peer));
+      }
+      incoming.raiseReceived(books.getPeer(peer));
     }
     zone.approvals.discardAttestations();
     zone.authority.settleBooks(header, books, openHeight);

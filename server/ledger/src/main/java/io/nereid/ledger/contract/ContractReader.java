@@ -35,6 +35,10 @@ public final class ContractReader {
     return contract.zones.size();
   }
 
+  public int getChallengeWindow() {
+    return contract.getChallengeWindow();
+  }
+
   public long getPausedBlockCount() {
     return contract.getPausedBlockCount();
   }
@@ -72,6 +76,35 @@ public final class ContractReader {
     return hasExit(channel) ? exits.getView(exits.getIndex(channel.key())) : null;
   }
 
+  public int getExitIndex(Address channel) {
+    return getZone(channel.zone()).exits.getIndex(channel.key());
+  }
+
+  /** Returns whether the fallback can pay the exit of {@code channel} within half a window. */
+  public boolean needsHold(Address channel) {
+    return contract.needsHold(channel);
+  }
+
+  /**
+   * Returns the channel of exit {@code index} if a watchtower's request can hold it now. Requests
+   * count for one fallback window, so that a faulty watchtower cannot stop a payout for good.
+   */
+  public @Nullable Address findExitToHold(int zone, int index) {
+    ZoneState state = getZone(zone);
+    Exits.Exit exit = state.exits.get(index);
+    Address channel = new Address(zone, exit.owner());
+    long dueAt =
+        Math.max(exit.includedAt() + getChallengeWindow(), state.authority.getFallbackAt());
+    boolean isOverdue =
+        state.authority.isInFallback()
+            && contract.getHeight() - dueAt >= contract.getFallbackWindow();
+    return !isOverdue && needsHold(channel) ? channel : null;
+  }
+
+  public int getExitCount(int zone) {
+    return getZone(zone).exits.getCount();
+  }
+
   public ExitView getQueuedExit(Dispute exit) {
     return getZone(exit.zone()).exits.getQueuedView(exit);
   }
@@ -102,6 +135,11 @@ public final class ContractReader {
   /** Returns the payments of {@code claim} that would take effect now. */
   public List<Instruction.Payment> listEffective(Instruction.Payments claim) {
     return claim.payments().stream().filter(contract.deliveries::checkPayment).toList();
+  }
+
+  /** Returns the payments of {@code claim} that take effect now only if a watchtower files them. */
+  public List<Instruction.Payment> listAwaitingWitness(Instruction.Payments claim) {
+    return claim.payments().stream().filter(contract.deliveries::awaitsWitness).toList();
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,9 @@ final class Deliveries {
   /** Bounds a block's work on deferred payments, after a seal and before one each. */
   private static final int MAX_RECORDED_PER_BLOCK = 4_096;
 
+  /** No countersignature has this entry index, since a debit or an arrival precedes each. */
+  private static final int INFERRED_INDEX = 0;
+
   record Snapshot(List<Instruction.Payment> deferred, List<Instruction.Debit> sameZoneDebits) {
     static final Snapshot INITIAL = new Snapshot(List.of(), List.of());
   }
@@ -38,7 +42,9 @@ final class Deliveries {
   private final Rules rules;
   private final List<ZoneState> zones;
   private final Pool pool;
+  private final CreditRanges creditRanges;
   private final List<LedgerEvent> events;
+  private final LongSupplier ledgerHeight;
 
   /** By sender zone and transfer id, the payments that wait for a seal, for books or for a key. */
   private final List<Map<Hash, Instruction.Payment>> deferred;
@@ -50,11 +56,19 @@ final class Deliveries {
   private final Set<Address> changedChannels = new LinkedHashSet<>();
 
   Deliveries(
-      Rules rules, List<ZoneState> zones, Pool pool, List<LedgerEvent> events, Snapshot snapshot) {
+      Rules rules,
+      List<ZoneState> zones,
+      Pool pool,
+      CreditRanges creditRanges,
+      List<LedgerEvent> events,
+      LongSupplier ledgerHeight,
+      Snapshot snapshot) {
     this.rules = rules;
     this.zones = zones;
     this.pool = pool;
+    this.creditRanges = creditRanges;
     this.events = events;
+    this.ledgerHeight = ledgerHeight;
     deferred =
         Stream.<Map<Hash, Instruction.Payment>>generate(LinkedHashMap::new)
             .limit(Genesis.MAX_ZONES)
@@ -108,7 +122,7 @@ final class Deliveries {
     Instruction.Debit debit = payment.debit();
     Incomes.Income income = getRecipient(debit).incomes.find(debit);
     if (income != null
-        && (income.creditBlock() != null || removeFalseCredit(payment).creditBlock() == null)) {
+        && (hasReceipt(income, payment) || removeFalseCredit(payment).creditBlock() == null)) {
       return false;
     } else if (isRecordable(payment) || isRecordableEarly(payment) || startsCountdown(debit)) {
       return true;
@@ -120,8 +134,62 @@ final class Deliveries {
     return needsDeferral(debit) && (ignoresLimit || hasRoom(debit));
   }
 
+  /** A receipt replaces an inferred credit, whose position is only a lower bound. */
+  private boolean hasReceipt(Incomes.Income income, Instruction.Payment offered) {
+    Provenance known = income.creditBlock();
+    Provenance credit = offered.creditBlock();
+    if (known == null
+        || credit == null
+        || rules.isBeforeV3()
+        || income.creditIndex() != INFERRED_INDEX) {
+      return known != null;
+    }
+    return !credit
+        .toPosition(offered.creditIndex())
+        .isGreaterThan(known.toPosition(INFERRED_INDEX));
+  }
+
   void addPayment(Instruction.Payment payment, long height) {
     addPayment(payment, false, height);
+  }
+
+  /** Returns whether {@code payment} takes effect now only if a watchtower files it. */
+  boolean awaitsWitness(Instruction.Payment payment) {
+    return canInferCredit(payment)
+        || (needsWitness(payment)
+            && isRecordableIfWitnessed(payment)
+            && getRecipient(payment.debit()).incomes.find(payment.debit()) == null);
+  }
+
+  void addWitnessed(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    if (canInferCredit(payment)) {
+      ZoneState recipient = getRecipient(debit);
+      Provenance block =
+          new Provenance(
+              recipient.zone,
+              recipient.authority.getBooks().generation(),
+              creditRanges.takeCreditHeight(debit));
+      recordPayment(new Instruction.Payment(debit, block, INFERRED_INDEX));
+    } else if (awaitsWitness(payment)) {
+      recordPayment(payment);
+    }
+  }
+
+  /**
+   * Returns whether the books of a zone in the fallback show the credit of a debit that has no
+   * receipt. Nothing delivers such a transfer, and its payee may never have read it.
+   */
+  private boolean canInferCredit(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    ZoneState recipient = getRecipient(debit);
+    if (payment.creditBlock() != null || !recipient.authority.isInFallback()) {
+      return false;
+    }
+    Incomes.Income income = recipient.incomes.find(debit);
+    return (income == null || income.creditBlock() == null)
+        && isRecordableIfWitnessed(payment)
+        && creditRanges.covers(debit);
   }
 
   /**
@@ -346,6 +414,38 @@ final class Deliveries {
   }
 
   private boolean isRecordable(Instruction.Payment payment) {
+    return isRecordableIfWitnessed(payment) && !needsWitness(payment);
+  }
+
+  /**
+   * Books hold only a link's sums, so a retired key can sign another transfer at the position of
+   * one in flight. The watchtowers have a fallback window to file the true one, which a valid
+   * countersignature identifies too.
+   */
+  private boolean needsWitness(Instruction.Payment payment) {
+    Instruction.Debit debit = payment.debit();
+    ZoneAuthority sender = getSender(debit).authority;
+    if (rules.isBeforeV3()
+        || !sender.isRetired(debit.provenance().generation())
+        || isInBothBooks(debit)) {
+      return false;
+    }
+    Provenance credit = payment.creditBlock();
+    boolean isCountersigned =
+        credit != null && !getRecipient(debit).authority.isRetired(credit.generation());
+    return !(isCountersigned
+        || isWitnessOverdue(sender)
+        || isWitnessOverdue(getRecipient(debit).authority));
+  }
+
+  /** The watchtowers of both zones file a link's transfers from the seal of either. */
+  private boolean isWitnessOverdue(ZoneAuthority zone) {
+    return zone.isInFallback()
+        || (zone.isSealed()
+            && ledgerHeight.getAsLong() - zone.getSealedAt() >= rules.activation.fallbackWindow());
+  }
+
+  private boolean isRecordableIfWitnessed(Instruction.Payment payment) {
     Instruction.Debit debit = payment.debit();
     ZoneAuthority sender = getSender(debit).authority;
     ZoneAuthority recipient = getRecipient(debit).authority;

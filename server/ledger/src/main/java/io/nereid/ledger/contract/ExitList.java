@@ -12,6 +12,9 @@ import java.util.List;
 
 /** Packs one zone's exits. None is ever removed, since later evidence can raise a paid one. */
 final class ExitList {
+  private static final int HAS_APPROVAL = 1;
+  private static final int HAS_HOLD = 2;
+
   private final Accounts accounts;
   private final BlobList blobs;
 
@@ -30,15 +33,16 @@ final class ExitList {
     long includedAt = in.readLong();
     long dueAt = in.readDelta(includedAt);
     Int128 paidTotal = in.readInt128();
-    boolean hasApproval = in.readInt() == 1;
+    int flags = in.readInt();
+    long heldUntil = (flags & HAS_HOLD) == 0 ? 0 : in.readLong();
     List<Observation> observations = new ArrayList<>();
     Observation prior = Observation.INITIAL;
     while (in.hasRemaining()) {
       prior = readObservation(in, prior);
       observations.add(prior);
     }
-    Observation approval = hasApproval ? observations.removeLast() : null;
-    return new Exit(owner, observations, approval, includedAt, dueAt, paidTotal);
+    Observation approval = (flags & HAS_APPROVAL) == 0 ? null : observations.removeLast();
+    return new Exit(owner, observations, approval, includedAt, dueAt, heldUntil, paidTotal);
   }
 
   /** Replaces the exit {@code index}, or appends one if {@code index} equals the size. */
@@ -50,7 +54,11 @@ final class ExitList {
             .writeLong(exit.includedAt())
             .writeDelta(exit.dueAt(), exit.includedAt())
             .writeInt128(exit.paidTotal())
-            .writeLong(approval == null ? 0 : 1);
+            .writeLong(
+                (approval == null ? 0 : HAS_APPROVAL) | (exit.heldUntil() == 0 ? 0 : HAS_HOLD));
+    if (exit.heldUntil() != 0) {
+      out.writeLong(exit.heldUntil());
+    }
     Observation prior = Observation.INITIAL;
     for (Observation observation : exit.observations()) {
       writeObservation(out, observation, prior);

@@ -11,10 +11,14 @@ import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +33,7 @@ final class Exits {
   /**
    * @param approval the newest closing or attested totals
    * @param dueAt a time on the window clock, or 0 until the window starts
+   * @param heldUntil the time on the window clock before which the fallback does not pay it, or 0
    */
   record Exit(
       PublicKey owner,
@@ -36,13 +41,18 @@ final class Exits {
       @Nullable Observation approval,
       long includedAt,
       long dueAt,
+      long heldUntil,
       Int128 paidTotal) {
     Exit withEvidence(List<Observation> newObservations, @Nullable Observation newApproval) {
-      return new Exit(owner, newObservations, newApproval, includedAt, dueAt, paidTotal);
+      return new Exit(owner, newObservations, newApproval, includedAt, dueAt, heldUntil, paidTotal);
     }
 
     Exit withProgress(long newDueAt, Int128 newPaidTotal) {
-      return new Exit(owner, observations, approval, includedAt, newDueAt, newPaidTotal);
+      return new Exit(owner, observations, approval, includedAt, newDueAt, heldUntil, newPaidTotal);
+    }
+
+    Exit withHold(long newHeldUntil) {
+      return new Exit(owner, observations, approval, includedAt, dueAt, newHeldUntil, paidTotal);
     }
   }
 
@@ -67,6 +77,9 @@ final class Exits {
   /** The indices of the exits that an unopened state withheld under version 1 of the rules. */
   private final BitSet withheld = new BitSet();
 
+  /** The indices of the held exits, by the time on the window clock at which their holds end. */
+  private final Map<Long, SortedSet<Integer>> holds = new HashMap<>();
+
   private int approvedCount;
   private int startedCount;
   private int dueCount;
@@ -86,6 +99,9 @@ final class Exits {
     this.dueCount = snapshot.dueCount;
     this.windowClock = snapshot.windowClock;
     this.minDueAt = snapshot.minDueAt;
+    if (zone.authority.isSealed()) {
+      IntStream.range(0, exits.size()).forEach(this::scheduleRelease);
+    }
   }
 
   Snapshot takeSnapshot() {
@@ -158,6 +174,25 @@ final class Exits {
   /** Returns whether {@code challenge} lowers a payout that is not due yet. */
   boolean hasDeadline(Dispute challenge) {
     return !isPayable(getIndex(challenge.channel().key())) && provesLaterDebit(challenge);
+  }
+
+  /**
+   * Returns whether {@code owner} has an exit that is not payable, and that needs only {@code
+   * blockCount} more blocks and the fallback to become so.
+   */
+  boolean isDueWithin(PublicKey owner, int blockCount) {
+    int index = zone.records.findExitIndex(owner);
+    return index >= approvedCount
+        && index < startedCount
+        && !isPayable(index)
+        && getFallbackDueAt(exits.get(index)) - windowClock <= blockCount;
+  }
+
+  /** Gives the challenges of one exit {@code window} blocks after the open one. */
+  void hold(PublicKey owner, int window) {
+    int index = getIndex(owner);
+    exits.set(index, exits.get(index).withHold(windowClock + 1 + window));
+    scheduleRelease(index);
   }
 
   LedgerEvent apply(Dispute dispute, long height) {
@@ -283,6 +318,12 @@ final class Exits {
     if (!paused && windowClock == minDueAt) {
       updatePayouts();
     }
+    SortedSet<Integer> released = holds.remove(windowClock);
+    if (released != null) {
+      released.stream()
+          .filter(index -> exits.get(index).heldUntil == windowClock)
+          .forEach(this::updatePayout);
+    }
     while (dueCount < startedCount && getDueAt(exits.get(dueCount)) <= windowClock) {
       updatePayout(dueCount++);
     }
@@ -305,6 +346,10 @@ final class Exits {
         new Address(zone.zone, owner), Int128.of(amount), paidTotal, fromLedger);
   }
 
+  Exit get(int index) {
+    return exits.get(index);
+  }
+
   int getCount() {
     return exits.size();
   }
@@ -322,11 +367,13 @@ final class Exits {
   }
 
   ExitView getView(int index) {
-    return createView(exits.get(index), evaluate(index, List.of()), getPhase(index));
+    Exit exit = exits.get(index);
+    return createView(
+        isHeld(index) ? exit : exit.withHold(0), evaluate(index, List.of()), getPhase(index));
   }
 
   ExitView getQueuedView(Dispute dispute) {
-    Exit exit = new Exit(dispute.channel().key(), List.of(), null, 0, 0, Int128.ZERO);
+    Exit exit = new Exit(dispute.channel().key(), List.of(), null, 0, 0, 0, Int128.ZERO);
     return createView(exit, evaluateQueued(dispute), ExitView.Phase.QUEUED);
   }
 
@@ -335,7 +382,7 @@ final class Exits {
       return ExitView.Phase.PAID;
     } else if (isPayable(index)) {
       return ExitView.Phase.DUE;
-    } else if (index >= dueCount && index < startedCount) {
+    } else if ((index >= dueCount && index < startedCount) || isHeld(index)) {
       return ExitView.Phase.CHALLENGE_WINDOW;
     }
     return zone.authority.isSealed()
@@ -356,7 +403,7 @@ final class Exits {
         zone.readIncomes(exit.owner).getDeliveredTotal(),
         valuation.computeBalance().max(Int128.ZERO),
         exit.includedAt,
-        exit.dueAt == 0 ? null : (isOpen ? getDueAt(exit) - windowClock : 0),
+        exit.dueAt == 0 ? null : (isOpen ? getFallbackDueAt(exit) - windowClock : 0),
         exit.paidTotal,
         Int128.of(zone.payouts.getAmount(PayoutQueue.Id.ofExit(exit.owner))));
   }
@@ -375,7 +422,7 @@ final class Exits {
   private int addIfAbsent(PublicKey owner, long height) {
     if (!contains(owner)) {
       zone.records.setExitIndex(owner, exits.size());
-      exits.set(exits.size(), new Exit(owner, List.of(), null, height, 0, Int128.ZERO));
+      exits.set(exits.size(), new Exit(owner, List.of(), null, height, 0, 0, Int128.ZERO));
     }
     return getIndex(owner);
   }
@@ -447,10 +494,26 @@ final class Exits {
     return Math.max(exit.dueAt, minDueAt);
   }
 
+  private long getFallbackDueAt(Exit exit) {
+    return Math.max(getDueAt(exit), exit.heldUntil);
+  }
+
+  private boolean isHeld(int index) {
+    return index >= approvedCount && exits.get(index).heldUntil > windowClock;
+  }
+
+  private void scheduleRelease(int index) {
+    long heldUntil = exits.get(index).heldUntil;
+    if (heldUntil > windowClock) {
+      holds.computeIfAbsent(heldUntil, _ -> new TreeSet<>()).add(index);
+    }
+  }
+
   private boolean isPayable(int index) {
     return index < dueCount
         && !withheld.get(index)
-        && (index < approvedCount || (zone.authority.isInFallback() && windowClock >= minDueAt));
+        && (index < approvedCount
+            || (zone.authority.isInFallback() && windowClock >= minDueAt && !isHeld(index)));
   }
 
   /** Keeps a waiting payout equal to what is owed, so a late challenge still lowers it. */

@@ -232,6 +232,24 @@ public sealed interface Instruction {
   @Variant(17)
   record SetSlot(int zone, int slot, WatchtowerSlot value) implements Instruction {}
 
+  /** Gives unapproved exits a new window for their challenges. The ledger issues it itself. */
+  @Variant(18)
+  record HoldExits(List<Address> channels) implements Instruction {
+    @Override
+    public int zone() {
+      return Address.LEDGER_ZONE;
+    }
+  }
+
+  /** Payments that count only because a watchtower has read them from a zone's chain. */
+  @Variant(19)
+  record Witnessed(Payments claim) implements Instruction {
+    @Override
+    public int zone() {
+      return claim.zone();
+    }
+  }
+
   @Variant(30)
   record AddZone(int zone, Hash id, PublicKey key, long bond) implements Instruction {}
 }

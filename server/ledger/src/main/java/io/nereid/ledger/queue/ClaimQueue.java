@@ -14,6 +14,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ public final class ClaimQueue {
   /** Closing totals, and an attestation and a change for each slot, of each zone. */
   private static final int APPROVAL_CAPACITY = 7 * Genesis.MAX_ZONES;
 
-  private static final int PAYMENT_CAPACITY = 4_096;
+  static final int PAYMENT_CAPACITY = 4_096;
   private static final int DEPOSIT_CAPACITY = 65_536;
   private static final int DEPOSIT_BATCH_CAPACITY = 10 * MAX_DEPOSIT_BATCHES_PER_BLOCK;
   private static final int BOND_CAPACITY = 4_096;
@@ -72,12 +73,6 @@ public final class ClaimQueue {
       new FairLane<>(Instruction::zone, claim -> claim, PAYMENT_CAPACITY);
   private final FairLane<Instruction, Instruction> settledPayments =
       new FairLane<>(Instruction::zone, claim -> claim, PAYMENT_CAPACITY);
-
-  /** The payments that challenge an exit, by the channel of the first. */
-  private final FairLane<Instruction, Instruction.Payments> urgentPayments =
-      new FairLane<>(
-          claim -> claim.payments().getFirst().debit().sender(), claim -> claim, PAYMENT_CAPACITY);
-
   private final FairLane<Instruction, Instruction> withdrawals =
       new FairLane<>(Instruction::zone, withdrawal -> withdrawal, WITHDRAWAL_CAPACITY);
   private final FairLane<Hash, Instruction.Deposit> deposits =
@@ -86,8 +81,7 @@ public final class ClaimQueue {
       new FairLane<>(Instruction.Deposits::getAccount, batch -> batch, DEPOSIT_BATCH_CAPACITY);
   private final FairLane<Hash, Instruction.TopUpBond> bonds =
       new FairLane<>(Instruction::zone, Instruction.TopUpBond::id, BOND_CAPACITY);
-  private final FairLane<Address, Dispute> challenges;
-  private final Lane challengeLane;
+  private final ChallengeLane challenges;
   private final ExitLane exits;
   private final FairLane<Address, Dispute> topUps;
   private final List<Allocation> allocations;
@@ -95,6 +89,8 @@ public final class ClaimQueue {
 
   /** For the open block. */
   private final Map<Lane, Integer> droppedCounts = new HashMap<>();
+
+  private int blockCapacity;
 
   /** The instructions that are applied to the open block. */
   private final List<Instruction> openBlock = new ArrayList<>();
@@ -108,8 +104,7 @@ public final class ClaimQueue {
     this.contract = contract;
     this.reader = new ContractReader(contract);
     this.depositLimit = new DepositLimit(contract);
-    this.challenges = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
-    this.challengeLane = new AlternatingLane(challenges, urgentPayments);
+    this.challenges = new ChallengeLane(reader, disputeCapacity);
     this.exits = new ExitLane(reader, disputeCapacity);
     this.topUps = new FairLane<>(Instruction::zone, Dispute::channel, disputeCapacity);
     this.allocations =
@@ -122,7 +117,7 @@ public final class ClaimQueue {
                 10,
                 Priority.SHARED),
             new Allocation("withdrawals", withdrawals, 10, Priority.SHARED),
-            new Allocation("challenges", challengeLane, 0, Priority.CHALLENGE),
+            new Allocation("challenges", challenges, 0, Priority.CHALLENGE),
             new Allocation("exits", exits, 16, Priority.EXIT),
             new Allocation("top_ups", topUps, 4, Priority.SHARED),
             new Allocation("deposits", deposits, 44, Priority.SHARED),
@@ -137,9 +132,27 @@ public final class ClaimQueue {
   }
 
   public ClaimResult offer(Instruction instruction) {
+    return offer(instruction, false);
+  }
+
+  /**
+   * Queues {@code instruction} if it improves anything.
+   *
+   * @param fromWatchtower true if a watchtower has sent it, and so has read it from a zone's chain
+   */
+  public ClaimResult offer(Instruction instruction, boolean fromWatchtower) {
     try {
       if (instruction instanceof Dispute dispute && !reader.hasExit(dispute.channel())) {
         return offerExit(dispute);
+      }
+      if (fromWatchtower && instruction instanceof Instruction.Payments claim) {
+        // The watchtower repeats its claim until it is done, which files the other payments.
+        List<Instruction.Payment> witnessed = reader.listAwaitingWitness(claim);
+        if (!witnessed.isEmpty()) {
+          return toResult(
+              unsettledPayments.offer(
+                  new Instruction.Witnessed(new Instruction.Payments(witnessed))));
+        }
       }
       if (!contract.check(instruction)) {
         return ClaimResult.DONE;
@@ -148,7 +161,7 @@ public final class ClaimQueue {
       if (rejection != null) {
         throw rejection;
       }
-      return toResult(enqueue(instruction));
+      return toResult(enqueue(instruction, fromWatchtower));
     } catch (ClaimRejectedException e) {
       // The precondition may hold again when the queued copy's turn comes.
       return isQueued(instruction) ? ClaimResult.QUEUED : ClaimResult.ofRejection(e);
@@ -167,16 +180,30 @@ public final class ClaimQueue {
     }
   }
 
+  /**
+   * Keeps the fallback from paying the exits of {@code zone} that a watchtower has not checked yet.
+   */
+  public void requestHolds(int zone, BitSet exitIndices) {
+    challenges.requestHolds(zone, exitIndices.get(0, reader.getExitCount(zone)));
+  }
+
   /** Applies the next block's instructions to the contract. The caller finishes the block. */
   public Selection fillBlock() {
     List<Instruction> block = new ArrayList<>(openBlock);
     openBlock.clear();
     droppedCounts.clear();
+    blockCapacity = Genesis.CLAIMS_PER_BLOCK - (challenges.startBlock() ? 1 : 0);
     for (Allocation allocation : allocations) {
       takeFrom(allocation.lane, block, allocation.reservedRoom);
     }
     shareRoom(Priority.CHALLENGE, block);
-    boolean windowsPaused = block.size() == Genesis.CLAIMS_PER_BLOCK || challengeLane.size() > 0;
+    boolean isFull = block.size() == blockCapacity;
+    blockCapacity = Genesis.CLAIMS_PER_BLOCK;
+    Instruction holds = new Instruction.HoldExits(challenges.takeHolds());
+    if (contract.tryApply(holds)) {
+      block.add(holds);
+    }
+    boolean windowsPaused = challenges.requiresPause(isFull);
     shareRoom(Priority.EXIT, block);
     shareRoom(Priority.SHARED, block);
     return new Selection(block, windowsPaused);
@@ -216,7 +243,7 @@ public final class ClaimQueue {
         });
   }
 
-  private boolean enqueue(Instruction instruction) {
+  private boolean enqueue(Instruction instruction, boolean fromWatchtower) {
     return switch (instruction) {
       case Instruction.Deposit deposit -> deposits.offer(deposit);
       case Instruction.Deposits batch -> depositBatches.offer(batch);
@@ -224,13 +251,15 @@ public final class ClaimQueue {
       case Instruction.Withdrawal _ -> withdrawals.offer(instruction);
       case Instruction.Closing _, Instruction.Attested _, Instruction.SetSlot _ ->
           approvals.offer(instruction);
-      case Instruction.Payments claim -> enqueuePayments(claim);
+      case Instruction.Payments claim -> enqueuePayments(claim, fromWatchtower);
       case Instruction.ActivateRules _,
+          Instruction.HoldExits _,
+          Instruction.Witnessed _,
           Instruction.ReclaimV1 _,
           Instruction.ReceiptV1 _,
           Instruction.DisputeV1 _ ->
           throw new IllegalArgumentException("no claim yields " + instruction);
-      case Dispute challenge -> enqueueChallenge(challenge);
+      case Dispute challenge -> enqueueChallenge(challenge, fromWatchtower);
       case Instruction.Settlement _,
           Instruction.LastBooks _,
           Instruction.Close _,
@@ -241,10 +270,10 @@ public final class ClaimQueue {
     };
   }
 
-  private boolean enqueuePayments(Instruction.Payments claim) {
+  private boolean enqueuePayments(Instruction.Payments claim, boolean fromWatchtower) {
     Instruction.Payments effective = new Instruction.Payments(reader.listEffective(claim));
     if (effective.payments().stream().anyMatch(reader::hasDeadline)) {
-      return urgentPayments.offer(effective);
+      return challenges.offer(effective, fromWatchtower);
     }
     boolean isSettled = effective.payments().stream().allMatch(reader::isSettled);
     return (isSettled ? settledPayments : unsettledPayments).offer(effective);
@@ -279,13 +308,13 @@ public final class ClaimQueue {
     };
   }
 
-  private boolean enqueueChallenge(Dispute challenge) {
+  private boolean enqueueChallenge(Dispute challenge, boolean fromWatchtower) {
     Dispute urgent = challenges.find(challenge);
     Dispute merged = mergeUsable(urgent != null ? urgent : topUps.find(challenge), challenge);
     if (urgent == null && !reader.hasDeadline(merged)) {
       return topUps.offer(merged);
     }
-    if (!challenges.offer(merged)) {
+    if (!challenges.offer(merged, fromWatchtower)) {
       return false;
     }
     topUps.remove(merged);
@@ -329,7 +358,7 @@ public final class ClaimQueue {
 
   /** An instruction that no longer takes effect is dropped, and takes no room. */
   private void takeFrom(Lane lane, List<Instruction> block, int maxCount) {
-    int maxBlockSize = Math.min(block.size() + maxCount, Genesis.CLAIMS_PER_BLOCK);
+    int maxBlockSize = Math.min(block.size() + maxCount, blockCapacity);
     while (block.size() < maxBlockSize
         && droppedCounts.getOrDefault(lane, 0) < MAX_DROPPED_PER_BLOCK) {
       Instruction instruction = lane.poll();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,10 @@ final class FairLane<K, I extends Instruction> implements Lane {
     } else {
       groupsBySize.add(group);
     }
+  }
+
+  Stream<I> streamAll() {
+    return rotation.values().stream().flatMap(group -> group.instructions.values().stream());
   }
 
   @Override

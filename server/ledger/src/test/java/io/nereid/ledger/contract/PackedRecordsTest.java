@@ -89,6 +89,7 @@ class PackedRecordsTest {
         random.nextBoolean() ? generateObservation() : null,
         generateLong(),
         generateLong(),
+        random.nextBoolean() ? generateLong() : 0,
         generateInt128());
   }
 

@@ -31,6 +31,7 @@ import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
@@ -48,6 +49,7 @@ import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,6 +225,13 @@ public final class LedgerClient {
     lookUp(
         requestId -> new LookUpDeliveries(requestId, transfers),
         response -> callback.accept(response instanceof Deliveries it ? it.delivered() : null));
+  }
+
+  /** Asks once to keep the fallback from paying the exits of {@code zone} at {@code indices}. */
+  public void holdExits(int zone, BitSet indices) {
+    if (network.getPeerVersion(NodeId.LEDGER) >= LedgerTopics.LOOKUP_VERSION) {
+      sendRequest(new LedgerTopics.HoldExits(zone, new Bytes(indices.toByteArray())));
+    }
   }
 
   private void lookUp(LongFunction<Request> request, Consumer<@Nullable Response> callback) {

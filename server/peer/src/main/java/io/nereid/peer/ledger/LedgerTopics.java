@@ -27,7 +27,7 @@ public final class LedgerTopics {
   /** How often a follower renews its subscription. */
   public static final Duration RENEWAL_PERIOD = Duration.ofMillis(500);
 
-  /** The peer version from which the ledger answers the two lookups. */
+  /** The peer version from which the ledger takes the two lookups and {@link HoldExits}. */
   public static final int LOOKUP_VERSION = 3;
 
   public static final int MAX_LOOKUP_ITEMS = 1_024;
@@ -72,6 +72,13 @@ public final class LedgerTopics {
   public record LookUpDeliveries(long requestId, List<LinkTransfer> transfers) implements Request {}
 
   public record LinkTransfer(Hash id, int senderZone, int recipientZone, long linkSequence) {}
+
+  /**
+   * From a watchtower: the exits of {@code zone} that the fallback must not pay before it has
+   * checked them, as a {@link java.util.BitSet} of their indices. It has no response.
+   */
+  @Variant(11)
+  public record HoldExits(int zone, Bytes bitmap) implements Request {}
 
   /** Asks whether the ledger's chain holds a header from the sender's disk. If not, it stops. */
   @Variant(20)

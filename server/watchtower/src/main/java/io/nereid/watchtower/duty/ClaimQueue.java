@@ -5,6 +5,7 @@ import io.nereid.protocol.api.ClaimResult;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +40,10 @@ final class ClaimQueue<K> {
   private final ClaimBuilder<K> builder;
   private final DelayedKeys<K> waiting;
   private final DelayedKeys<K> unconfirmed;
-  private int openBatchCount;
+
+  /** The keys of each batch in progress. */
+  private final List<Set<K>> openBatches = new ArrayList<>();
+
   private boolean paused;
   private long submittedCount;
 
@@ -70,6 +74,13 @@ final class ClaimQueue<K> {
     return (long) waiting.size() + unconfirmed.size();
   }
 
+  /** Returns whether {@code key} waits or is in progress. */
+  boolean contains(K key) {
+    return waiting.contains(key)
+        || unconfirmed.contains(key)
+        || openBatches.stream().anyMatch(keys -> keys.contains(key));
+  }
+
   /** Builds the claim of {@code key} after {@code delay}, unless that is already scheduled. */
   void add(K key, Duration delay) {
     waiting.add(key, delay);
@@ -90,7 +101,7 @@ final class ClaimQueue<K> {
   }
 
   private void startBatches() {
-    while (!paused && openBatchCount < MAX_OPEN_BATCHES) {
+    while (!paused && openBatches.size() < MAX_OPEN_BATCHES) {
       Set<K> keys = new LinkedHashSet<>(unconfirmed.removeDue(BATCH_SIZE));
       if (unconfirmed.size() + keys.size() <= MAX_UNCONFIRMED - BATCH_SIZE) {
         keys.addAll(waiting.removeDue(BATCH_SIZE - keys.size()));
@@ -98,7 +109,7 @@ final class ClaimQueue<K> {
       if (keys.isEmpty()) {
         return;
       }
-      openBatchCount++;
+      openBatches.add(keys);
       builder.buildClaims(List.copyOf(keys), claims -> submitClaims(keys, claims));
     }
   }
@@ -106,19 +117,22 @@ final class ClaimQueue<K> {
   private void submitClaims(Set<K> keys, @Nullable Claims<K> claims) {
     if (claims == null) {
       keys.forEach(key -> waiting.add(key, READ_RETRY_DELAY));
-      loop.schedule(READ_RETRY_DELAY, this::finishBatch);
+      loop.schedule(READ_RETRY_DELAY, () -> finishBatch(keys));
       return;
     }
     claims.unreadKeys().forEach(key -> waiting.add(key, Duration.ZERO));
     List<K> claimed = keys.stream().filter(claims.byKey()::containsKey).toList();
     if (claimed.isEmpty()) {
-      loop.execute(this::finishBatch);
+      loop.execute(() -> finishBatch(keys));
       return;
     }
     submittedCount += claimed.size();
     ledger.submit(
         claimed.stream().map(claims.byKey()::get).toList(),
-        results -> handleResults(claimed, results));
+        results -> {
+          handleResults(claimed, results);
+          finishBatch(keys);
+        });
   }
 
   private void handleResults(List<K> keys, List<ClaimResult> results) {
@@ -142,7 +156,6 @@ final class ClaimQueue<K> {
       paused = true;
       loop.schedule(retryPeriod, this::resume);
     }
-    finishBatch();
   }
 
   private void resume() {
@@ -150,8 +163,8 @@ final class ClaimQueue<K> {
     startBatches();
   }
 
-  private void finishBatch() {
-    openBatchCount--;
+  private void finishBatch(Set<K> keys) {
+    openBatches.remove(keys);
     startBatches();
   }
 }

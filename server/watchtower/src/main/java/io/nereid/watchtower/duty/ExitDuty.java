@@ -7,6 +7,7 @@ import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.watchtower.store.ZoneHistory;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,6 +77,16 @@ final class ExitDuty {
     return skippedCount == exits.size()
         ? List.of()
         : exits.keySet().stream().skip(skippedCount).toList();
+  }
+
+  /** Returns the indices of the exits that may still need a challenge. */
+  BitSet findUnchecked() {
+    BitSet indices = new BitSet();
+    int index = 0;
+    for (Address channel : exits.keySet()) {
+      indices.set(index++, challenges.contains(channel));
+    }
+    return indices;
   }
 
   void updateExit(Address channel, long openedSequence, Int128 creditTotal) {

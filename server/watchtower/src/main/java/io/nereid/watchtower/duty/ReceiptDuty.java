@@ -12,6 +12,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.store.ZoneHistory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class ReceiptDuty {
   /** The newest scan of each link. */
   private final Map<LinkSide, Scan> scans = new HashMap<>();
 
+  /** By peer, the number of its exits whose debits are all filed. */
+  private final Map<Integer, Integer> checkedCounts = new HashMap<>();
+
   ReceiptDuty(DutyContext context) {
     this.context = context;
     this.loop = context.env().loop();
@@ -73,11 +77,31 @@ final class ReceiptDuty {
       if (peer == context.zone() || !(disputes.isInFallback() || isFallbackNear)) {
         continue;
       }
-      Scan debits = startScanIfDue(new LinkSide(peer, true), disputes.exitCount());
-      if (disputes.isInFallback() && debits.pageEnd == 0 && debitQueue.countPending() == 0) {
+      LinkSide incoming = new LinkSide(peer, true);
+      Scan prior = scans.get(incoming);
+      if (prior != null && hasFiledDebits(prior)) {
+        checkedCounts.put(peer, prior.exitCount);
+      }
+      Scan debits = startScanIfDue(incoming, disputes.exitCount());
+      if (disputes.isInFallback() && hasFiledDebits(debits)) {
         startScanIfDue(new LinkSide(peer, false), debits.exitCount);
       }
     }
+  }
+
+  /** Returns the indices of the exits of {@code peer} that a scan may still lower. */
+  BitSet findUnchecked(int peer) {
+    BitSet indices = new BitSet();
+    if (scans.containsKey(new LinkSide(peer, true))) {
+      indices.set(
+          checkedCounts.getOrDefault(peer, 0),
+          context.getLedgerHead().getDisputes(peer).exitCount());
+    }
+    return indices;
+  }
+
+  private boolean hasFiledDebits(Scan debits) {
+    return debits.pageEnd == 0 && debitQueue.countPending() == 0;
   }
 
   /** Returns the newest scan of {@code side}. */
@@ -93,15 +117,21 @@ final class ReceiptDuty {
   }
 
   private static @Nullable Claim buildClaim(ZoneHistory history, List<Candidate> candidates) {
+    List<DebitEvidence> unconfirmed = new ArrayList<>();
     List<Receipt> receipts = new ArrayList<>();
     for (Candidate candidate : candidates) {
       StateRecord record = history.readStates(candidate.query).states().getFirst();
       if (record.credit() != null
           && record.credit().inclusion().header().height() >= candidate.minHeight) {
         receipts.add(new Receipt(record.state().debit(), record.credit()));
+      } else if (record.credit() == null && record.status() != StateRecord.Status.RECLAIMED) {
+        // Its countersignature may have been lost with the peer.
+        unconfirmed.add(record.state().debit());
       }
     }
-    return receipts.isEmpty() ? null : new Claim.Payments(List.of(), receipts);
+    return unconfirmed.isEmpty() && receipts.isEmpty()
+        ? null
+        : new Claim.Payments(unconfirmed, receipts);
   }
 
   /** One pass over a link. Its pages descend, and the transfers within one ascend. */

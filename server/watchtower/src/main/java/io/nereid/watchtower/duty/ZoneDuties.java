@@ -25,6 +25,7 @@ final class ZoneDuties {
   private final WithdrawalDuty withdrawals;
   private final PaymentDuty payments;
   private final ReceiptDuty receipts;
+  private final HoldDuty holds;
   private final TotalsTable totals;
   private final LateBlockDuty lateBlocks;
   private final AttestationDuty attestations;
@@ -52,6 +53,10 @@ final class ZoneDuties {
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);
     this.receipts = new ReceiptDuty(context);
+    this.holds =
+        new HoldDuty(
+            context,
+            zone -> zone == context.zone() ? exits.findUnchecked() : receipts.findUnchecked(zone));
     this.lateBlocks = new LateBlockDuty(context, exits);
     this.attestations = new AttestationDuty(context, credentials, totals, exits);
     this.closeRequests = new CloseDuty(context);
@@ -70,6 +75,7 @@ final class ZoneDuties {
     attestations.checkDue();
     lateBlocks.checkDue();
     receipts.checkDue();
+    holds.checkDue();
     reloadExitsIfRevoked();
   }
 

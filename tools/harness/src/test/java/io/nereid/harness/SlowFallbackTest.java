@@ -1,0 +1,82 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.zone.leader.ZoneOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A stale exit in the fallback, while the watchtowers that can correct it read slowly. */
+class SlowFallbackTest {
+  private static final int WINDOW = 80;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          SimulatedCluster.Options.ofZones(2)
+              .withWatchtowers(6)
+              .withBlockIntervalMillis(250)
+              .withChallengeWindow(WINDOW),
+          ZoneOptions.DEFAULT,
+          new StoreOptions(256, 1 << 20, 0, 1 << 20, 16, 1 << 30));
+  private final LedgerView ledger = new LedgerView(cluster);
+  private final Account payer = new Account(cluster, 0, 10_000);
+  private final Claim staleExit = ledger.signExit(payer);
+
+  @Test
+  void lastWatchtowerChallengesAnExitAlthoughItNeedsLongerThanTheWindow() {
+    List<Claim> exits = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      Account owner = new Account(cluster, 0, 0);
+      pay(payer, owner, 10);
+      exits.add(ledger.signExit(owner));
+      pay(owner, payer, 5);
+    }
+    List<Host> watchtowers = cluster.listWatchtowers(0);
+    enterFallback(watchtowers.subList(1, 3));
+    watchtowers.getFirst().getDrive().setReadLatency(Duration.ofMillis(120));
+
+    ledger.queueClaims(exits);
+    ledger.runForBlocks(5);
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(payer, 0)).isEqualTo(9_500);
+  }
+
+  @Test
+  void otherZoneFilesADebitAlthoughItsScanNeedsLongerThanTheWindow() {
+    Account merchant = new Account(cluster, 1, 0);
+    pay(payer, merchant, 9_000);
+    Account shopper = new Account(cluster, 0, 1_000);
+    for (int index = 0; index < 128; index++) {
+      pay(shopper, merchant, 1);
+    }
+    enterFallback(cluster.listWatchtowers(0));
+    cluster.listWatchtowers(1).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(25)));
+
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(payer, 0)).isEqualTo(1_000);
+  }
+
+  private void enterFallback(List<Host> lostWatchtowers) {
+    Claim firstExit = ledger.signExit(new Account(cluster, 0, 1));
+    ledger.runForBlocks(10);
+    cluster.listReplicas(0).forEach(Host::crash);
+    lostWatchtowers.forEach(Host::crash);
+    cluster.submitClaim(firstExit);
+    ledger.waitUntil("the fallback", () -> ledger.readHead().getDisputes(0).isInFallback());
+  }
+
+  private static void pay(Account sender, Account recipient, long amount) {
+    assertThat(sender.submit(sender.sign(recipient, amount))).isInstanceOf(Outcome.Final.class);
+  }
+}
