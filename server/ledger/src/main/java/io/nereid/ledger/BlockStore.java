@@ -17,9 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +99,27 @@ final class BlockStore {
     }
   }
 
+  /**
+   * Reads each segment that has a backup beside it, which repairs its damaged blocks. A replay
+   * reads none below the snapshot, and the operator deletes the backup after the start.
+   */
+  void repairFromBackups() {
+    Set<String> names = Set.copyOf(directory.listFiles());
+    for (Location start : index.values()) {
+      Map.Entry<Long, Location> next = index.higherEntry(start.height);
+      Location last = next == null ? lastLocation : next.getValue();
+      if (LongStream.of(start.position, last.position)
+          .map(log::getSegmentStart)
+          .mapToObj(RecordLog::formatBackupName)
+          .anyMatch(names::contains)) {
+        LogCursor cursor = new LogCursor(start);
+        if (!tryRead(cursor, () -> cursor.skipTo(last.height))) {
+          unreadableHeight = cursor.next.height;
+        }
+      }
+    }
+  }
+
   void append(StoredBlock stored) {
     byte[] record = BLOCK_CODEC.encode(stored);
     LedgerHeader header = stored.block.head().signedHeader().header();
@@ -131,14 +154,13 @@ final class BlockStore {
     Location start = index.floorEntry(fromHeight).getValue();
     LogCursor cursor = new LogCursor(start);
     loop.runBlocking(
-        () -> {
-          try {
-            cursor.skipTo(fromHeight);
-            collectBlocks(count, cursor, blocks);
-          } catch (UncheckedIOException | MalformedException e) {
-            LOG.error("Block {} in {} is unreadable: {}", cursor.next.height, this, e.getMessage());
-          }
-        },
+        () ->
+            tryRead(
+                cursor,
+                () -> {
+                  cursor.skipTo(fromHeight);
+                  collectBlocks(count, cursor, blocks);
+                }),
         () -> {
           readCount--;
           if (blocks.isEmpty()) {
@@ -167,6 +189,17 @@ final class BlockStore {
   @Override
   public String toString() {
     return directory.toString();
+  }
+
+  /** Returns false, and logs the block of {@code cursor}, if {@code read} meets damage. */
+  private boolean tryRead(LogCursor cursor, Runnable read) {
+    try {
+      read.run();
+      return true;
+    } catch (UncheckedIOException | MalformedException e) {
+      LOG.error("Block {} in {} is unreadable: {}", cursor.next.height, this, e.getMessage());
+      return false;
+    }
   }
 
   private void addLocation(Location location) {

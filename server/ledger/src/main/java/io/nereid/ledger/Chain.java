@@ -102,6 +102,7 @@ final class Chain {
       scaleSnapshotInterval(snapshot.tables());
     }
     store.replayAfter(getHeight(), this::replayBlock);
+    store.repairFromBackups();
     if (head != null && !contract.summarize().equals(head.summary())) {
       throw new CorruptDataException(
           "the recovered state does not match block " + getHeight() + " in " + store);

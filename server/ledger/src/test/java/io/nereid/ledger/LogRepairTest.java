@@ -47,6 +47,22 @@ class LogRepairTest {
   }
 
   @Test
+  void startRepairsABlockBelowTheSnapshotOrReportsIt() {
+    cluster.waitForBlocks(2_050);
+    assertThat(drive.listPaths()).contains("/" + ContractSnapshotFile.NAME);
+    drive.corruptByte(SEGMENT, DAMAGED_OFFSET);
+    drive.writeFile(SEGMENT + ".backup", readSegment());
+    cluster.ledger.restart();
+    assertThat(isDamageReported()).isTrue();
+
+    drive.writeFile(SEGMENT + ".backup", backup);
+    cluster.ledger.restart();
+    drive.deleteFile(SEGMENT + ".backup");
+    assertThat(isDamageReported()).isFalse();
+    assertThat(readStatusOfOldBlock()).isEqualTo(200);
+  }
+
+  @Test
   void writesBackASegmentThatAnOlderCopyHasReplaced() {
     drive.corruptByte(SEGMENT, DAMAGED_OFFSET);
     drive.deleteFile(SEGMENT);

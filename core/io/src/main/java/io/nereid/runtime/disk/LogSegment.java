@@ -170,7 +170,7 @@ final class LogSegment {
    * checksum shows that it is this log's, and every other byte stays as it is.
    */
   synchronized byte[] repairRecord(long position, CorruptDataException failure) {
-    String backupName = formatName(startPosition) + BACKUP_SUFFIX;
+    String backupName = formatBackupName(startPosition);
     byte[] record;
     try (DiskFile backup = directory.openForReading(backupName)) {
       record = tryRead(backup, position, endPosition);
@@ -413,6 +413,10 @@ final class LogSegment {
 
   private long toOffset(long position) {
     return header.getSize() + position - startPosition;
+  }
+
+  static String formatBackupName(long startPosition) {
+    return formatName(startPosition) + BACKUP_SUFFIX;
   }
 
   private static String formatName(long startPosition) {

@@ -104,6 +104,11 @@ public final class RecordLog implements AutoCloseable {
     return new RecordLog(loop, directory, identity, DEFAULT_SEGMENT_BYTES, LogMode.IRREPLACEABLE);
   }
 
+  /** Returns the name of the file from which the segment at {@code startPosition} is repaired. */
+  public static String formatBackupName(long startPosition) {
+    return LogSegment.formatBackupName(startPosition);
+  }
+
   public static RecordLog open(EventLoop loop, Disk directory, FileIdentity identity) {
     return open(loop, directory, identity, DEFAULT_SEGMENT_BYTES);
   }
