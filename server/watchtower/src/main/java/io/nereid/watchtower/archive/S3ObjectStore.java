@@ -117,7 +117,10 @@ public final class S3ObjectStore implements ObjectStore {
     String message =
         "a read of %d bytes at offset %d of %s in %s returned status %d and %d bytes"
             .formatted(length, offset, key, this, status, response.content().length);
-    throw status == 206 || status == 404 || status == 416
+    // A missing bucket, or a proxy without its route, answers 404 too.
+    boolean isKeyMissing =
+        status == 404 && response.contentUtf8().contains("<Code>NoSuchKey</Code>");
+    throw status == 206 || status == 416 || isKeyMissing
         ? new CorruptDataException(message)
         : new UncheckedIOException(message, new IOException(message));
   }
