@@ -3,6 +3,7 @@ package io.nereid.runtime.netty;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -37,6 +38,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** How long queued tasks may run before the sockets are polled again. */
   private static final long TASK_QUANTUM_MILLIS = 2;
 
+  /** Thousands of sockets that close at once would otherwise delay a leader's heartbeats. */
+  private static final int MAX_EVENTS_PER_ITERATION = 512;
+
   private static final int MAX_BLOCKING_THREADS = 64;
 
   private final SingleThreadIoEventLoop executor;
@@ -51,7 +55,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private NettyEventLoop(String name, int workerCount, Consumer<Throwable> failureHandler) {
     IoHandlerFactory transport =
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        Epoll.isAvailable()
+            ? EpollIoHandler.newFactory(
+                MAX_EVENTS_PER_ITERATION, DefaultSelectStrategyFactory.INSTANCE)
+            : NioIoHandler.newFactory();
     this.executor =
         new SingleThreadIoEventLoop(
             null,

@@ -1,7 +1,10 @@
 package io.nereid.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -25,6 +28,49 @@ class SocketsTest {
   @Test
   void leavesConnectionsInTheKernelWhileBackloggedAndRefusesNone() throws Exception {
     assertThat(measureFirstBatch(true)).isEqualTo(1);
+  }
+
+  @Test
+  void runsTasksBetweenTheClosesOfManyConnections() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    List<Socket> clients = new ArrayList<>();
+    AtomicInteger acceptedCount = new AtomicInteger();
+    AtomicInteger closedCount = new AtomicInteger();
+    CompletableFuture<Integer> firstBatchSize = new CompletableFuture<>();
+    try (NettyFixture fixture = new NettyFixture()) {
+      NettyEventLoop loop = fixture.startLoop();
+      ChannelFutureListener onClosed =
+          _ -> {
+            closedCount.incrementAndGet();
+            loop.execute(() -> firstBatchSize.complete(closedCount.get()));
+          };
+      SocketAddress address =
+          Sockets.listen(
+                  loop,
+                  NettyFixture.ANY_PORT,
+                  channel -> {
+                    var _ = channel.closeFuture().addListener(onClosed);
+                    acceptedCount.incrementAndGet();
+                  })
+              .localAddress();
+      while (clients.size() < 1_000) {
+        clients.add(openSocket(address));
+      }
+      NettyFixture.waitUntil(() -> acceptedCount.get() == clients.size());
+
+      loop.runAndWait(() -> clients.forEach(SocketsTest::closeSocket));
+
+      NettyFixture.waitUntil(() -> closedCount.get() == clients.size());
+      assertThat(firstBatchSize.join()).isLessThanOrEqualTo(512);
+    }
+  }
+
+  private static void closeSocket(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the number of connections in the first iteration, once all are accepted. */
