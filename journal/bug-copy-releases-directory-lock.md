@@ -14,6 +14,9 @@ Found by a model-run tester of the wallet, by reading.
 | A Unix socket, as in TypeScript | `Files.copy` fails on it, which would break those backups |
 | The id and start time alone | A zombie, or a restored copy of the file, would keep the store locked |
 
+**A bug in the first fix.** A model-run tester of the servers found that a killed node could refuse its own directory at every start in a new container. The stale id was then that of a thread of the
+new JVM, whose `/proc/TID/fd` lists the process's descriptors. The id must now be another process's own.
+
 **Test.** `DirectoryLockTest`, with real processes.
 
 **Cost.** None. Without `/proc`, or between PID namespaces, only the POSIX lock protects: there, leave `lock` out of a copy that the wallet's own process makes.

@@ -68,13 +68,26 @@ public final class DirectoryLock implements AutoCloseable {
     byte[] content = new byte[(int) Math.min(handle.length(), MAX_PID_BYTES)];
     handle.readFully(content);
     String pid = new String(content, StandardCharsets.US_ASCII);
-    // In a container, an earlier process may have had this one's id.
-    if (!pid.matches("[0-9]+") || pid.equals(Long.toString(ProcessHandle.current().pid()))) {
+    if (!pid.matches("[0-9]+") || !isOtherProcess(Path.of("/proc", pid))) {
       return false;
     }
     File[] descriptors = new File("/proc/" + pid + "/fd").listFiles();
     return descriptors != null
         && Stream.of(descriptors).anyMatch(descriptor -> refersTo(descriptor.toPath(), file));
+  }
+
+  /**
+   * The id of a killed owner may now be that of this process or of one of its threads, and /proc
+   * lists the descriptor of this attempt under each of them.
+   */
+  private static boolean isOtherProcess(Path entry) {
+    try {
+      return Files.readAllLines(entry.resolve("status"), StandardCharsets.ISO_8859_1)
+              .contains("Tgid:\t" + entry.getFileName())
+          && !Files.isSameFile(entry, Path.of("/proc/self"));
+    } catch (IOException e) {
+      return false; // No process has that id.
+    }
   }
 
   private static boolean refersTo(Path descriptor, Path file) {

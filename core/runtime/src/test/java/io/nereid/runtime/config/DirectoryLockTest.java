@@ -1,7 +1,9 @@
 package io.nereid.runtime.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,6 +36,18 @@ class DirectoryLockTest {
     // The first contender exits without closing its lock.
     assertThat(runContender(original)).isEqualTo("true");
     assertThat(runContender(original)).isEqualTo("true");
+  }
+
+  /** After a reboot or in a new container, the id of a killed owner may be any of these. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void ignoresAStaleOwnerWhoseIdBelongsToAThreadOfThisProcess(@TempDir Path directory)
+      throws IOException {
+    for (String threadId : new File("/proc/self/task").list()) {
+      Files.writeString(directory.resolve("lock"), threadId);
+
+      assertThatCode(() -> DirectoryLock.acquire(directory).close()).doesNotThrowAnyException();
+    }
   }
 
   private static String runContender(Path directory) throws IOException, InterruptedException {
