@@ -7,10 +7,13 @@ right, so it stayed ahead for 8 times the error. A client that used its own cloc
 
 **Cause.** `GroupClock` takes the median of three clocks, and `ZoneClock` had no other source.
 
-**Fix.** The ledger's clock is a fourth: the newest head's time, plus the monotonic time since it arrived. `GroupReplica` caps the median at the later of that plus 5 s and the earliest replica's clock.
+**Fix.** The ledger's clock is a fourth: the newest head's time, plus the monotonic time since it arrived. `BatchClock` caps the median at the latest of that plus 5 s, the earliest replica's clock, and the last batch's time plus the monotonic time since.
 So no single clock, the ledger's included, moves the time or holds it back. It is the leader's policy, and needs no version of the rules.
 
 **Test.** `ClockSkewTest`.
 
-**Cost.** Two against two cannot be decided, and the earlier pair wins, since a time that is behind catches up at once. So a slow ledger clock together with a slow replica's now slows the zone's time, as two slow replicas did.
+**The first fix caused a new bug**, which a model-run tester of the servers found. It lacked the last batch's time, so the ledger's clock and one replica's together set the time back, and valid tokens and transfers
+were refused. One slow machine that runs both was enough, and so was a paused server that read old messages from a crashed ledger and a crashed peer.
+
+**Cost.** If a whole group restarts while the ledger's clock and one replica's are behind, its time lags by its downtime until one is corrected.
 Three clocks that are ahead still move it, and so do two if the leader has not reached the ledger since its start.

@@ -10,6 +10,7 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Wrong clocks of replicas and of the ledger. */
@@ -59,6 +60,17 @@ class ClockSkewTest {
     simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofHours(-1));
     simulation.runFor(Duration.ofMinutes(1));
 
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+    assertThat(alice.readView().zoneTime()).isBetween(alice.getTime() - 1_000, alice.getTime());
+  }
+
+  @Test
+  void aSlowClockThatTheLedgerSharesWithAReplicaDoesNotDelayTheZonesTime() {
+    simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofHours(-1));
+    cluster.listReplicas(0).getFirst().setClockSkew(Duration.ofHours(-1));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(alice.readAt(cluster.waitForLeader(0), "", Map.of()).status()).isEqualTo(200);
     assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
     assertThat(alice.readView().zoneTime()).isBetween(alice.getTime() - 1_000, alice.getTime());
   }

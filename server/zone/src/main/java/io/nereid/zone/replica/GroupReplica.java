@@ -32,13 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog {
   private static final Codec<Command> COMMAND = Command.getCodec();
 
-  /** How far the median may be ahead of the ledger's time, whose heads arrive with a delay. */
-  private static final long MAX_LEAD_MILLIS = 5_000;
-
   private final GroupContext group;
   private final int logGeneration;
   private final Consumer<GroupReplica> onDiscarded;
   private final ReplicatedLog log;
+  private final BatchClock clock;
   private final Map<Integer, Replica> zones = new LinkedHashMap<>();
 
   /** This term's proposals that are not applied yet, so that a leader decodes nothing. */
@@ -54,6 +52,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     this.group = group;
     this.logGeneration = logGeneration;
     this.onDiscarded = onDiscarded;
+    clock = new BatchClock(group.env().loop(), group.ledger());
     for (ZoneContext context : group.zones()) {
       zones.put(context.getZone(), new Replica(context, group.keyring(), this, logGeneration));
     }
@@ -116,15 +115,9 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     log.propose(COMMAND.encode(chunk));
   }
 
-  /**
-   * The ledger's clock is a fourth one. If two clocks disagree with the other two, the earlier pair
-   * wins, because block time can catch up but never fall.
-   */
   @Override
   public long getTimeMillis() {
-    long median = log.getTimeMillis();
-    long limit = group.ledger().estimateTimeMillis().orElse(median) + MAX_LEAD_MILLIS;
-    return median <= limit ? median : Math.max(limit, log.getEarliestTimeMillis());
+    return clock.getTimeMillis(log);
   }
 
   @Override
@@ -153,8 +146,12 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   private void applyCommand(Command command) {
     int firstZone = group.getFirstZone();
     switch (command) {
-      case Command.Execute(List<ZoneBatch> batches) ->
-          batches.forEach(it -> getZone(it.zone()).executeBatch(it.generation(), it.batch()));
+      case Command.Execute(List<ZoneBatch> batches) -> {
+        for (ZoneBatch it : batches) {
+          clock.recordBatch(it.batch().time());
+          getZone(it.zone()).executeBatch(it.generation(), it.batch());
+        }
+      }
       case Command.LoadChunk chunk -> getZone(chunk.zone()).loadChunk(chunk);
       case Command.ExecuteV1(BatchV1 batch) ->
           getZone(firstZone).executeBatch(logGeneration, batch.toBatch());
