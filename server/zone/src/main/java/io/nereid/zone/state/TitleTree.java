@@ -6,7 +6,9 @@ import io.nereid.protocol.merkle.SumNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,10 @@ final class TitleTree {
   private final List<BitSet> staleNodes =
       Stream.generate(BitSet::new).limit(Integer.SIZE + 1).toList();
 
+  /** The last checkpoint's nodes that {@link #prepare} has overwritten. Proofs still need them. */
+  private Map<Long, SumNode> savedNodes = new HashMap<>();
+
+  private int checkpointLeafCount;
   private boolean hashesSums;
   private int leafCount;
   private int nextPreparedLeaf;
@@ -47,12 +53,12 @@ final class TitleTree {
     return staleNodes.getFirst().cardinality();
   }
 
-  /** Does part of the work of {@link #update}. Until that follows, paths are inconsistent. */
+  /** Does part of the work of {@link #update}, and changes no title or path. */
   void prepare(int newLeafCount, IntFunction<SumNode> leafOfRow, int maxLeaves) {
     leafCount = newLeafCount;
-    nextPreparedLeaf = Math.max(0, hashLevel(0, nextPreparedLeaf, maxLeaves, leafOfRow));
+    nextPreparedLeaf = Math.max(0, hashLevel(0, nextPreparedLeaf, maxLeaves, leafOfRow, true));
     for (int level = 1; level <= Math.min(PREPARED_LEVELS, getDepth()); level++) {
-      hashLevel(level, 0, Integer.MAX_VALUE, leafOfRow);
+      hashLevel(level, 0, Integer.MAX_VALUE, leafOfRow, true);
     }
   }
 
@@ -60,16 +66,22 @@ final class TitleTree {
   SumNode update(int newLeafCount, IntFunction<SumNode> leafOfRow) {
     leafCount = newLeafCount;
     for (int level = 0; level <= getDepth(); level++) {
-      hashLevel(level, 0, Integer.MAX_VALUE, leafOfRow);
+      hashLevel(level, 0, Integer.MAX_VALUE, leafOfRow, false);
     }
+    checkpointLeafCount = leafCount;
+    savedNodes = new HashMap<>();
     return getNode(getDepth(), 0);
   }
 
   /** Hashes up to {@code maxNodes} stale nodes, and returns the next stale index, or -1. */
-  private int hashLevel(int level, int fromIndex, int maxNodes, IntFunction<SumNode> leafOfRow) {
+  private int hashLevel(
+      int level, int fromIndex, int maxNodes, IntFunction<SumNode> leafOfRow, boolean savesNodes) {
     BitSet stale = staleNodes.get(level);
     int index = stale.nextSetBit(fromIndex);
     for (int count = 0; index >= 0 && count < maxNodes; count++) {
+      if (savesNodes) {
+        savedNodes.putIfAbsent(toNodeKey(level, index), getNode(level, index));
+      }
       setNode(
           level,
           index,
@@ -88,21 +100,34 @@ final class TitleTree {
   }
 
   int getLeafCount() {
-    return leafCount;
+    return checkpointLeafCount;
   }
 
   Int128 getTitle(int leaf) {
-    return getNode(0, leaf).sum();
+    return getCheckpointNode(0, leaf).sum();
   }
 
   List<Hash> getPath(int leaf) {
-    return IntStream.range(0, getDepth())
-        .mapToObj(level -> getNode(level, (leaf >> level) ^ 1).hash())
+    return IntStream.range(0, computeDepth(checkpointLeafCount))
+        .mapToObj(level -> getCheckpointNode(level, (leaf >> level) ^ 1).hash())
         .toList();
   }
 
   private int getDepth() {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, leafCount - 1));
+    return computeDepth(leafCount);
+  }
+
+  private static int computeDepth(int count) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, count - 1));
+  }
+
+  private SumNode getCheckpointNode(int level, int index) {
+    SumNode saved = savedNodes.get(toNodeKey(level, index));
+    return saved != null ? saved : getNode(level, index);
+  }
+
+  private static long toNodeKey(int level, int index) {
+    return (long) index * Integer.SIZE + level;
   }
 
   private SumNode getNode(int level, int index) {

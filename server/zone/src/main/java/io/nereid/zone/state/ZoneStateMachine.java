@@ -192,8 +192,10 @@ public final class ZoneStateMachine {
    */
   public void prepareCheckpoint() {
     long remainingMillis = expectedCheckpointTime - state.getHead().time();
-    int changedCount =
-        remainingMillis <= blockIntervalMillis / 4 ? state.titles.countChangedLeaves() : 0;
+    // In an outage of the ledger, the nodes that are saved for proofs must not keep growing.
+    boolean isDue =
+        remainingMillis <= blockIntervalMillis / 4 && remainingMillis > -blockIntervalMillis;
+    int changedCount = isDue ? state.titles.countChangedLeaves() : 0;
     if (changedCount < MIN_SLICE_LEAVES) {
       return;
     }
@@ -205,12 +207,13 @@ public final class ZoneStateMachine {
       }
       sliceLeafCount = MIN_SLICE_LEAVES + changedCount / (isDense ? 8 : 32);
     }
-    lastCheckpoint = null;
     state.titles.setRules(state.getRules());
     state.titles.prepare(state.channels.size(), this::computeTitleLeaf, sliceLeafCount);
   }
 
-  /** Returns null if the tree is between two checkpoints, or the last one predates the channel. */
+  /**
+   * Returns null before this machine's first checkpoint, or if the last one predates the channel.
+   */
   public @Nullable TitleProof proveTitle(Address channel, SigningKey zoneKey) {
     int row = state.channels.findRow(channel.key());
     if (lastCheckpoint == null || row < 0 || row >= state.titles.getLeafCount()) {
@@ -226,7 +229,7 @@ public final class ZoneStateMachine {
   }
 
   /**
-   * Copies the leaves of the last checkpoint, or returns null if the tree is between two. The
+   * Copies the leaves of the last checkpoint, or returns null before this machine's first. The
    * result derives their salts, on any thread.
    */
   public @Nullable Supplier<TitleList> listTitles(SigningKey zoneKey) {

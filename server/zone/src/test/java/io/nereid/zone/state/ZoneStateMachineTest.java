@@ -21,6 +21,7 @@ import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.zone.state.ZoneFixture.Owner;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -200,7 +201,11 @@ class ZoneStateMachineTest {
       for (int slice = 0; slice <= epoch; slice++) {
         home.machine.prepareCheckpoint();
       }
-      assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY)).isNull();
+      assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY))
+          .isNotNull()
+          .isEqualTo(twin.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY));
+      assertThat(Objects.requireNonNull(home.machine.listTitles(ZoneFixture.ZONE_KEY)).get())
+          .isEqualTo(Objects.requireNonNull(twin.machine.listTitles(ZoneFixture.ZONE_KEY)).get());
       assertThat(home.blocks.getLast().getHeader()).isEqualTo(twin.blocks.getLast().getHeader());
     }
     assertThat(twin.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY)).isNotNull();
