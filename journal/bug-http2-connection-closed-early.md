@@ -1,6 +1,6 @@
 # A gateway closed HTTP/2 connections early
 
-**Found by** a model-run review of the code.
+**Found by** a model-run review of the code. A model-run tester of the promises showed the second fault on real processes.
 
 **How it showed.** After 200 cancelled requests in 30 s, a connection closed with all its streams, which behind a proxy belong to many clients. A `PING` on an idle connection closed it after 15 s instead of 60 s.
 

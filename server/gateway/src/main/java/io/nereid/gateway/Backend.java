@@ -26,6 +26,7 @@ final class Backend {
   /** A request counts 1, and 1 more for each KiB of its body and fields. */
   private static final int MAX_OPEN_WEIGHT = 16_384;
 
+  private static final int STATUS_UNAUTHORIZED = 401;
   private static final int STATUS_UNAVAILABLE = 503;
 
   /**
@@ -150,6 +151,7 @@ final class Backend {
     long execution;
     int partCount;
     int rejectionCount;
+    boolean hasTimeRejection;
     @Nullable SplitResponse split;
 
     Call(HttpRequest request, int weight, ResponseListener listener) {
@@ -172,6 +174,9 @@ final class Backend {
     public void onPart(NodeId sender, TunnelTopics.ResponsePart part) {
       if (partCount == 0 && part.index() == 0 && nodes.contains(sender)) {
         if (part.status() == STATUS_UNAVAILABLE && retryAfterRejection(sender, part)) {
+          return;
+        }
+        if (part.status() == STATUS_UNAUTHORIZED && retryAfterTimeRejection(sender, part)) {
           return;
         }
         preferredIndex = nodes.indexOf(sender);
@@ -213,6 +218,20 @@ final class Backend {
       if (sender.equals(leader)) {
         forgetLeader();
       }
+      return true;
+    }
+
+    /** A watchtower checks a token's expiry by its own clock, so a second one must agree. */
+    boolean retryAfterTimeRejection(NodeId sender, TunnelTopics.ResponsePart part) {
+      if (hasTimeRejection
+          || sender.role() != NodeId.Role.WATCHTOWER
+          || nodes.size() == 1
+          || decodeError(part).zoneTime() == null) {
+        return false;
+      }
+      hasTimeRejection = true;
+      target = sender;
+      sendToNext();
       return true;
     }
 
