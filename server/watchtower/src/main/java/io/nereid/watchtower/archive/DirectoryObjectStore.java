@@ -4,7 +4,10 @@ import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /** Stores each object as the file whose path is its key. */
@@ -46,6 +49,11 @@ public final class DirectoryObjectStore implements ObjectStore {
       return bytes;
     } catch (CorruptDataException e) {
       mountCheck.run();
+      // A network file system fails every open in an outage, which the probes tell from damage.
+      if (e.getCause() instanceof FileSystemException cause
+          && !(cause instanceof NoSuchFileException)) {
+        throw new UncheckedIOException(e.getMessage(), cause);
+      }
       throw e;
     }
   }
