@@ -3,7 +3,9 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.store.StoreOptions;
@@ -13,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A stale exit in the fallback, while the watchtowers that can correct it read slowly. */
+/** Exits of a lost zone, while the watchtowers that can correct them read slowly. */
 class SlowFallbackTest {
   private static final int WINDOW = 80;
 
@@ -65,6 +67,25 @@ class SlowFallbackTest {
     cluster.submitClaim(staleExit);
 
     assertThat(ledger.waitForPayout(payer, 0)).isEqualTo(1_000);
+  }
+
+  @Test
+  void deliversTransfersOfManyBlocksWithinTwoWindowsOfTheSeal() {
+    Account sender = new Account(cluster, 1, 1_000);
+    cluster.listReplicas(0).forEach(Host::crash);
+    NodeId leader = cluster.waitForLeader(1);
+    Submission payment = sender.sign(payer, 1);
+    for (int index = 0; index < 48; index++) {
+      var _ = sender.send(leader, payment);
+      payment = sender.signAfter(payment, payer, 1);
+      simulation.runFor(Duration.ofMillis(20));
+    }
+    cluster.listWatchtowers(1).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(120)));
+    cluster.submitClaim(staleExit);
+
+    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+    ledger.runForBlocks(2 * WINDOW);
+    assertThat(ledger.readBalance(payer)).isEqualTo(10_048);
   }
 
   private void enterFallback(List<Host> lostWatchtowers) {

@@ -40,6 +40,10 @@ record LinkSide(int peer, boolean incoming) {
     if (incoming) {
       return new Claim.Payments(List.of(), history.readReceipts(peer, firstSequence, limit));
     }
+    // Each lookup of a countersignature takes several reads, and most open transfers have none.
+    if (!history.hasConfirmationFrom(peer, firstSequence)) {
+      return new Claim.Payments(history.readDebits(peer, firstSequence, limit), List.of());
+    }
     List<DebitEvidence> debits = new ArrayList<>();
     List<Receipt> receipts = new ArrayList<>();
     for (DebitEvidence debit : history.readDebits(peer, firstSequence, limit)) {

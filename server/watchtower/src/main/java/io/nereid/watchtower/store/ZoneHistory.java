@@ -76,6 +76,9 @@ public interface ZoneHistory {
   /** Returns up to {@code limit} debits to {@code peerZone}, which may be the ledger's. */
   List<DebitEvidence> readDebits(int peerZone, long fromLinkSequence, int limit);
 
+  /** Returns whether {@code peerZone} has confirmed debit {@code linkSequence} or a later one. */
+  boolean hasConfirmationFrom(int peerZone, long linkSequence);
+
   /** Returns the receipts of up to {@code limit} credits from {@code peerZone}. */
   List<Receipt> readReceipts(int peerZone, long fromLinkSequence, int limit);
 

@@ -56,6 +56,9 @@ public final class HistoryReader implements ZoneHistory {
    */
   private static final long MAX_PAGE_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** Each page of debits costs its duty a round trip through a ledger block. */
+  private static final int MIN_DEBIT_BLOCKS = 8;
+
   private static final int MAX_SEGMENTS = 1_024;
   private static final int MAX_SEGMENT_TRANSFERS = 4_096;
 
@@ -186,9 +189,16 @@ public final class HistoryReader implements ZoneHistory {
     List<List<DebitEvidence>> debitsByBlock =
         readPage(
             listLinkBlocks(Kind.LINK_DEBITS, peerZone, fromLinkSequence, limit),
+            MIN_DEBIT_BLOCKS,
             entry ->
                 listDebits(blocks.readBlock(entry.location()), peerZone, fromLinkSequence, limit));
     return debitsByBlock.stream().flatMap(List::stream).limit(limit).toList();
+  }
+
+  @Override
+  public boolean hasConfirmationFrom(int peerZone, long linkSequence) {
+    return index.findCeiling(keys.getZoneKey(Kind.CONFIRMATIONS, zone, peerZone), linkSequence)
+        != null;
   }
 
   private static List<DebitEvidence> listDebits(

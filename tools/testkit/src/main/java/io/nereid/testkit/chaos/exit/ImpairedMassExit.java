@@ -61,19 +61,6 @@ final class ImpairedMassExit {
       }
     }
 
-    /** Each delivery takes several reads, so the timeout applies to each. */
-    @Override
-    void waitForDeliveries(LedgerTally ledger) {
-      while (!ledger.hasDeliveredAll(ZONE)) {
-        long priorCount = ledger.getDeliveryCount();
-        ledger.waitUntil(
-            "the next delivery",
-            0,
-            _ -> ledger.getDeliveryCount() > priorCount || ledger.hasDeliveredAll(ZONE));
-      }
-      super.waitForDeliveries(ledger);
-    }
-
     @Override
     boolean challengesBeforeSeal() {
       return false;

@@ -103,7 +103,7 @@ final class LedgerTally {
     update();
   }
 
-  boolean hasDeliveredAll(int zone) {
+  private boolean hasDeliveredAll(int zone) {
     return IntStream.range(0, genesis.zones().size())
         .filter(source -> source != zone)
         .mapToObj(source -> readCursors(source).links().get(zone))

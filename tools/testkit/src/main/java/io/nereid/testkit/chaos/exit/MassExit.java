@@ -88,7 +88,7 @@ class MassExit extends CrowdScenario {
     run.printProgress("Waiting for the seal and the window");
     ledger.waitForPayouts();
     requirePunctualPayouts(run, ledger);
-    waitForDeliveries(ledger);
+    ledger.waitForDeliveries(ZONE);
     Zones.waitForOtherZones(run, ledger, ZONE);
     ledger.waitForWholeBonds();
     run.recordMeasurement("deliveries", ledger.getDeliveryCount());
@@ -102,10 +102,6 @@ class MassExit extends CrowdScenario {
 
   /** Runs once the owners have their evidence, before the first exit. */
   void impairWatchtowers(ChaosRun run) {}
-
-  void waitForDeliveries(LedgerTally ledger) {
-    ledger.waitForDeliveries(ZONE);
-  }
 
   /** Returns false if only the attestations can correct the stale exits in time. */
   boolean challengesBeforeSeal() {
