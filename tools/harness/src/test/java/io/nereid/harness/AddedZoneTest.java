@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.protocol.api.AccountView;
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
@@ -14,6 +15,7 @@ import io.nereid.protocol.audit.AuditResult;
 import io.nereid.protocol.audit.AuditVerifier;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.OperatorOrder;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A zone that the ledger registers after the genesis. */
 class AddedZoneTest extends ZoneFixture {
@@ -77,6 +80,27 @@ class AddedZoneTest extends ZoneFixture {
         .allSatisfy(node -> assertThat(cluster.findStatus(node).orElseThrow().height()).isZero());
     assertThat(waitForLeader(0).getMetrics().getValue("nereid_zone_links_down")).isZero();
     assertThat(ledger.verifyNextCut(0).zoneCount()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-invalid-recipient-then-signed.md",
+      withExceptions = AssertionError.class)
+  void signsNoTransferAfterAKnownInvalidRecipient() {
+    ChannelView view = alice.readView();
+    Submission payment =
+        alice.sign(
+            new Address(2, carol.address.key()),
+            1,
+            view.sequence() + 1,
+            view.stateHash(),
+            view.totals(),
+            alice.getTime() + 29_000);
+    boolean isKnown = ((Outcome.Failed) alice.submit(payment)).error().outcomeKnown();
+
+    openZone();
+
+    assertThat(isKnown && alice.submit(payment) instanceof Outcome.Final).isFalse();
   }
 
   @Test
