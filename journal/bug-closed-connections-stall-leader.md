@@ -2,7 +2,7 @@
 
 **Found by** runs of `slow-clients`. A model-written script reproduced it.
 
-**How it showed.** A client opened 16,000 connections to a leader and exited. The leader answered nothing for 185 to 396 ms, and lost its term in 4 of 6 tries. The resets of a client that lingers for 0 s took less time, but still cost a term in 2 of 6.
+**How it showed.** A client opened 16,000 connections to a leader and exited. The leader answered nothing for 185 to 396 ms, and lost its term in 4 of 6 tries. With TCP resets instead, it answered within 232 ms, and the leader changed in 2 of 6.
 
 **Cause.** Input has a time budget in each iteration of the event loop, but a close is not input. Netty takes every ready socket in one iteration, and the heartbeats waited for all of them.
 

@@ -11,7 +11,7 @@ window shrank to its headroom, and the payments that it held back renewed the co
 **Fix.** The window holds at least 1.5 times the latency that payments had without congestion: the median of the means of the last 9 such intervals. So it grows
 back to the earlier rate.
 
-**Test.** `DestinationWindowTest`.
+**Test.** `DestinationWindowTest`. On real processes the merchant was back at 5,000 a second 4 s after the pause. That one run also had a leader change, which resets the lowest latency, so it is weak evidence.
 
 **Rejected.** A target that follows recent latencies: the senders' own queues raise those, so it would rise without end.
 

@@ -1,16 +1,20 @@
-# Overload outlasts its cause, and four scenarios miss their limits
+# Overload outlasted its cause, and three scenarios miss their latency limits
 
-**Open, without a test in CI. Found by** benchmark runs, and by a model-run tester of overload, who ran each scenario once on 8 cores of a busy machine.
+**Found by** benchmark runs, and by a model-run tester of overload. In cluster benchmarks, latency stayed high for 20 to 40 s after an overload.
 
-| Scenario | Result at dceecdca |
-| --- | --- |
-| `overload --seed 77112` | Goodput was 71% of capacity against 80%, and p99 after the load was 975 ms against 488 |
-| `hot-zone --seed 77101` | The neighbours' p99 was 326 ms against 100 |
-| `slow-server --seed 77111 --servers 3` | p99 was 237 ms against 75, while a watchtower's syncs were slow |
-| `slow-watchtower --seed 77104 --servers 3` | The first round's read p90 was 196 ms against 100 |
+**The lasting overload no longer shows.** Its one known cause in the servers, [a throttled hot merchant](bug-hot-merchant-stays-throttled.md), is fixed and has a test. The rest is the backlog of
+[clients that ignore backpressure](overload.md#recovery-counted-from-the-fall-of-the-offered-rate). The cluster benchmarks were not repeated.
 
-None broke P1 to P5. In cluster benchmarks, latency stayed high for 20 to 40 s after an overload.
+**Open: the latency limits.** The scenarios are their tests, and CI does not judge timing. These runs had 7 cores of a machine with a load average of 35 to 90, and none broke P1 to P5.
 
-**Cause.** Not established. [A throttled hot merchant](bug-hot-merchant-stays-throttled.md) may explain a part, and its fix may change `hot-zone`.
+| Scenario | At dceecdca | Now | Cause |
+| --- | --- | --- | --- |
+| `overload --seed 77112` | Goodput of 71%; p99 of 975 ms afterwards | Passed in its one run: 96%, and p99 of 209 ms afterwards against 439 before | |
+| `hot-zone --seed 77101` | The neighbours' p99 was 326 ms against 100 | 541 and 377 ms. After the load, p99 was 98 and 74 ms | Not established. Three JVMs share one CPU from their tenth second, when p99 is still 900 ms without a fault |
+| `slow-server --seed 77111 --servers 3` | p99 of 237 ms against 75, in the last round | 194 and 233 ms there, and once 85 ms in the second | The index's first flush, below |
+| `slow-watchtower --seed 77104 --servers 3` | The first round's read p90 was 196 ms against 100 | 259 and 221 ms. A third run, of seven rounds, passed with 90 ms | Only the first round fails, 3 s after the start. The same watchtower's later rounds pass, so the likely cause is uncompiled code |
 
-**Next.** Run the four on an idle machine, and measure the watchtowers' backlog of decoded blocks.
+**The flush.** All of a zone's watchtowers flush their index after the same 128 MiB of log, which at this rate falls in the last round's 10 s. In a run without a fault, one watchtower's event loop stalled for 113 ms at that
+moment, and the slowest payment took 118 ms instead of about 35. No collection ran then. The likely cause is that `HistoryIndex.startFlush` allocates the next table, about 35 MB, on the event loop. Allocating it on a worker was not tried.
+
+**Wrong guess.** That the disk was shared with other jobs: a probe beside the scenario saw no sync above 40 ms.

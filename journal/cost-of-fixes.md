@@ -26,7 +26,7 @@ No cost shows. Each has one slow run, whose cause is not known.
 | An evidence file that lists debits | 2 | 1 |
 | The merchant's database | 2 | 1 |
 
-The zones' rules and the audit proof's version are unchanged.
+The zones' rules have version 3, for a [collision-resistant digest](bug-state-digest-forgeable.md) that the runs above predate. The audit proof's version is unchanged.
 
 ## Availability
 

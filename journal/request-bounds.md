@@ -58,3 +58,25 @@ connections all send the largest heads at once. The responses between a gateway'
 | A stream's page | One at a time, backing off to 2 s, until the token expires |
 | A gateway's session | Again after a lost message, with at most its open streams |
 | A leader's read at the watchtowers | A tenth of the reads (`RetryBudget`) |
+
+## The routes at their limits
+
+**Method.** A model-written Python client ran against 48 zones on 9 servers, 3 watchtowers, a gateway and the ledger, all with default settings on 7 cores of a busy AMD EPYC. One zone had 250,000 funded channels, and 4,800 other
+senders paid 200 times a second across all zones. It called each route that `docs/openapi.yaml` then had, through the gateway and directly, once and mostly with 8 to 256 concurrent copies: 432 cases, and the streams.
+
+| At the limit | Beyond it |
+| --- | --- |
+| Batches of 1,024 transfers with references of 128 bytes; 1,024 tokens; 256 claims; 49 claims of 500 deposits | One more of each, an empty batch, and a count of 2^31 - 1 |
+| Bodies padded to 1 MiB, and a transfer to 16 KiB | One more byte; 1 MiB of brackets, or of digits |
+| Pages of 1,000 records (4 MB), by reference too; of 2,000 blocks or exits; `from` at 2^62 - 1 | One more; 0, 2^63 - 1 and 2^64 |
+| 256 streams of one chain, each reading 1,024 records | The 257th |
+| The title list (42 MB), title proofs, evidence, outcomes, audits and block hashes | Another owner's list; unknown zones, epochs and heights |
+| Headers of 15 KiB | 17 KiB; 129 header lines or parameters; a request line of 5 KiB |
+
+**Result.** No node halted. All 20,432 background payments became final, the slowest in 0.9 s, and their balances were right. The longest of the ledger's 2 s intervals was 2.18 s. Each 400 or 413 took at most 130 ms.
+Concurrent large reads were shed with 429, and one with 503 after 1.3 s. Resident memory peaked at 1.6 GiB, in the gateway. An earlier run, before the last fixes, had the same outcome.
+
+**Found.** The docs lacked the 16 KiB of a single transfer, and gave 1,000 instead of 2,000 for the ledger's pages. In both runs the gateway admitted a 257th stream of a chain with thousands of credits, while the
+other 256 were not being read. On an idle chain it refused it. That it had closed a stalled one is likely, and was not checked.
+
+**Not covered.** TLS, HTTP/2, a valid support lookup, the route `incoming-debits`, the largest claims other than deposits, a full page of exits, and the merchant server.
