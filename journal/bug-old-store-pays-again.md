@@ -26,10 +26,13 @@ and treats another channel's flag like a payment. Each zone orders the write and
 owner's own key as a delegate, which dceecdca's servers already store and serve. A flag that is set only when the search finds a second funded channel is not enough: the
 second channel may be funded while the first one's transfer is in flight. A wallet sets it only for a payment that it would sign, so a low balance claims nothing.
 
+The first version saved a search by setting the flag before any. A model-run tester found that a second channel, refused for the first one's flag, then blocked the first in turn.
+The flag now follows a search too (`TwoZoneKeyTest.refusedSecondChannelDoesNotStopTheFirstWhosePaymentWasRefused`).
+
 **Tests.** `TwoZoneKeyTest`, `moves-and-exits.test.ts`, and the moves in `scenarios/table.ts`.
 
-**Cost.** A key can no longer start to pay in a second zone without an exit, also if the zone refused its first transfer. Two first payments within one round trip can both be
-refused, until one channel exits. A channel's first payment makes one more write, which takes a block entry, and one request for each zone. It waits 0.5 s for a silent zone in
+**Cost.** A key can no longer start to pay in a second zone without an exit, also if the zone refused its first transfer. Two first payments within one search can both be
+refused, until one channel exits. A channel's first payment makes one more write, which takes a block entry, and two requests for each zone. It waits 0.5 s for a silent zone in
 Java, or 3 to 6 s if its watchtowers are silent too.
 
 **Open.** A first payment passes over a zone that is silent together with its watchtowers, so that [a new key can pay](bug-new-key-waits-for-every-zone.md). If a copy of the key has

@@ -82,10 +82,6 @@ export class BatchPlanner {
       return reference === undefined ? [] : [{ call, recipient: call.request.recipient, reference }];
     });
     payments.push(...misdecodedPayments);
-    const { otherChannels } = this.lookup;
-    // If the store already shows that a transfer is likely, one search is enough.
-    if (otherChannels.needsSearchAfterFlag() && calls.some((call) => this.#isLikelyPayable(call)))
-      await otherChannels.setOwnFlag(signal);
     const cachedHead = this.#findRecentHead();
     let head = cachedHead;
     let debits: readonly (Debit | undefined)[];
@@ -118,6 +114,8 @@ export class BatchPlanner {
       refundable.set(call, refundOf.amount - refundedTotal);
     });
     const plan = { ...this.#buildTransfers(newCalls, head, refundable), duplicates };
+    const { otherChannels } = this.lookup;
+    // The flag is permanent, so it follows a search that found no other channel's.
     if (plan.transfers.length > 0 && otherChannels.needsSearchAfterFlag()) {
       await otherChannels.setOwnFlag(signal);
       return this.planBatch(calls, signal);
@@ -126,12 +124,6 @@ export class BatchPlanner {
     // Another device may have paid, so "not paid" needs an answer from after the call began.
     this.invalidateHead();
     return this.planBatch(calls, signal);
-  }
-
-  #isLikelyPayable({ request }: PaymentCall): boolean {
-    const { state } = this;
-    const isExpired = request.expiresAt !== undefined && request.expiresAt <= Date.now();
-    return !state.hasExit && !isExpired && request.amount <= computeBalance(mergeTotals(state.evidence));
   }
 
   #findRecentHead(): Head | undefined {

@@ -136,6 +136,21 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     assert.equal(await shop.getBalance(), 70n);
   });
 
+  test('pays from the first after the second was refused for its flag', async () => {
+    const call = new AbortController();
+    const { key, store, payer, rent } = await createPayer((url, init) => {
+      if (!url.includes('/v1/transfers')) return fetch(url, init);
+      call.abort();
+      return Promise.resolve(new Response('', { status: 502 }));
+    });
+    assertStatus(await payer.pay(rent, { ...LONG_CALL, signal: call.signal }), 'unknown');
+    await payer.close();
+    const second = await (await moveKey(key)).pay(rent);
+    assert.equal(second.status === 'abandoned' && second.reason, 'other_channel_open');
+    const reopened = await openWallet(cluster, { key, store });
+    assertStatus(await reopened.pay({ ...rent, reference: 'next' }), 'final');
+  });
+
   test('pays while another zone is unreachable if it is new, and not if it is imported', async () => {
     const key = SigningKey.generate();
     const { fetch } = createFault(new RegExp(formatAddress(1, key.publicKey)));

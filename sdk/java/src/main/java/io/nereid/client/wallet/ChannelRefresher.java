@@ -100,7 +100,8 @@ final class ChannelRefresher {
    * for each step. A search of the other zones follows the wallet's own, on the same connections:
    * each further one costs a TLS handshake.
    *
-   * @param isPayable tells, once the store has the view, whether the wallet would sign the payment
+   * @param isPayable tells, once the store has the view, whether the wallet would sign the payment.
+   *     The flag is permanent, so that needs an earlier search which found no other channel's
    */
   CompletableFuture<ChannelView> refreshBeforePayment(
       CompletableFuture<ChannelView> viewRead, BooleanSupplier isPayable, Duration timeout) {

@@ -194,7 +194,7 @@ final class PaymentQueue implements Pipeline.Listener {
     if (attachToEarlierTransfer(call)) {
       return true;
     }
-    boolean isRefreshed = lastCompletedRefresh > call.priorRefreshCount;
+    boolean isRefreshed = isRefreshed(call);
     Transfer orphan = wallet.findOrphan(call.key);
     if (!wallet.clock().isSynchronized()
         || (!isRefreshed
@@ -238,6 +238,10 @@ final class PaymentQueue implements Pipeline.Listener {
     }
     reportAbandonment(call, violation);
     return true;
+  }
+
+  private boolean isRefreshed(PaymentCall call) {
+    return lastCompletedRefresh > call.priorRefreshCount;
   }
 
   private void reportAbandonment(PaymentCall call, PaymentResult abandonment) {
@@ -288,7 +292,10 @@ final class PaymentQueue implements Pipeline.Listener {
     observeRead(
         wallet
             .refresher()
-            .refreshBeforePayment(viewRead, () -> checks.findViolation(first) == null, READ_TIMEOUT)
+            .refreshBeforePayment(
+                viewRead,
+                () -> isRefreshed(first) && checks.findViolation(first) == null,
+                READ_TIMEOUT)
             .thenCompose(unused -> search)
             .thenRun(() -> lastCompletedRefresh = number));
   }

@@ -241,6 +241,20 @@ class TwoZoneKeyTest {
   }
 
   @Test
+  void refusedSecondChannelDoesNotStopTheFirstWhosePaymentWasRefused() {
+    TestWallet other = alice.restoreInZone(1).fund(500);
+    cluster.listReplicas(2).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(alice.pay(shop, 70, "rent").reason()).isEqualTo(AbandonReason.LINK_DOWN);
+    cluster.listReplicas(2).forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(other.pay(shop, 70, "rent").reason()).isEqualTo(AbandonReason.OTHER_CHANNEL_OPEN);
+    alice.getHost().restart();
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void paymentThatWasNeverSignedStopsNoOtherChannel() {
     assertThat(alice.pay(shop, 5_000, "rent").reason()).isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
 
