@@ -11,7 +11,7 @@ slow each command that pays, and would change the stored keys with the JDK. Name
 since `m-2027-01` is far more often an ordinary reference.
 
 A model-run tester of the fix found `PAY-1` refused beside `PAY-2001`, and `ID-5` beside `AB-5`. Two references that are each a word and a number now
-use the table only if one word begins the other.
+use the table only if one word begins the other. Another found `1-PAY` refused beside `1901-PAY`, so two numbers before one word do not use it if either exceeds a day's two digits.
 
 **Test.** `NearDuplicatesTest.recognizesAMonthsNameInEveryLocale` formats dates with the JDK. No spreadsheet was run.
 

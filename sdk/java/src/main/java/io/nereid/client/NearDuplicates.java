@@ -28,6 +28,7 @@ public final class NearDuplicates {
   private static final Pattern DASHES = Pattern.compile("\\p{Pd}+");
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final Pattern LABELLED_NUMBER = Pattern.compile("(\\p{L}+)[-/._ ]*\\d+");
+  private static final Pattern NUMBERED_LABEL = Pattern.compile("\\d+([-/._ ]*\\p{L}+)");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern PADDED_DIGIT = Pattern.compile("(?<!\\d)0\\d(?![\\d:])");
   private static final Pattern SINGLE_DIGIT = Pattern.compile("(?<!\\d)\\d(?![\\d:])");
@@ -69,6 +70,7 @@ public final class NearDuplicates {
   public static boolean isNearDuplicate(String first, String second) {
     boolean allLocales =
         !areLabelledNumbers(first, second)
+            && !areNumbersOfOneLabel(first, second)
             && !LocalizedDates.haveDistinctMonths(
                 foldText(repairEncoding(first)), foldText(repairEncoding(second)));
     Forms a = Forms.parse(first, allLocales);
@@ -92,6 +94,18 @@ public final class NearDuplicates {
     return a.matches()
         && b.matches()
         && a.group(1).startsWith(b.group(1)) == b.group(1).startsWith(a.group(1));
+  }
+
+  /**
+   * A running number such as {@code 1-PAY} reaches {@code 1901-PAY}, which reads as the same date.
+   */
+  private static boolean areNumbersOfOneLabel(String first, String second) {
+    Matcher a = NUMBERED_LABEL.matcher(foldText(first));
+    Matcher b = NUMBERED_LABEL.matcher(foldText(second));
+    return a.matches()
+        && b.matches()
+        && a.group(1).equals(b.group(1))
+        && Math.max(a.start(1), b.start(1)) > 2;
   }
 
   private static boolean isSameNotation(String first, String second) {

@@ -50,6 +50,8 @@ class NearDuplicatesTest {
         "2027-01-05 10:30     | 5 sty 2027 10:30     | true",
         "stycze\u0144 2027    | sty-27               | true",
         "PAY-1                | PAY-2001             | false",
+        "1-PAY                | 1901-PAY             | false",
+        "5-sty                | 05-sty               | true",
         "ID-5                 | AB-5                 | false",
         "OK-12                | OUT-12               | false",
         "2027-01-05           | 5 lut 2027           | false",
