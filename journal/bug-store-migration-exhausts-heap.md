@@ -8,6 +8,7 @@
 records stay on the heap, 1 to 2 KB for each payment.
 
 **Fix.** Only payout files need those keys, so their plan adds them, 2,048 states to a commit, behind a stored cursor. Opening the store only reads it.
+Another model-run tester noticed that a store of the first release still got every key at once. It now gets only those of references that are not canonical.
 
 **Test.** `WalletStoreMigrationTest.migratedStoreRefusesANearDuplicateOfItsOwnZone` requires that opening adds none of them, and that the plan does.
 

@@ -89,6 +89,15 @@ public final class PaymentIndex {
     }
   }
 
+  /** Writes nothing for most states of version 1, since uncommitted records stay on the heap. */
+  void addMissingReference(Transfer terms) {
+    TrieKey key =
+        createKey("reference", terms.recipient(), References.canonicalize(terms.reference()));
+    if (log.get(key, Long.class) == null) {
+      log.put(key, Long.class, terms.sequence());
+    }
+  }
+
   /** Adds the keys for payouts that version 2 of the store did not write. */
   void addPayoutKeys(Transfer terms) {
     String reference = References.canonicalize(terms.reference());
@@ -108,7 +117,7 @@ public final class PaymentIndex {
                     getRefundedAmount(terms.recipient(), refund.paymentId()).add(terms.amount())));
   }
 
-  void addReference(Transfer terms) {
+  private void addReference(Transfer terms) {
     String reference = References.canonicalize(terms.reference());
     log.put(createKey("reference", terms.recipient(), reference), Long.class, terms.sequence());
     addSimilarReference(terms.recipient(), reference);

@@ -475,7 +475,7 @@ public final class WalletStore implements AutoCloseable {
     }
   }
 
-  /** Indexes every stored state by its canonical reference. The next commit makes it durable. */
+  /** Indexes the states whose references are not canonical. The next commit makes it durable. */
   private Position migrateFromVersion1() {
     Head head = Objects.requireNonNullElse(log.get(HEAD, Head.class), new Head(0, 0, 0));
     for (long sequence = 1; sequence <= head.latestSequence; sequence++) {
@@ -484,7 +484,7 @@ public final class WalletStore implements AutoCloseable {
         continue;
       }
       if (sequence <= head.confirmedSequence) {
-        index.addReference(record.terms());
+        index.addMissingReference(record.terms());
       } else {
         index.addState(record.terms());
       }

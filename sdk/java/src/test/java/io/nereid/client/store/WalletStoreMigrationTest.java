@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WalletStoreMigrationTest {
   private final SimulatedCluster cluster = TestWallet.startCluster(5);
@@ -52,12 +54,13 @@ class WalletStoreMigrationTest {
     }
   }
 
-  @Test
-  void migratedStoreRefusesANearDuplicateOfItsOwnZone() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void migratedStoreRefusesANearDuplicateOfItsOwnZone(int version) throws IOException {
     TestWallet payee = new TestWallet(cluster, 1);
     alice.pay(payee, 100, "INV 001");
 
-    assertThat(planPayoutAfterMigration(0, payee.getAddress()).problems())
+    assertThat(planPayoutAfterMigration(version, 0, payee.getAddress()).problems())
         .anyMatch(problem -> problem.contains("'INV 001'"));
   }
 
@@ -69,12 +72,13 @@ class WalletStoreMigrationTest {
     alice.waitForExitPhase(ExitView.Phase.CHALLENGE_WINDOW);
     alice.restoreInZone(1).fund(500);
 
-    assertThat(planPayoutAfterMigration(1, payee.getAddress()).problems())
+    assertThat(planPayoutAfterMigration(2, 1, payee.getAddress()).problems())
         .anyMatch(problem -> problem.contains("'INV 001'"));
   }
 
-  /** Plans the row INV001 with a store of version 2 that has read the payment 'INV 001'. */
-  private PayoutPlan planPayoutAfterMigration(int zone, Address payee) throws IOException {
+  /** Plans the row INV001 with a store of {@code version} that has read the payment 'INV 001'. */
+  private PayoutPlan planPayoutAfterMigration(int version, int zone, Address payee)
+      throws IOException {
     List<PayoutRow> rows =
         PayoutFile.read(
             Files.writeString(
@@ -95,6 +99,10 @@ class WalletStoreMigrationTest {
     downgradeToVersion2(
         directory,
         log -> {
+          if (version == 1) {
+            log.put(TrieKey.ofName("version"), Integer.class, 1);
+            log.put(TrieKey.ofName("head"), WalletStore.Head.class, new WalletStore.Head(2, 2, 2));
+          }
           for (String key : NearDuplicates.listKeys("INV001")) {
             log.put(
                 TrieKey.ofName("similar/" + payee.zone() + "/" + payee.key() + "/" + key),
