@@ -29,11 +29,14 @@ second channel may be funded while the first one's transfer is in flight. A wall
 The first version saved a search by setting the flag before any. A model-run tester found that a second channel, refused for the first one's flag, then blocked the first in turn.
 The flag now follows a search too (`TwoZoneKeyTest.refusedSecondChannelDoesNotStopTheFirstWhosePaymentWasRefused`).
 
+The same tester had a reference paid twice just after an outage: a silent zone was skipped for 60 s, even by the search that decides. It is now asked again with a shorter timeout, after the
+wallet's own zone has answered (`TwoZoneKeyTest.zoneThatHasJustReturnedIsSearchedBeforeTheFirstPayment`).
+
 **Tests.** `TwoZoneKeyTest`, `moves-and-exits.test.ts`, and the moves in `scenarios/table.ts`.
 
 **Cost.** A key can no longer start to pay in a second zone without an exit, also if the zone refused its first transfer. Two first payments within one search can both be
 refused, until one channel exits. A channel's first payment makes one more write, which takes a block entry, and two requests for each zone. It waits 0.5 s for a silent zone in
-Java, or 3 to 6 s if its watchtowers are silent too.
+Java, or about 5 to 10 s in all if its watchtowers are silent too.
 
 **Open.** A first payment passes over a zone that is silent together with its watchtowers, so that [a new key can pay](bug-new-key-waits-for-every-zone.md). If a copy of the key has
 paid there, references can be paid twice until the store's next start finds that zone answering. `TwoZoneKeyTest.firstPaymentBesideASilentZoneRepeatsNoneOfItsPayments` is

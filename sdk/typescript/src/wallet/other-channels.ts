@@ -1,3 +1,4 @@
+import { ignoreTimeout } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
 import type { Network } from '../client/network.js';
 import { mapConcurrently } from '../concurrency.js';
@@ -7,8 +8,9 @@ import type { KeyChannels } from './key-channels.js';
 import type { PaymentKey } from './references.js';
 import type { WalletState } from './wallet-state.js';
 
-/** For this long, a search that can do without a silent zone does not ask it again. */
+/** For this long, a search that can do without a silent zone waits only `RECHECK_MILLIS` for it. */
 const SILENCE_MEMORY_MILLIS = 60_000;
+const RECHECK_MILLIS = 2000;
 
 /**
  * Finds the key's payments in other zones. A key pays from one channel at a time, so a channel that pays
@@ -76,6 +78,9 @@ export class OtherChannels {
     );
     await ownHead;
     if (!wasClosed && this.#isOwnChannelClosed()) return this.findDebits(payments, undefined, signal);
+    // The own zone may have been silent for the same outage, which has now ended.
+    if (ownHead && state.sequence === 0n && this.#silentAt.size > 0)
+      return this.findDebits(payments, undefined, signal);
     if (isFullSearch && state.sequence > 0n) state.isSearchFinal = true;
     const silentZones = zones.filter((_, index) => !endsKnown[index]);
     const needsEnds = hasReferences ? debits.includes(undefined) : state.sequence === 0n;
@@ -160,11 +165,20 @@ export class OtherChannels {
     return foundZones;
   }
 
+  async #forgetEndedSilences(signal: AbortSignal): Promise<void> {
+    await mapConcurrently([...this.#silentAt.keys()], async (zone) => {
+      const options = { signal, timeoutMillis: RECHECK_MILLIS };
+      if (await ignoreTimeout(this.keyChannels.getChannel(zone).getEvidence(options), signal))
+        this.#silentAt.delete(zone);
+    });
+  }
+
   /** Searches `selectedZones`, or else all, and leaves the silent ones to the next start. */
   async #searchAnsweringZones(selectedZones: number[] | undefined, signal: AbortSignal): Promise<number[]> {
     const { state, keyChannels } = this;
     if (selectedZones?.length === 0) return [];
     const otherZones = await keyChannels.fetchOtherZones(this.#zone, signal);
+    if (!selectedZones) await this.#forgetEndedSilences(signal);
     const zones = (selectedZones ?? otherZones).filter(
       (zone) => performance.now() - (this.#silentAt.get(zone) ?? -Infinity) > SILENCE_MEMORY_MILLIS,
     );

@@ -151,6 +151,18 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     assertStatus(await reopened.pay({ ...rent, reference: 'next' }), 'final');
   });
 
+  test('searches a zone again that was silent a moment ago', async () => {
+    const key = SigningKey.generate();
+    const { shop, rent } = await createPayer();
+    const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));
+    const payer = await openWallet(cluster, { key, fetch: fault.fetch, balance: 1000n });
+    assertStatus(await (await moveKey(key)).pay(rent), 'final');
+    await payer.getPayment({ ...rent, reference: 'unpaid' });
+    fault.isActive = false;
+    assertStatus(await payer.pay(rent), 'final');
+    assert.equal(await shop.getBalance(), 70n);
+  });
+
   test('pays while another zone is unreachable if it is new, and not if it is imported', async () => {
     const key = SigningKey.generate();
     const { fetch } = createFault(new RegExp(formatAddress(1, key.publicKey)));

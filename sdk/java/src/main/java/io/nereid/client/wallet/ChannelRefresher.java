@@ -81,7 +81,8 @@ final class ChannelRefresher {
   }
 
   /**
-   * Reads beside {@code refresh}, and again if that shows an exit, after which the key may move.
+   * Reads beside {@code refresh}, and again if that shows an exit, after which the key may move. A
+   * silent zone is asked again too, since {@code refresh} may have waited for the same outage.
    */
   private CompletableFuture<ChannelView> indexOtherChannels(
       CompletableFuture<ChannelView> refresh, Deadline deadline) {
@@ -90,7 +91,7 @@ final class ChannelRefresher {
         .thenCombine(otherChannels.indexOpenChannels(deadline), (view, unused) -> view)
         .thenCompose(
             view ->
-                view.exiting() && !wasExiting
+                (view.exiting() && !wasExiting) || otherChannels.hasSkippedZone()
                     ? otherChannels.indexOpenChannels(deadline).thenApply(unused -> view)
                     : CompletableFuture.completedFuture(view));
   }

@@ -27,6 +27,9 @@ final class ChannelSearch {
   /** A third of it for each of a zone, its watchtowers and the ledger. */
   private static final Duration OPTIONAL_SEARCH_TIMEOUT = Duration.ofSeconds(6);
 
+  /** A zone that was silent may have returned, but many that have not must leave time to pay. */
+  private static final Duration RECHECK_TIMEOUT = Duration.ofMillis(4_500);
+
   /** A repeated search must not wait long for an unrelated zone whose watchtowers answer. */
   private static final Duration WATCHTOWER_DELAY = Duration.ofMillis(500);
 
@@ -62,6 +65,11 @@ final class ChannelSearch {
     boolean isFirstPaymentInFlight =
         store.getLatestSequence() == 0 && store.getSignedSequence() > 0;
     return needsEveryZone() || !(store.getZoneSearch().isFinal() || isFirstPaymentInFlight);
+  }
+
+  /** Returns whether a channel that has not paid yet has passed over a zone. */
+  boolean hasSkippedZone() {
+    return store.getLatestSequence() == 0 && !silentZones.isEmpty();
   }
 
   boolean needsSearch() {
@@ -144,10 +152,10 @@ final class ChannelSearch {
 
   /** Its timeout is not the caller's, which may be too short to tell a silent zone. */
   private CompletableFuture<?> searchOrSkipZone(int zone, CompletableFuture<?> firstCheck) {
-    if (isRecent(silentZones.get(zone))) {
-      return CompletableFuture.completedFuture(null);
-    }
-    Deadline deadline = Deadline.after(network.getLoop(), OPTIONAL_SEARCH_TIMEOUT);
+    Deadline deadline =
+        Deadline.after(
+            network.getLoop(),
+            isRecent(silentZones.get(zone)) ? RECHECK_TIMEOUT : OPTIONAL_SEARCH_TIMEOUT);
     ChannelLocator locator = new ChannelLocator(network, owner.key(), deadline, WATCHTOWER_DELAY);
     return storeResult(zone, locator.findChannel(zone))
         .exceptionallyCompose(
@@ -170,6 +178,7 @@ final class ChannelSearch {
         search,
         found -> {
           answers.put(zone, createExpiry());
+          silentZones.remove(zone);
           if (found.isEmpty() && network.getSeals().isSealed(zone)) {
             sealedZones.add(zone);
           }

@@ -58,6 +58,10 @@ final class OtherChannels {
         || store.listOtherChannels().stream().anyMatch(this::mayHaveUnreadStates);
   }
 
+  boolean hasSkippedZone() {
+    return search.hasSkippedZone();
+  }
+
   boolean needsFullSearch() {
     return search.needsFullSearch();
   }

@@ -191,6 +191,26 @@ class TwoZoneKeyTest {
     assertThat(shop.getBalance()).isEqualTo(170);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void zoneThatHasJustReturnedIsSearchedBeforeTheFirstPayment(boolean isLookup) {
+    alice.restoreInZone(1).fund(500).pay(shop, 70, "rent");
+    simulation.getNetwork().partition(listHosts(1), List.of(alice.getHost()));
+    simulation.getNetwork().partition(listHosts(0), List.of(alice.getHost()));
+    CompletableFuture<Status> status =
+        isLookup
+            ? alice
+                .getCore()
+                .getPayment(shop.getAddress(), "rent", TIMEOUT)
+                .thenApply(PaymentLookup::status)
+            : alice.startPayment(shop, 70, "rent").thenApply(PaymentResult::status);
+    simulation.runFor(Duration.ofSeconds(17));
+    simulation.getNetwork().heal();
+
+    assertThat(alice.join(status)).isEqualTo(Status.FINAL);
+    assertThat(shop.getBalance()).isEqualTo(170);
+  }
+
   @Test
   void overlappingFirstPaymentsInTwoZonesPayOnce() {
     TestWallet other = alice.restoreInZone(1).fund(500);
