@@ -15,7 +15,7 @@ import { FinalityWatcher } from './finality-watcher.js';
 import type { KeyChannels } from './key-channels.js';
 import { type CallContext, PaymentCall, type PaymentRequest } from './payment-call.js';
 import type { PaymentLookup } from './payment-lookup.js';
-import type { Abandoned, AbandonReason, PaymentResult } from './payment.js';
+import type { Abandoned, AbandonReason, PaymentOutcome, PaymentResult } from './payment.js';
 import { type Decision, submitBatch } from './submit-batch.js';
 import type { WalletState } from './wallet-state.js';
 
@@ -27,6 +27,7 @@ const SEAL_CHECK_TIMEOUT_MILLIS = 3000;
 const REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS: readonly AbandonReason[] = [
   'insufficient_funds',
   'channel_exiting',
+  'recipient_zone_sealed',
   'below_minimum_withdrawal',
   'refund_exceeds_payment',
 ];
@@ -271,23 +272,23 @@ export class PaymentQueue {
       sleep(REPLAN_DELAY_MILLIS, this.#activity.signal, outcome.reason).then(replan, replan);
       return;
     }
-    if (
-      state.attempts.lostTransferExpiry !== undefined &&
-      call.request.givenReference !== undefined &&
-      !REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS.includes(outcome.reason)
-    ) {
-      const cause = new NereidError(`${LOST_TRANSFER_MESSAGE}; this call failed with ${outcome.reason}`);
-      call.settle({ status: 'unknown', cause });
-      return;
-    }
     const options = { signal: this.#activity.signal, timeoutMillis: SEAL_CHECK_TIMEOUT_MILLIS };
     const sealCheck =
       outcome.reason === 'link_down' &&
       ignoreTimeout(network.isSealed(parseAddress(call.request.recipient).zone, options));
-    call.expectOutcome(outcome);
+    const mayHaveLostTransfer =
+      state.attempts.lostTransferExpiry !== undefined && call.request.givenReference !== undefined;
+    const describeOutcome = (reason: AbandonReason): PaymentOutcome =>
+      mayHaveLostTransfer && !REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS.includes(reason)
+        ? {
+            status: 'unknown',
+            cause: new NereidError(`${LOST_TRANSFER_MESSAGE}; this call failed with ${reason}`),
+          }
+        : { ...outcome, reason };
+    call.expectOutcome(describeOutcome(outcome.reason));
     void Promise.allSettled([sealCheck, state.save()]).then(([seal]) =>
       call.settle(
-        seal.status === 'fulfilled' && seal.value ? { ...outcome, reason: 'recipient_zone_sealed' } : outcome,
+        describeOutcome(seal.status === 'fulfilled' && seal.value ? 'recipient_zone_sealed' : outcome.reason),
       ),
     );
   }

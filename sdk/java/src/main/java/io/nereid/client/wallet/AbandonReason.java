@@ -44,7 +44,11 @@ public enum AbandonReason {
   /** Returns whether the zone would also refuse an earlier transfer of the same payment. */
   boolean excludesEarlierTransfers() {
     return switch (this) {
-      case INSUFFICIENT_FUNDS, CHANNEL_EXITING, BELOW_MINIMUM_WITHDRAWAL, REFUND_EXCEEDS_PAYMENT ->
+      case INSUFFICIENT_FUNDS,
+          CHANNEL_EXITING,
+          RECIPIENT_ZONE_SEALED,
+          BELOW_MINIMUM_WITHDRAWAL,
+          REFUND_EXCEEDS_PAYMENT ->
           true;
       default -> false;
     };

@@ -152,7 +152,23 @@ final class PaymentQueue implements Pipeline.Listener {
 
   @Override
   public void onRefusal(PaymentCall call, AbandonReason reason) {
-    reportAbandonment(call, PaymentResult.ofAbandonment(call.payment, reason, null));
+    PaymentResult abandonment = PaymentResult.ofAbandonment(call.payment, reason, null);
+    if (reason != AbandonReason.LINK_DOWN || !store.getOrphans().mayHaveLostTransfers()) {
+      reportAbandonment(call, abandonment);
+      return;
+    }
+    // A link to a sealed zone stays down, for the lost store's transfers too.
+    Futures.observe(
+        loop,
+        seals.checkSeal(call.key.recipient().zone(), SealMonitor.CHECK_INTERVAL),
+        isSealed ->
+            reportAbandonment(
+                call,
+                isSealed
+                    ? PaymentResult.ofAbandonment(
+                        call.payment, AbandonReason.RECIPIENT_ZONE_SEALED, null)
+                    : abandonment),
+        failure -> failCall(call, failure));
   }
 
   @Override

@@ -294,6 +294,16 @@ class MoveTest {
   }
 
   @Test
+  void restoredWalletAbandonsAPaymentToASealedZoneAtOnce() {
+    sealZoneOfAlice();
+    TestWallet restored = shop.restoreFromKey();
+    restored.join(restored.getCore().restoreFromNetwork(Duration.ofSeconds(4)));
+
+    assertThat(restored.pay(alice, 1, "new").reason())
+        .isEqualTo(AbandonReason.RECIPIENT_ZONE_SEALED);
+  }
+
+  @Test
   void exitedMoneyIsNoBalanceAndPaysAgainInAnotherZone() {
     sealZoneOfAlice();
     alice.waitForExitPhase(ExitView.Phase.PAID);
