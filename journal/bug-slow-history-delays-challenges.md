@@ -10,6 +10,8 @@
 
 **Test.** `SlowFallbackTest`, and `FallbackHoldTest` for the bound.
 
+**A fault of this fix,** which a model-run tester found: one watchtower without its archive held every exit of another zone's fallback. `HoldRequests` now ignores a request for exits that two watchtowers of that zone have checked.
+
 **Deliveries.** `exit-slow-history` had been relaxed to 120 s for each delivery. With its limit of 120 s for all restored, it failed on real processes: a claim held one block's debits, and looked up a countersignature for each.
 A claim now holds at least eight blocks, and one lookup shows that none is confirmed. The same run then passed, with 46 deliveries. The time still grows with the number of blocks that hold open transfers.
 

@@ -8,7 +8,6 @@ import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.ExitPage;
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
@@ -22,7 +21,6 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,6 +40,7 @@ final class PeerService {
   private final Chain chain;
   private final ContractReader reader;
   private final ClaimIntake intake;
+  private final HoldRequests holdRequests = new HoldRequests();
 
   private final Topology topology;
   private final ZoneBlockStore zoneBlocks;
@@ -132,9 +131,11 @@ final class PeerService {
               () -> send(sender, new LedgerTopics.Deliveries(requestId, delivered)));
         }
       }
-      case LedgerTopics.HoldExits(int zone, Bytes bitmap) -> {
-        if (sender.role() == NodeId.Role.WATCHTOWER && hasZone(zone)) {
-          chain.getQueue().requestHolds(zone, BitSet.valueOf(bitmap.array()));
+      case LedgerTopics.HoldExits hold -> {
+        if (sender.role() == NodeId.Role.WATCHTOWER
+            && hasZone(hold.zone())
+            && hasZone(hold.watchtowerZone())) {
+          chain.getQueue().requestHolds(hold.zone(), holdRequests.selectExits(sender, hold));
         }
       }
       case LedgerTopics.FetchCursors fetch -> {

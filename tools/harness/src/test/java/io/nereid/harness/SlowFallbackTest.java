@@ -70,6 +70,18 @@ class SlowFallbackTest {
   }
 
   @Test
+  void watchtowerThatCannotFinishItsScanHoldsNoExitThatItsPeersHaveChecked() {
+    pay(payer, new Account(cluster, 1, 0), 9_000);
+    enterFallback(cluster.listWatchtowers(0));
+    cluster.listWatchtowers(1).getFirst().getDrive().setReadLatency(Duration.ofHours(1));
+
+    cluster.submitClaim(staleExit);
+    ledger.runForBlocks(WINDOW + 5);
+
+    assertThat(ledger.readBalance(payer)).isEqualTo(1_000);
+  }
+
+  @Test
   void deliversTransfersOfManyBlocksWithinTwoWindowsOfTheSeal() {
     Account sender = new Account(cluster, 1, 1_000);
     cluster.listReplicas(0).forEach(Host::crash);

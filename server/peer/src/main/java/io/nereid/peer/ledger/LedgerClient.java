@@ -228,9 +228,11 @@ public final class LedgerClient {
   }
 
   /** Asks once to keep the fallback from paying the exits of {@code zone} at {@code indices}. */
-  public void holdExits(int zone, BitSet indices) {
+  public void holdExits(int zone, int watchtowerZone, int checkedCount, BitSet indices) {
     if (network.getPeerVersion(NodeId.LEDGER) >= LedgerTopics.LOOKUP_VERSION) {
-      sendRequest(new LedgerTopics.HoldExits(zone, new Bytes(indices.toByteArray())));
+      sendRequest(
+          new LedgerTopics.HoldExits(
+              zone, watchtowerZone, checkedCount, new Bytes(indices.toByteArray())));
     }
   }
 

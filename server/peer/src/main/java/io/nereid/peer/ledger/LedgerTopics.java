@@ -76,9 +76,13 @@ public final class LedgerTopics {
   /**
    * From a watchtower: the exits of {@code zone} that the fallback must not pay before it has
    * checked them, as a {@link java.util.BitSet} of their indices. It has no response.
+   *
+   * @param checkedCount the number of exits that it has checked against the chain of {@code
+   *     watchtowerZone}
    */
   @Variant(11)
-  public record HoldExits(int zone, Bytes bitmap) implements Request {}
+  public record HoldExits(int zone, int watchtowerZone, int checkedCount, Bytes bitmap)
+      implements Request {}
 
   /** Asks whether the ledger's chain holds a header from the sender's disk. If not, it stops. */
   @Variant(20)

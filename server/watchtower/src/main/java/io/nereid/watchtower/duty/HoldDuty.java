@@ -5,7 +5,7 @@ import io.nereid.protocol.ledger.ZoneDisputes;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.Objects;
 
 /**
  * Asks the ledger to hold the exits that have waited for a while to be checked, so that slow reads
@@ -19,15 +19,16 @@ final class HoldDuty {
   private static final int MIN_SAMPLE_STEPS = 5;
 
   private final DutyContext context;
-  private final IntFunction<BitSet> uncheckedExits;
+  private final ExitDuty exits;
+  private final ReceiptDuty receipts;
   private final long samplePeriod;
   private final Map<Integer, BitSet> priorSamples = new HashMap<>();
   private long nextSampleHeight;
 
-  /** {@code uncheckedExits} returns the indices of a sealed zone's exits that are not checked. */
-  HoldDuty(DutyContext context, IntFunction<BitSet> uncheckedExits) {
+  HoldDuty(DutyContext context, ExitDuty exits, ReceiptDuty receipts) {
     this.context = context;
-    this.uncheckedExits = uncheckedExits;
+    this.exits = exits;
+    this.receipts = receipts;
     this.samplePeriod =
         Math.max(
             context.genesis().challengeWindow() / SAMPLES_PER_WINDOW,
@@ -43,16 +44,19 @@ final class HoldDuty {
     for (int zone = 0; head.hasZone(zone); zone++) {
       ZoneDisputes disputes = head.getDisputes(zone);
       if (head.isSealed(zone) && disputes.approvedExitCount() < disputes.exitCount()) {
-        requestHolds(zone, uncheckedExits.apply(zone));
+        requestHolds(
+            zone, zone == context.zone() ? exits.findUnchecked() : receipts.findUnchecked(zone));
       }
     }
   }
 
   private void requestHolds(int zone, BitSet unchecked) {
-    BitSet overdue = priorSamples.put(zone, unchecked);
-    if (overdue != null && overdue.intersects(unchecked)) {
-      overdue.and(unchecked);
-      context.ledger().holdExits(zone, overdue);
+    BitSet overdue = Objects.requireNonNullElseGet(priorSamples.put(zone, unchecked), BitSet::new);
+    overdue.and(unchecked);
+    // A finished scan is reported too, since it voids the requests of a peer that cannot finish.
+    int checkedCount = receipts.getCheckedCount(zone);
+    if (!overdue.isEmpty() || checkedCount > 0) {
+      context.ledger().holdExits(zone, context.zone(), checkedCount, overdue);
     }
   }
 }

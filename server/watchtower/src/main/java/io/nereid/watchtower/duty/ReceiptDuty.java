@@ -93,11 +93,13 @@ final class ReceiptDuty {
   BitSet findUnchecked(int peer) {
     BitSet indices = new BitSet();
     if (scans.containsKey(new LinkSide(peer, true))) {
-      indices.set(
-          checkedCounts.getOrDefault(peer, 0),
-          context.getLedgerHead().getDisputes(peer).exitCount());
+      indices.set(getCheckedCount(peer), context.getLedgerHead().getDisputes(peer).exitCount());
     }
     return indices;
+  }
+
+  int getCheckedCount(int peer) {
+    return checkedCounts.getOrDefault(peer, 0);
   }
 
   private boolean hasFiledDebits(Scan debits) {

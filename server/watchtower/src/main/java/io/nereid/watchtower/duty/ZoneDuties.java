@@ -53,10 +53,7 @@ final class ZoneDuties {
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);
     this.receipts = new ReceiptDuty(context);
-    this.holds =
-        new HoldDuty(
-            context,
-            zone -> zone == context.zone() ? exits.findUnchecked() : receipts.findUnchecked(zone));
+    this.holds = new HoldDuty(context, exits, receipts);
     this.lateBlocks = new LateBlockDuty(context, exits);
     this.attestations = new AttestationDuty(context, credentials, totals, exits);
     this.closeRequests = new CloseDuty(context);
