@@ -12,5 +12,5 @@ the peer query is unchanged, and a watchtower of dceecdca answers it as before. 
 **Tests.** `UntrimmedReferenceTest`, and the refund key with a leading space in `sdk.test.ts`.
 
 **Cost.** One more index record for each payment whose reference is not canonical. An upgrade from the first release builds the index with them. An index that dceecdca built lacks
-them for its existing blocks, until the operator has it rebuilt. That is an upgrade step and not automatic, since it reads the whole archive again, and only a network that had
+them for its existing blocks, until the operator has it rebuilt. That is an [upgrade step](../docs/upgrading.md#rebuilding-the-watchtowers-indexes) and not automatic, since it reads the whole archive again, and only a network that had
 first-release wallets needs it. During a rolling upgrade, an old client of an old leader can get an error for exactly these references.
