@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong clocks of replicas and of the ledger. */
 class ClockSkewTest {
@@ -73,6 +74,21 @@ class ClockSkewTest {
     assertThat(alice.readAt(cluster.waitForLeader(0), "", Map.of()).status()).isEqualTo(200);
     assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
     assertThat(alice.readView().zoneTime()).isBetween(alice.getTime() - 1_000, alice.getTime());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-restart-with-slow-ledger-clock.md",
+      withExceptions = AssertionError.class)
+  void aRestartWithTwoSlowClocksDoesNotDelayTheZonesTime() {
+    simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofHours(-1));
+    cluster.listReplicas(0).getFirst().setClockSkew(Duration.ofHours(-1));
+    cluster.listReplicas(0).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(15));
+    cluster.listReplicas(0).forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
   }
 
   @Test
