@@ -5,6 +5,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.rpc.ExpiringOrder;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.cluster.operator.ProcedureRecord;
+import io.nereid.protocol.api.CanonicalReferences;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
@@ -39,6 +40,9 @@ import picocli.CommandLine.Parameters;
 final class FundCommand implements Callable<Integer> {
   /** Three blocks of batches, so that every block is full while earlier ones are confirmed. */
   private static final int MAX_OPEN_BATCHES = 60;
+
+  /** What the first run of a batch used. A deposit's id includes both. */
+  private record Batch(String name, PublicKey account) {}
 
   @Mixin Output output;
   @Mixin OperatorOptions options;
@@ -83,14 +87,22 @@ final class FundCommand implements Callable<Integer> {
       long depositCount = totals.depositCount();
       Int128 total = totals.total();
       // The nonce of a wallet's deposit with the reference batchName.
-      Hash nonce = Domain.hashEncoded(batchName.getBytes(StandardCharsets.UTF_8));
+      Hash nonce = hashName(batchName);
       ProcedureRecord<Hash> record =
           ProcedureRecord.of(options.getDeployment(), "fund-" + nonce, Hash.class);
-      Path accountFile =
-          options.getDeployment().path().resolve("operator/batches/" + nonce + ".json");
-      requireSameAccount(accountFile, key);
+      String canonicalName = CanonicalReferences.canonicalize(batchName);
+      Path batchFile =
+          options
+              .getDeployment()
+              .path()
+              .resolve("operator/batches/" + hashName(canonicalName) + ".json");
+      Batch currentBatch = new Batch(batchName, key.getPublicKey());
+      requireSameBatch(batchFile, currentBatch);
       // An interrupted run may have spent part of the balance already.
       if (record.findUnfinished().isEmpty()) {
+        if (canonicalName.isEmpty()) {
+          throw new CommandException("--batch is empty; give each batch a name of its own");
+        }
         requireBalance(connection, key, total, amounts);
       }
       if (options.isDryRun) {
@@ -98,8 +110,8 @@ final class FundCommand implements Callable<Integer> {
             output,
             "make %d deposits of %s in total".formatted(depositCount, amounts.format(total)));
       }
-      SecretFiles.createDirectories(accountFile.resolveSibling(""));
-      JsonFiles.write(accountFile, key.getPublicKey());
+      SecretFiles.createDirectories(batchFile.resolveSibling(""));
+      JsonFiles.write(batchFile, currentBatch);
       record.recordStart(nonce);
       for (Path file : files) {
         executeClaims(
@@ -125,17 +137,23 @@ final class FundCommand implements Callable<Integer> {
     }
   }
 
-  /** A deposit's id includes its account, so another account would pay every row again. */
-  private void requireSameAccount(Path accountFile, SigningKey key) {
-    PublicKey account =
-        Files.exists(accountFile)
-            ? JsonFiles.read(accountFile, PublicKey.class)
-            : key.getPublicKey();
-    if (!account.equals(key.getPublicKey())) {
+  private static Hash hashName(String name) {
+    return Domain.hashEncoded(name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Another account, or another spelling of the name, would pay every row again. */
+  private static void requireSameBatch(Path batchFile, Batch batch) {
+    Batch first = Files.exists(batchFile) ? JsonFiles.read(batchFile, Batch.class) : batch;
+    if (!first.name().equals(batch.name())) {
+      throw new CommandException(
+          "--batch '%s' differs from the earlier '%s' only in white space or encoding. Use that name, or a new one."
+              .formatted(batch.name(), first.name()));
+    }
+    if (!first.account().equals(batch.account())) {
       throw new CommandException(
           ("--batch %s has paid from the account %s, but --from holds another key. Use that"
                   + " account, or another --batch for rows that are not funded yet.")
-              .formatted(batchName, account));
+              .formatted(batch.name(), first.account()));
     }
   }
 

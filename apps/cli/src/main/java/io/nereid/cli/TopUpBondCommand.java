@@ -69,7 +69,14 @@ final class TopUpBondCommand implements Callable<Integer> {
       }
       if (options.isDryRun) {
         return options.printPlan(
-            output, "raise the bond of zone " + zone + " by " + amounts.format(amount));
+            output,
+            "raise the bond of zone "
+                + zone
+                + " by "
+                + amounts.format(amount)
+                + (earlierNonce.isEmpty()
+                    ? ""
+                    : ", if its nonce is unused and the balance, which was not checked, suffices"));
       }
       Hash nonce = earlierNonce.orElseGet(() -> Hash.generate(new SecureRandom()));
       record.recordStart(nonce);

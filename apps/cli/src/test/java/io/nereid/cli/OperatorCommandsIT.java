@@ -88,6 +88,11 @@ class OperatorCommandsIT {
       Files.writeString(file, "recipient,amount\n" + String.join("\n", part));
       assertThat(runCommand(0, fund).get("deposit_count").asLong()).isEqualTo(part.size());
     }
+    fund[3] = "--batch=launch ";
+    assertThat(runCommand(1, fund).toString()).contains("differs from the earlier 'launch'");
+    fund[3] = "--batch= ";
+    assertThat(runCommand(1, fund).toString()).contains("--batch is empty");
+    fund[3] = "--batch=launch";
     assertThat(runCommand(0, "audit", "--fresh").at("/audit/pool").asLong())
         .isEqualTo(pool + 2_400);
     fund[2] = "--from=" + cluster.getDeployment().getOperatorKeyFile();
