@@ -12,6 +12,9 @@ and it served that to the payer and to support keys.
 ordinary one, and otherwise every zone's watchtowers for its terms. It then matches the invoice as for any payment. If nobody answers, it reports a
 `deposit` and repeats the lookup, so a later answer gives a second event.
 
+**A bug in the fix.** A model-run tester showed that a later payment could take the invoice, since ordinary credits were matched ahead of deliveries. After a possible delivery, matching now waits
+for its event (`laterPaymentInTheSameBacklogDoesNotTakeTheInvoice`).
+
 **Rejected.** A match by amount, which could deliver the wrong order. The reference, or its hash, in the ledger's event, which anyone can read or guess.
 Holding the event back until the lookup succeeds, which may be never.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only the queued payments were looked up after a restore.
 
-**Fix.** The leader also looks up each failed refund, until any lost transfer has expired. One that the chain has becomes `final`, with the id of its earlier event. Queuing all of them was rejected, since each would report its failure again.
+**Fix.** The leader also looks up each failed refund, until any lost transfer has expired. One that the chain has becomes `final`, with the id of its earlier event. Queuing all of them was rejected, since each would report its failure again. A model-run tester then showed that nothing revealed a restore of the wallets too, so a paid retry now retires the database's token, as a failure does.
 
 **Test.** `MerchantFaultsIT.refundThatWasRetriedAfterTheBackupBecomesFinal`.
 
-**Cost.** About ten reads for each failed refund after a restore. Until the first, it reads `failed`. If the wallets are restored too and no payment has failed since the backup, nothing shows the restore, and only another retry corrects the status.
+**Cost.** About ten reads for each failed refund after a restore. Until the first, it reads `failed`.

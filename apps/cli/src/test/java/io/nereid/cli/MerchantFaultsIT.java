@@ -52,6 +52,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -367,10 +368,12 @@ class MerchantFaultsIT {
     assertThat(reasons).containsExactly("database_restored");
   }
 
-  @Test
-  void invoiceThatIsCreatedAgainWithoutTheZoneIsNotPaidByAnOldCredit() throws IOException {
-    createShop(false);
-    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+  @ParameterizedTest
+  @CsvSource({"false, true", "false, false", "true, false"})
+  void invoiceThatIsCreatedAgainWithoutTheZoneIsNotPaidByAnOldCredit(
+      boolean isPostgres, boolean keepsWallet) throws IOException {
+    createShop(isPostgres);
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
     MerchantServer server = shop.startServer(shop.wallet, shop.database);
     shop.createInvoice("order", 100);
     shop.pay(alice, 100, "order");
@@ -378,20 +381,23 @@ class MerchantFaultsIT {
     server.close();
 
     backup.restore();
-    new RestoreGuard(shop.database, shop.wallet.path()).checkDatabase();
+    WalletDirectory wallet = keepsWallet ? shop.wallet : shop.copyWallet("new");
+    new RestoreGuard(shop.database, wallet.path()).checkDatabase();
     server = shop.startServer(createIsolatedWallet(), shop.database);
     shop.createInvoice("order", 100);
     server.close();
-    shop.startServer(shop.wallet, shop.database);
+    shop.pay(shop.createPayer("bob"), 100, "order");
+    shop.startServer(wallet, shop.database);
 
-    assertThat(waitForCredit(1))
+    assertThat(waitForCredit(2))
         .map(event -> joinFields(event, "/type"))
-        .containsExactly("payment_unmatched");
+        .containsExactly("payment_unmatched", "invoice_paid");
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refundThatWasRetriedAfterTheBackupBecomesFinal(boolean isPostgres) throws IOException {
+  @CsvSource({"false, true", "true, true", "false, false"})
+  void refundThatWasRetriedAfterTheBackupBecomesFinal(boolean isPostgres, boolean keepsWallet)
+      throws IOException {
     createShop(isPostgres);
     shop.pay(alice, 10, "order");
     try (Wallet owner = Wallet.open(shop.wallet, shop.signer)) {
@@ -409,7 +415,7 @@ class MerchantFaultsIT {
     server.close();
 
     backup.restore();
-    shop.startServer(shop.wallet, shop.database);
+    shop.startServer(keepsWallet ? shop.wallet : shop.copyWallet("new"), shop.database);
 
     waitUntil(() -> joinFields(shop.get("/v1/refunds/retried"), "/status"), "final"::equals);
     assertThat(joinFields(shop.get("/v1/refunds/left"), "/status", "/reason"))

@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.client.Wallet;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.merchant.MerchantConfig;
+import io.nereid.merchant.MerchantServer;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.Schema;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 class MerchantLostPayerZoneIT {
   private static LocalCluster cluster;
   private static MerchantFixture shop;
+  private static Wallet neighbour;
   private static String deliveredId;
   private static JsonNode eventWithoutWatchtowers;
 
@@ -39,7 +46,7 @@ class MerchantLostPayerZoneIT {
     shop =
         new MerchantFixture(cluster, directory, Database.toSqliteUrl(directory.resolve("shop.db")));
     Wallet payer = shop.createPayer("payer", 1);
-    Wallet neighbour = shop.createPayer("neighbour");
+    neighbour = shop.createPayer("neighbour");
     shop.startServer(shop.wallet, shop.database);
     shop.createInvoice("in flight", 200);
     deliveredId = shop.payWhileZoneIsKilled(payer, neighbour, 200, "in flight");
@@ -92,6 +99,33 @@ class MerchantLostPayerZoneIT {
     long rowCount =
         shop.database.call(sql -> sql.queryLong("SELECT COUNT(*) FROM unresolved_deposits"));
     assertThat(rowCount).isZero();
+  }
+
+  @Test
+  void laterPaymentInTheSameBacklogDoesNotTakeTheInvoice() {
+    JsonNode delivery = shop.waitForWebhooks("invoice_paid", 1).getFirst();
+    shop.pay(neighbour, 200, "in flight");
+    Database database =
+        shop.closeLater(
+            new Database(Database.toSqliteUrl(shop.wallet.path().resolveSibling("replay.db"))));
+    Schema.migrate(database, shop.signer.networkId(), shop.signer.address());
+    database.call(
+        sql ->
+            sql.update(
+                "INSERT INTO invoices (reference, amount, description, expires_at) VALUES ('in flight', 200, '', ?)",
+                Instant.now().plus(Duration.ofDays(1)).toEpochMilli()));
+    MerchantConfig config =
+        new MerchantConfig(
+            shop.copyWallet("replay"), shop.signer, null, Set.of(), Duration.ofDays(1));
+
+    try (MerchantServer _ =
+        new MerchantServer(config, database, new InetSocketAddress("127.0.0.1", 0), null)) {
+      long sequence =
+          waitUntil(
+              () -> database.call(sql -> sql.queryLong("SELECT payment_sequence FROM invoices")),
+              found -> found > 0);
+      assertThat(sequence).isEqualTo(delivery.at("/payment/sequence").asLong());
+    }
   }
 
   private static List<JsonNode> listEvents() {

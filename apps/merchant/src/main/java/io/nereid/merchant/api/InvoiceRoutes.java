@@ -45,12 +45,15 @@ public final class InvoiceRoutes {
         new Batcher<>(
             batch -> {
               long zoneSequence = zone.getCreditSequence();
+              long notBefore = zone.hasAnswered() ? 0 : zone.getNetworkTime().toEpochMilli();
               return database.callInTransaction(
                   sql -> {
                     Invoices invoices = new Invoices(sql);
                     // The zone may not have answered since this server's start.
                     invoices.insertInvoices(
-                        batch, Math.max(zoneSequence, new Events(sql).readLastKnownCredit()));
+                        batch,
+                        Math.max(zoneSequence, new Events(sql).readLastKnownCredit()),
+                        notBefore);
                     return invoices.findInvoices(
                         batch.stream().map(Invoice.Terms::reference).toList());
                   });

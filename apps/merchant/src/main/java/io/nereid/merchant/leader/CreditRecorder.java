@@ -64,6 +64,7 @@ record CreditRecorder(
                   matches.getFirst().payment().sequence() - 1,
                   matches.getLast().payment().sequence());
         });
+    matcher.acceptRecorded(matches.getLast().payment().sequence());
     eventSignal.notifyWaiter();
   }
 

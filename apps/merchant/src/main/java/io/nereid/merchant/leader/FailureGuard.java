@@ -45,7 +45,9 @@ final class FailureGuard {
   /** Returns {@code outcomes}. Failures are deferred while the zone cannot record them. */
   List<OutgoingPayment> protectFailures(List<OutgoingPayment> outcomes) {
     List<OutgoingPayment> failures = outcomes.stream().filter(FailureGuard::isUnpaid).toList();
-    return failures.isEmpty() || zone.isSealed() || recordFailures(failures)
+    return (failures.isEmpty() && outcomes.stream().noneMatch(FailureGuard::mayBePaidRetry))
+            || zone.isSealed()
+            || recordFailures(failures)
         ? outcomes
         : outcomes.stream()
             .map(
@@ -116,6 +118,13 @@ final class FailureGuard {
           PREFIX + lease.database().call(sql -> new RestoreTokens(sql).readRetiredToken()));
       isRetiredTokenMarked = true;
     }
+  }
+
+  /** A backup may have it as failed, so a restore must be noticed after it too. */
+  private static boolean mayBePaidRetry(OutgoingPayment payment) {
+    return payment.kind() == OutgoingPayment.Kind.REFUND
+        && payment.status() == OutgoingPayment.Status.FINAL
+        && payment.attemptCount() > 1;
   }
 
   /** A reclaimed payment has failed too, but the chain already keeps it from being paid again. */

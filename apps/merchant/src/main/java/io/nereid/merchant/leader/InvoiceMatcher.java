@@ -9,6 +9,7 @@ import io.nereid.merchant.store.Invoices;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.StoredInvoice;
 import io.nereid.protocol.evidence.CreditRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,8 @@ final class InvoiceMatcher {
   /** The recorder's transaction delays refunds and the heartbeat. */
   private static final int MAX_CREDITS_PER_COMMIT = 2_000;
 
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(1);
+
   /** A credit, with its invoice as of that credit. */
   record Match(
       CreditRecord credit,
@@ -37,8 +40,12 @@ final class InvoiceMatcher {
   private final CreditFeed feed;
   private final Amounts amounts;
   private final BlockingQueue<List<Match>> batches = new ArrayBlockingQueue<>(8);
+  private final DeliveryFinder finder;
+  private final Signal recordSignal = new Signal();
+  private volatile long recordedSequence;
 
-  InvoiceMatcher(Lease lease, CreditFeed feed) {
+  InvoiceMatcher(Lease lease, CreditFeed feed, DeliveryFinder finder) {
+    this.finder = finder;
     this.lease = lease;
     this.feed = feed;
     this.amounts = feed.getViewer().getAmounts();
@@ -46,6 +53,36 @@ final class InvoiceMatcher {
 
   void matchCredits() throws InterruptedException {
     List<CreditRecord> credits = feed.takeCredits(MAX_CREDITS_PER_COMMIT);
+    int start = 0;
+    for (int end = 1; end <= credits.size(); end++) {
+      CreditRecord last = credits.get(end - 1);
+      // The recorder matches a delivery, and no later payment may take its invoice first.
+      if (isDeposit(last)
+          && (end == credits.size() || !isDeposit(credits.get(end)))
+          && finder.mayHaveDeliveries(last.credit().inclusion().header().ledgerHeight())) {
+        matchBatch(credits.subList(start, end));
+        start = end;
+        while (recordedSequence < last.getCreditSequence()) {
+          recordSignal.await(RECORD_TIMEOUT);
+        }
+      }
+    }
+    if (start < credits.size()) {
+      matchBatch(credits.subList(start, credits.size()));
+    }
+  }
+
+  /** Takes the last credit whose event is committed. */
+  void acceptRecorded(long sequence) {
+    recordedSequence = sequence;
+    recordSignal.notifyWaiter();
+  }
+
+  private static boolean isDeposit(CreditRecord credit) {
+    return credit.source() == CreditRecord.Source.DEPOSIT;
+  }
+
+  private void matchBatch(List<CreditRecord> credits) throws InterruptedException {
     // The payer chooses the reference. No invoice has one that the database cannot store.
     List<CreditRecord> candidates =
         credits.stream().filter(credit -> lease.database().canStore(getReference(credit))).toList();
@@ -71,12 +108,13 @@ final class InvoiceMatcher {
   /** Returns, by credit sequence, the invoices that {@code credits} name and follow. */
   private static Map<Long, StoredInvoice> applyCredits(
       Invoices invoices, List<CreditRecord> credits) {
-    Map<String, StoredInvoice> byReference =
-        invoices.payInvoices(
-            credits.stream()
-                .filter(credit -> credit.source() == CreditRecord.Source.PAYMENT)
-                .map(InvoiceMatcher::toInvoiceCredit)
-                .toList());
+    List<Invoices.Credit> payments =
+        credits.stream()
+            .filter(credit -> credit.source() == CreditRecord.Source.PAYMENT)
+            .map(InvoiceMatcher::toInvoiceCredit)
+            .toList();
+    invoices.excludeEarlierCredits(payments);
+    Map<String, StoredInvoice> byReference = invoices.payInvoices(payments);
     byReference.putAll(
         invoices.findInvoices(
             credits.stream()

@@ -42,7 +42,7 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
             zone,
             eventSignal);
     workers.startWorker("delivery-recorder", deliveries::retryLookups);
-    InvoiceMatcher matcher = new InvoiceMatcher(lease, feed);
+    InvoiceMatcher matcher = new InvoiceMatcher(lease, feed, deliveries.finder());
     workers.startWorker("invoice-matcher", matcher::matchCredits);
     workers.startWorker(
         "credit-recorder",

@@ -96,6 +96,11 @@ public final class ZoneMonitor {
     return firstViewRead.isDone();
   }
 
+  /** Returns true once the zone has answered, or is known to be sealed. */
+  public boolean hasAnswered() {
+    return sample != null || isSealed;
+  }
+
   boolean isSealed() {
     return isSealed;
   }

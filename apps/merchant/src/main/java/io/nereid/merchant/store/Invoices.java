@@ -19,12 +19,13 @@ public record Invoices(Sql sql) {
   /**
    * Inserts those of {@code invoices} whose reference is new. No credit up to {@code
    * priorCreditSequence} pays them: if a restore has lost an earlier invoice with that reference,
-   * it may have been refunded.
+   * it may have been refunded. Neither does one from before {@code notBeforeMillis}.
    */
-  public void insertInvoices(List<Invoice.Terms> invoices, long priorCreditSequence) {
+  public void insertInvoices(
+      List<Invoice.Terms> invoices, long priorCreditSequence, long notBeforeMillis) {
     // One order of insertion keeps two servers from deadlocking.
     sql.updateRows(
-        "INSERT INTO invoices (reference, amount, description, expires_at, prior_credit_sequence) VALUES :rows ON CONFLICT DO NOTHING",
+        "INSERT INTO invoices (reference, amount, description, expires_at, prior_credit_sequence, not_before) VALUES :rows ON CONFLICT DO NOTHING",
         invoices.stream().sorted(Comparator.comparing(Invoice.Terms::reference)).toList(),
         terms ->
             new Object[] {
@@ -32,8 +33,34 @@ public record Invoices(Sql sql) {
               terms.amount(),
               terms.description(),
               terms.expiresAt(),
-              priorCreditSequence
+              priorCreditSequence,
+              notBeforeMillis
             });
+  }
+
+  /**
+   * Makes each of {@code credits} that precedes the {@code not_before} of its invoice a prior one.
+   * Call it before {@link #payInvoices}.
+   */
+  public void excludeEarlierCredits(List<Credit> credits) {
+    if (credits.isEmpty()
+        || sql.queryFirst(
+                "SELECT 1 FROM invoices WHERE not_before > 0 AND not_before > ? LIMIT 1",
+                _ -> true,
+                credits.getFirst().timeMillis)
+            .isEmpty()) {
+      return;
+    }
+    sql.updateRows(
+        """
+        UPDATE invoices SET prior_credit_sequence = earlier.sequence FROM (
+          SELECT credit.column1 AS reference, MAX(credit.column3) AS sequence
+          FROM (VALUES :rows) AS credit JOIN invoices ON reference = credit.column1 AND not_before > credit.column2
+          GROUP BY credit.column1) AS earlier
+        WHERE invoices.reference = earlier.reference AND prior_credit_sequence < earlier.sequence
+        """,
+        credits,
+        credit -> new Object[] {credit.reference, credit.timeMillis, credit.sequence});
   }
 
   /** Returns a mutable map of the invoices that have one of {@code references}. */

@@ -38,3 +38,7 @@ ALTER TABLE api_keys ADD COLUMN restored_day BIGINT NOT NULL DEFAULT 0;
 -- The refund has failed in a restored backup, and a lost retry may have paid it.
 ALTER TABLE outgoing_payments ADD COLUMN needs_recheck BOOLEAN NOT NULL DEFAULT FALSE;
 CREATE INDEX rechecked_refunds ON outgoing_payments (request_id) WHERE needs_recheck;
+
+-- The creation time of an invoice whose prior_credit_sequence the zone could not confirm, or 0.
+ALTER TABLE invoices ADD COLUMN not_before BIGINT NOT NULL DEFAULT 0;
+CREATE INDEX unconfirmed_invoices ON invoices (not_before) WHERE not_before > 0;
