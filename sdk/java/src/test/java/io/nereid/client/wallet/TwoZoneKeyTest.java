@@ -338,6 +338,24 @@ class TwoZoneKeyTest {
   }
 
   @Test
+  void creditInAnotherZoneDoesNotStopTheFirstPayment() {
+    shop.pay(alice.restoreInZone(1), 1, "unsolicited");
+
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-credit-in-silent-zone-stops-first-payment.md",
+      withExceptions = AssertionError.class)
+  void creditInASilentZoneDoesNotStopTheFirstPayment() {
+    shop.pay(alice.restoreInZone(1), 1, "unsolicited");
+    cluster.listReplicas(1).forEach(Host::crash);
+
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void restoreWithoutTheLedgerShowsTheExit() {
     exit(alice);
     simulation.getHost(NodeId.LEDGER).crash();
