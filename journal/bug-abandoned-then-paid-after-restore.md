@@ -10,7 +10,7 @@
 store ends the wait, since it takes the sequence that the lost transfers need. So does an exit, and a channel that was never funded has none.
 
 A `pay` that was refused in that time was at first still `abandoned`, and the simulation's `WalletVerdicts` exempted it. It is now `unknown`, unless the reason stops the lost
-transfer too: a low balance, an exit, an amount that no refund or withdrawal may have, or a sealed recipient's zone, which simulation seed 8300090 showed to be missing.
+transfer too: a low balance, an exit that has reached the zone, an amount that no refund or withdrawal may have, or a sealed recipient's zone, which simulation seed 8300090 showed to be missing.
 
 **Tests.** `RestoreTest`, `moves-and-exits.test.ts`, and the simulation, whose wallets restore after a disk loss, without the exemption.
 

@@ -136,6 +136,11 @@ public final class Wallet implements AutoCloseable {
     return joinPayment(payAsync(new Payment(recipient, amount, reference)));
   }
 
+  /** The blocking form of {@link AsyncWallet#payWithNewReference}. */
+  public PaymentResult payWithNewReference(Payment payment) {
+    return joinPayment(startPayment(payment, () -> core.payWithNewReference(payment, timeout)));
+  }
+
   /** Starts a payment. Dependent stages of the result run on the event loop and must not block. */
   public CompletableFuture<PaymentResult> payAsync(Payment payment) {
     return startPayment(payment, () -> core.pay(payment, timeout));

@@ -67,7 +67,7 @@ final class PayCommand implements Callable<Integer> {
     }
     long amount = amounts.parse(amountText);
     try (Wallet wallet = options.open()) {
-      return wallet.pay(address, amount, reference.getOrGenerate(output));
+      return reference.sendPayment(wallet, address, amount, output);
     }
   }
 

@@ -1,7 +1,10 @@
 package io.nereid.cli.wallet;
 
 import io.nereid.cli.Output;
+import io.nereid.client.Wallet;
 import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.core.Address;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,5 +25,11 @@ final class ReferenceOption {
       output.printProgress("Using --reference " + reference);
     }
     return reference;
+  }
+
+  PaymentResult sendPayment(Wallet wallet, Address recipient, long amount, Output output) {
+    return reference == null
+        ? wallet.payWithNewReference(new Payment(recipient, amount, getOrGenerate(output)))
+        : wallet.pay(recipient, amount, reference);
   }
 }

@@ -28,7 +28,7 @@ final class WithdrawCommand implements Callable<Integer> {
     long amount = amounts.parse(amountText);
     try (Wallet wallet = options.open()) {
       return PaymentReport.fromResult(
-              wallet.withdraw(amount, reference.getOrGenerate(output)), amounts)
+              reference.sendPayment(wallet, wallet.getLedgerAccount(), amount, output), amounts)
           .print(output);
     }
   }

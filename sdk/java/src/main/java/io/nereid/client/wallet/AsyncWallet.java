@@ -141,6 +141,19 @@ public final class AsyncWallet implements AutoCloseable {
         timeout);
   }
 
+  /**
+   * Like {@link #pay(Payment, Duration)}, for the first use of a reference that this process has
+   * just generated. No lost store has signed it, so a refusal is certain also after a restore.
+   */
+  public CompletableFuture<PaymentResult> payWithNewReference(Payment payment, Duration timeout) {
+    String reference = validatePayment(payment).payment.toKey().reference();
+    return enqueue(
+        payment,
+        new PaymentCall.Terms(reference, Long.MAX_VALUE, Long.MAX_VALUE, null, true),
+        null,
+        timeout);
+  }
+
   /** Verifies {@code invoice} and pays it once. An expired invoice still reports its payment. */
   public CompletableFuture<PaymentResult> payInvoice(Invoice invoice, Duration timeout) {
     invoice.verify(network.getNetworkId());

@@ -16,8 +16,18 @@ final class PaymentCall {
    * @param notAfter the zone time at which an invoice expires
    * @param maxExpiry the call sends no transfer that is valid after this zone time
    * @param refunded for a refund, the receipt of the refunded payment
+   * @param isNewReference the reference was generated for this call, so no earlier transfer has it
    */
-  record Terms(String signedReference, long notAfter, long maxExpiry, @Nullable Receipt refunded) {}
+  record Terms(
+      String signedReference,
+      long notAfter,
+      long maxExpiry,
+      @Nullable Receipt refunded,
+      boolean isNewReference) {
+    Terms(String signedReference, long notAfter, long maxExpiry, @Nullable Receipt refunded) {
+      this(signedReference, notAfter, maxExpiry, refunded, false);
+    }
+  }
 
   /** Its position in the order of the calls. */
   final long number;

@@ -265,6 +265,7 @@ final class PaymentQueue implements Pipeline.Listener {
     if (wallet.findOrphan(call.key) != null) {
       result = PaymentResult.ofUnknown(call.payment, ORPHAN_MESSAGE);
     } else if (store.getOrphans().mayHaveLostTransfers()
+        && !call.terms.isNewReference()
         && !Objects.requireNonNull(abandonment.reason()).excludesEarlierTransfers()) {
       result =
           PaymentResult.ofUnknown(

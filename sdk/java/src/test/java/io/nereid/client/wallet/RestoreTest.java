@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -88,6 +91,48 @@ class RestoreTest {
     assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.UNKNOWN);
     simulation.runFor(Duration.ofSeconds(31));
     assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.ABANDONED);
+  }
+
+  @Test
+  void refusalOfANewReferenceIsAnAbandonment() {
+    TestWallet restored = restoreWallet();
+    cluster.listReplicas(1).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+    Payment payment =
+        new Payment(shop.getAddress(), 70, Payment.generateReference(simulation.getRandom()));
+
+    assertThat(restored.join(restored.getCore().payWithNewReference(payment, TIMEOUT)).reason())
+        .isEqualTo(AbandonReason.LINK_DOWN);
+    assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void exitExcludesTheLostTransfersOnlyOnceTheZoneHasIt() {
+    alice.pay(shop, 1, "first");
+    delayRequestsOfAlice(Duration.ofSeconds(6));
+    alice.startPayment(shop, 70, "rent");
+    simulation.runFor(Duration.ofMillis(100));
+    alice.getHost().pause();
+    TestWallet restored = restoreWallet();
+    simulation
+        .getNetwork()
+        .partition(cluster.listReplicas(0), List.of(simulation.getHost(NodeId.LEDGER)));
+    restored.join(restored.getCore().exit(TIMEOUT));
+
+    Status firstStatus = restored.pay(shop, 70, "rent").status();
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(shop.getBalance()).isEqualTo(71);
+    assertThat(firstStatus).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void paymentAfterAnAcknowledgedExitIsAbandoned() {
+    TestWallet restored = restoreWallet();
+    restored.join(restored.getCore().exit(TIMEOUT));
+    restored.waitForExitPhase(ExitView.Phase.CHALLENGE_WINDOW);
+
+    assertThat(restored.pay(shop, 70, "rent").reason()).isEqualTo(AbandonReason.CHANNEL_EXITING);
   }
 
   @Test
