@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.rpc.NetworkClient;
-import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
@@ -269,10 +268,12 @@ class ZoneOperatorTest {
 
   /** Starts a countdown by a close request, which the paused zone leaves for {@code blockCount}. */
   private void pauseZoneDuringCountdown(int blockCount) {
-    // A new store's first payment searches every zone for its key's earlier payments.
-    Payment unfunded = new Payment(alice.getAddress(), DEPOSIT, "unfunded");
-    assertThat(cluster.await(carol.pay(unfunded, TIMEOUT)).reason())
-        .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
+    // A channel's first payment searches every zone, which would wait for the paused one.
+    cluster.await(startPayment());
+    Payment first = new Payment(alice.getAddress(), 1, "first");
+    assertThat(cluster.await(carol.pay(first, TIMEOUT)).status())
+        .isEqualTo(PaymentResult.Status.FINAL);
+    paymentCount--;
     cluster.listReplicas(0).forEach(Host::pause);
     Payment refund = new Payment(alice.getAddress(), 1, "refund");
     PaymentResult pending = cluster.await(carol.pay(refund, Duration.ofSeconds(3)));
