@@ -237,6 +237,34 @@ class MerchantFaultsIT {
     assertThat(joinFields(shop.get("/v1/payouts/p/rows"), "/rows/0/status")).isEqualTo("failed");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreThatIsDetectedLateCancelsOnlyThePaymentsOfTheBackup(boolean isPostgres)
+      throws IOException {
+    createShop(isPostgres);
+    queuePayout();
+    MerchantBackup backup = MerchantBackup.create(shop.database, isPostgres);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.waitForWebhooks("payout_completed", 1);
+    server.close();
+    shop.pay(alice, 100, "funds");
+
+    backup.restore();
+    // Like an outage of the zone, the lease delays the check until the new payout is queued.
+    Lease lease = Lease.tryAcquire(shop.database, Lease.readState(shop.database)).orElseThrow();
+    shop.startServer(shop.copyWallet("new"), shop.database);
+    shop.post("/v1/payouts", "later", createPayout("later"));
+    lease.release();
+
+    waitUntil(() -> shop.get("/v1/payouts/p"), payout -> payout.get("completed").asBoolean());
+    waitUntil(() -> shop.get("/v1/payouts/later"), payout -> payout.get("completed").asBoolean());
+    assertThat(List.of("p", "later"))
+        .map(id -> shop.get("/v1/payouts/" + id + "/rows"))
+        .map(page -> joinFields(page, "/rows/0/status", "/rows/0/reason"))
+        .containsExactly("failed database_restored", "final -");
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(99);
+  }
+
   @Test
   void restoreOfTheDatabaseAndTheWalletRevivesNoRevokedKey() throws IOException {
     createShop(false);

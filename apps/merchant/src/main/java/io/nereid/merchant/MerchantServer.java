@@ -18,6 +18,7 @@ import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.RestoreGuard;
 import io.nereid.merchant.store.Schema;
+import io.nereid.merchant.store.StartupQueue;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.netty.HttpLimits;
 import io.nereid.runtime.netty.NettyEventLoop;
@@ -59,13 +60,15 @@ public final class MerchantServer implements AutoCloseable {
     Wallet.open(config.wallet(), signer).close();
     RestoreGuard guard = new RestoreGuard(database, config.wallet().path());
     guard.checkDatabase();
+    StartupQueue startupQueue = new StartupQueue(database);
     this.walletLock = config.wallet().lockStore();
     this.connection = config.wallet().connect();
-    this.monitors = new Monitors(config, database, guard);
+    this.monitors = new Monitors(config, database, guard, startupQueue);
     ZoneMonitor zone = monitors.getZone();
     this.loop = NettyEventLoop.start("merchant-api", 1, failure::complete);
     this.election =
-        new LeaderElection(config, database, zone, guard, walletLock.disk(), failure::complete);
+        new LeaderElection(
+            config, database, zone, guard, startupQueue, walletLock.disk(), failure::complete);
     try {
       ChannelViewer viewer = new ChannelViewer(connection, signer.toCredentials(), ZONE_TIMEOUT);
       Router router = new Router();

@@ -6,6 +6,7 @@ import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.merchant.store.RestoreTokens;
+import io.nereid.merchant.store.StartupQueue;
 import io.nereid.protocol.api.ApiException;
 import java.time.Instant;
 import java.util.List;
@@ -26,15 +27,25 @@ final class FailureGuard {
   private final Lease lease;
   private final ZoneMarkers markers;
   private final ZoneMonitor zone;
+  private final StartupQueue startupQueue;
   private final KeyRevocations revocations;
   private volatile boolean isChecked;
   private boolean isRetiredTokenMarked;
 
-  FailureGuard(Lease lease, ZoneMarkers markers, ZoneMonitor zone) {
+  FailureGuard(Lease lease, ZoneMarkers markers, ZoneMonitor zone, StartupQueue startupQueue) {
     this.lease = lease;
     this.markers = markers;
     this.zone = zone;
+    this.startupQueue = startupQueue;
     this.revocations = new KeyRevocations(lease.database(), markers);
+  }
+
+  /** Discards the snapshot if no restore preceded the start. A standby must check that too. */
+  static void checkStartupQueue(StartupQueue startupQueue, ZoneMarkers markers) {
+    String token = startupQueue.findToken();
+    if (token != null && !markers.hasMarker(PREFIX + token)) {
+      startupQueue.discardSnapshot();
+    }
   }
 
   /** Returns true once the zone has shown whether the database was restored. Pay nothing before. */
@@ -73,12 +84,13 @@ final class FailureGuard {
       Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
       lease.runFenced(
           sql -> {
-            if (new RestoreTokens(sql).applyCheck(isRestored, creditSequence)) {
+            if (new RestoreTokens(sql).applyCheck(isRestored, creditSequence, startupQueue)) {
               LOG.warn(
                   "The database was restored; the unpaid ones of its queued payments will fail");
               new OutgoingPayments(sql).recoverAttempts(maxLostExpiry);
             }
           });
+      startupQueue.discardSnapshot();
       isChecked = true;
     } catch (ApiException | ZoneSealedException e) {
       LOG.warn("Payments wait for the zone: {}", e.getMessage());

@@ -5,6 +5,7 @@ import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.RestoreGuard;
+import io.nereid.merchant.store.StartupQueue;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -32,6 +33,7 @@ public final class LeaderElection implements AutoCloseable {
   private final Database database;
   private final ZoneMonitor zone;
   private final RestoreGuard guard;
+  private final StartupQueue startupQueue;
   private final Disk walletStore;
   private final Thread thread;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -43,10 +45,12 @@ public final class LeaderElection implements AutoCloseable {
       Database database,
       ZoneMonitor zone,
       RestoreGuard guard,
+      StartupQueue startupQueue,
       Disk walletStore,
       Consumer<Throwable> failureHandler) {
     this.zone = zone;
     this.guard = guard;
+    this.startupQueue = startupQueue;
     this.walletStore = walletStore;
     this.config = config;
     this.database = database;
@@ -135,7 +139,7 @@ public final class LeaderElection implements AutoCloseable {
     try (Workers workers = new Workers()) {
       // Saves the new epoch, before the term does anything that a restore could lose.
       guard.checkDatabase();
-      new Term(config, lease, zone, walletStore).startWorkers(workers);
+      new Term(config, lease, zone, walletStore, startupQueue).startWorkers(workers);
       isLeader = true;
       LOG.info("This server is the leader of epoch {}", lease.epoch());
       workers.throwFailure(ChronoUnit.FOREVER.getDuration());

@@ -7,6 +7,7 @@ import io.nereid.client.rpc.ChannelReader;
 import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.RestoreGuard;
+import io.nereid.merchant.store.StartupQueue;
 import io.nereid.protocol.evidence.CreditRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,8 +30,10 @@ public final class Monitors implements AutoCloseable {
   private final HealthMonitor health;
   private final RestoreGuard guard;
   private boolean hasSavedEarlierCredits;
+  private boolean hasCheckedStartupQueue;
 
-  public Monitors(MerchantConfig config, Database database, RestoreGuard guard) {
+  public Monitors(
+      MerchantConfig config, Database database, RestoreGuard guard, StartupQueue startupQueue) {
     this.config = config;
     this.connection = workers.openConnection(config.wallet());
     this.viewer = new ChannelViewer(connection, config.signer().toCredentials(), ZONE_TIMEOUT);
@@ -44,8 +47,16 @@ public final class Monitors implements AutoCloseable {
     startMonitor("transaction-monitor", database::abortStalledTransactions);
     startMonitor("restore-monitor", guard::checkDatabase);
     startMonitor("evidence-monitor", this::saveEarlierCredits);
-    KeyRevocations revocations =
-        new KeyRevocations(database, new ZoneMarkers(connection, config.signer()));
+    ZoneMarkers markers = new ZoneMarkers(connection, config.signer());
+    startMonitor(
+        "startup-monitor",
+        () -> {
+          if (!hasCheckedStartupQueue && !zone.isSealed()) {
+            FailureGuard.checkStartupQueue(startupQueue, markers);
+            hasCheckedStartupQueue = true;
+          }
+        });
+    KeyRevocations revocations = new KeyRevocations(database, markers);
     // The first attempt precedes the API's first request.
     Runnable mergeRevocations =
         () -> {

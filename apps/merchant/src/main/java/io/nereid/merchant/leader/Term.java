@@ -9,6 +9,7 @@ import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.merchant.store.StartupQueue;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
@@ -19,7 +20,12 @@ import java.util.Locale;
  * The leader's work in one epoch. Any failure ends the term, and the next one starts from the
  * database alone, so a failed commit, a crash and a takeover have one recovery path.
  */
-record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletStore) {
+record Term(
+    MerchantConfig config,
+    Lease lease,
+    ZoneMonitor zone,
+    Disk walletStore,
+    StartupQueue startupQueue) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
   private static final Duration PRUNING_INTERVAL = Duration.ofSeconds(1);
   private static final int PRUNING_BATCH_SIZE = 1_000;
@@ -86,7 +92,7 @@ record Term(MerchantConfig config, Lease lease, ZoneMonitor zone, Disk walletSto
     Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
     lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts(maxLostExpiry));
     ZoneMarkers markers = new ZoneMarkers(connection, signer);
-    FailureGuard failures = new FailureGuard(lease, markers, zone);
+    FailureGuard failures = new FailureGuard(lease, markers, zone, startupQueue);
     workers.startWorker("block-requester", new BlockRequester(markers, zone)::requestBlockIfIdle);
     workers.startWorker(
         "refund-recheck",

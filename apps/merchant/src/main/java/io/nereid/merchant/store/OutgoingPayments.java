@@ -27,6 +27,9 @@ public record OutgoingPayments(Sql sql) {
       long uncertainUntil,
       @Nullable String cancelReason) {}
 
+  /** Identifies a refund, or all rows of a payout. */
+  record RequestKey(String id, String kind) {}
+
   /**
    * Queues those of {@code payments} whose id and reference are unused, and returns their number.
    */
@@ -123,10 +126,35 @@ public record OutgoingPayments(Sql sql) {
    * the failed refunds looked up.
    */
   int cancelAfterRestore() {
-    sql.update(
-        "UPDATE outgoing_payments SET needs_recheck = TRUE WHERE kind = 'REFUND' AND status = 'FAILED' AND transfer_id IS NULL");
+    scheduleRechecks();
     return sql.update(
         "UPDATE outgoing_payments SET cancel_reason = ? WHERE due_at IS NOT NULL", RESTORE_REASON);
+  }
+
+  /** The same for {@code requests} and for automatic refunds, which a replay queues again. */
+  void cancelRequestsAfterRestore(List<RequestKey> requests) {
+    scheduleRechecks();
+    sql.update(
+        "UPDATE outgoing_payments SET cancel_reason = ? WHERE due_at IS NOT NULL AND api_key IS NULL",
+        RESTORE_REASON);
+    sql.updateRows(
+        """
+        UPDATE outgoing_payments SET cancel_reason = request.column1 FROM (VALUES :rows) AS request
+        WHERE request_id = request.column2 AND kind = request.column3 AND due_at IS NOT NULL
+        """,
+        requests,
+        request -> new Object[] {RESTORE_REASON, request.id, request.kind});
+  }
+
+  List<RequestKey> listQueuedRequests() {
+    return sql.query(
+        "SELECT DISTINCT request_id, kind FROM outgoing_payments WHERE due_at IS NOT NULL",
+        row -> new RequestKey(row.getString(1), row.getString(2)));
+  }
+
+  private void scheduleRechecks() {
+    sql.update(
+        "UPDATE outgoing_payments SET needs_recheck = TRUE WHERE kind = 'REFUND' AND status = 'FAILED' AND transfer_id IS NULL");
   }
 
   /** The same for {@code refunds}, whose lost attempts expire by {@code maxLostExpiry}. */

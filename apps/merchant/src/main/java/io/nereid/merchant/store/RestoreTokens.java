@@ -1,5 +1,6 @@
 package io.nereid.merchant.store;
 
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -26,9 +27,10 @@ public record RestoreTokens(Sql sql) {
   /**
    * Takes the result of a check of the current token. After a restore that {@link RestoreGuard} has
    * not repaired, it cancels the queued payments and the automatic refunds of credits up to {@code
-   * creditSequence}, and returns true.
+   * creditSequence}, and returns true. Requests that {@code startupQueue} shows to be newer than
+   * the restore stay queued.
    */
-  public boolean applyCheck(boolean isRestored, long creditSequence) {
+  public boolean applyCheck(boolean isRestored, long creditSequence, StartupQueue startupQueue) {
     boolean needsRepair =
         isRestored
             && sql.update(
@@ -36,7 +38,12 @@ public record RestoreTokens(Sql sql) {
                     creditSequence)
                 == 1;
     if (needsRepair) {
-      new OutgoingPayments(sql).cancelAfterRestore();
+      List<OutgoingPayments.RequestKey> requests = startupQueue.findRequests(readCurrentToken());
+      if (requests == null) {
+        new OutgoingPayments(sql).cancelAfterRestore();
+      } else {
+        new OutgoingPayments(sql).cancelRequestsAfterRestore(requests);
+      }
     }
     if (isRestored) {
       retireToken();
